@@ -1,0 +1,16 @@
+package clock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Boot returns a monotonic reading that includes time spent in suspend. Leases use it.
+func Boot() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(err) // every kernel that Go supports has this clock
+	}
+	return time.Duration(now.Nano())
+}

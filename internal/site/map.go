@@ -1,0 +1,89 @@
+// Package site describes the cluster: its sites, cells, nodes and settings.
+// A Map is never changed once shared; a change makes a new one with a higher version.
+package site
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// Year is the mean length of a year, for limits. Locks themselves use calendar years.
+const Year = 8766 * time.Hour
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() *Settings {
+	return &Settings{
+		ChunkSize:          32 << 10,
+		MaxSkew:            int64(15 * time.Minute),
+		UploadTimeout:      int64(5 * time.Minute),
+		MaxLock:            int64(30 * Year),
+		CompactionDeadline: int64(7 * 24 * time.Hour),
+		CleanupInterval:    int64(10 * time.Minute),
+	}
+}
+
+// NodeID returns the node's ID.
+func (n *Node) NodeID() vault.NodeID { return vault.NodeID(n.Id) }
+
+// SiteID returns the node's site.
+func (n *Node) SiteID() vault.Site { return vault.Site(n.Site) }
+
+// CellID returns the node's cell.
+func (n *Node) CellID() vault.CellID { return vault.CellID(n.Cell) }
+
+// Node returns the node with the ID, or nil.
+func (m *Map) Node(id vault.NodeID) *Node {
+	for _, n := range m.Nodes {
+		if n.NodeID() == id {
+			return n
+		}
+	}
+	return nil
+}
+
+// Members returns a cell's nodes at one site. It walks the whole map: keep the result.
+func (m *Map) Members(s vault.Site, cell vault.CellID) (members []*Node) {
+	for _, n := range m.Nodes {
+		if n.SiteID() == s && n.CellID() == cell {
+			members = append(members, n)
+		}
+	}
+	return members
+}
+
+// SiteNamed finds a site by its name.
+func (m *Map) SiteNamed(name string) (vault.Site, error) {
+	for s, info := range m.Sites {
+		if info.Name == name {
+			return vault.Site(s), nil
+		}
+	}
+	return 0, vault.Errorf(vault.Invalid, "no site is named %q: the sites are %s and %s", name, m.Sites[0].Name, m.Sites[1].Name)
+}
+
+// CellFor returns the cell that a source prefers. Adding a cell moves only the
+// sources that then prefer it.
+func (m *Map) CellFor(source string) (best vault.CellID) {
+	digest := sha256.Sum256([]byte(source))
+	key, top := binary.BigEndian.Uint64(digest[:]), uint64(0)
+	for id, cell := range m.Cells {
+		if score := Rendezvous(key, uint64(id)); !cell.Joining && score >= top {
+			best, top = vault.CellID(id), score
+		}
+	}
+	return best
+}
+
+// Rendezvous scores a candidate for a key; the highest score wins. Placements
+// depend on it, so it never changes.
+func Rendezvous(key, candidate uint64) uint64 { return mix(key ^ mix(candidate+1)) }
+
+// mix is the SplitMix64 finalizer.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

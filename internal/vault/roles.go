@@ -1,0 +1,40 @@
+package vault
+
+// Roles is a set of the roles that a credential holds.
+type Roles uint8
+
+// The roles. No value may change: certificates carry them.
+const (
+	RoleSource     Roles = 1 << iota // adds and restores its own backups
+	RoleRestore                      // lists and restores any backup
+	RoleCompliance                   // locks, holds and erases
+	RoleAuditor                      // reads listings, reports and the audit trail
+	RoleAdmin                        // runs the cluster, its policies and its credentials
+	RoleNode                         // is a node of the cluster
+
+	// AnyUser is every role that a person or a machine being backed up can hold.
+	AnyUser = RoleSource | RoleRestore | RoleCompliance | RoleAuditor | RoleAdmin
+)
+
+// AnySource, as Identity.Source, lets RoleSource act for every source.
+const AnySource = "*"
+
+// Identity is what a verified certificate says about a caller.
+type Identity struct {
+	Name   string // for receipts and the audit trail
+	Serial string // names the credential, for revocation
+	Roles  Roles
+	Source string // with RoleSource: the one source it acts for, or AnySource
+
+	Node        NodeID // with RoleNode
+	Site        Site
+	Incarnation uint32
+}
+
+// Has reports whether the caller holds any of the roles.
+func (id *Identity) Has(roles Roles) bool { return id.Roles&roles != 0 }
+
+// Owns reports whether the caller may act as the source.
+func (id *Identity) Owns(source string) bool {
+	return id.Has(RoleSource) && (id.Source == source || id.Source == AnySource)
+}
