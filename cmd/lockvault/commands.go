@@ -1,0 +1,24 @@
+package main
+
+import "github.com/spf13/cobra"
+
+// commands lists the top-level commands under their headings in the help.
+func (a *app) commands() []commandGroup {
+	return []commandGroup{
+		{"Backing up and restoring:", []*cobra.Command{
+			// backup, list, restore
+		}},
+		{"Looking inside backups:", []*cobra.Command{
+			// ls, cat, find, diff
+		}},
+		{"Keeping and erasing:", []*cobra.Command{
+			// lock, hold, erase, policy
+		}},
+		{"Running a cluster:", []*cobra.Command{
+			// status, check, gc, node
+		}},
+		{"Trying and measuring:", []*cobra.Command{
+			// demo, dev, bench
+		}},
+	}
+}

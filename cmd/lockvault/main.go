@@ -1,0 +1,51 @@
+// Command lockvault is the client, the node and the operator's tool in one binary.
+//
+// Results go to standard output; progress, notes and errors go to standard error.
+// The exit code follows from the error's vault.Kind alone.
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean stop; a second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	os.Exit(a.run(ctx, os.Args[1:]))
+}
+
+// run carries out one command line and returns its exit code.
+func (a *app) run(ctx context.Context, args []string) int {
+	root := a.rootCommand()
+	root.SetArgs(args)
+	command, err := root.ExecuteContextC(ctx)
+	switch {
+	case err == nil:
+		return 0
+	case !a.started:
+		err = vault.Errorf(vault.Invalid, "%v (see %s --help)", err, command.CommandPath())
+	case ctx.Err() != nil && errors.Is(err, context.Canceled) && vault.KindOf(err) != vault.Unknown:
+		err = errors.New("interrupted")
+	}
+	a.note("%v", err)
+	return exitCode(err)
+}
+
+func exitCode(err error) int {
+	switch kind := vault.KindOf(err); {
+	case kind == vault.Full || kind == vault.Busy:
+		return int(vault.Unavailable)
+	case kind > vault.Denied:
+		return int(vault.Failed)
+	default:
+		return int(kind)
+	}
+}

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// app is what every command shares: the global flags and the standard streams.
+type app struct {
+	configPath string
+	site       string
+	json       bool
+
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	// started is set once a command's own code runs. Any error before that is wrong usage.
+	started bool
+}
+
+type commandGroup struct {
+	title    string
+	commands []*cobra.Command
+}
+
+// usageTemplate is cobra's layout with the examples last, where a reader's eye ends.
+const usageTemplate = `Usage:
+  {{if .HasAvailableSubCommands}}{{.CommandPath}} COMMAND{{else}}{{.UseLine}}{{end}}
+{{- $all := .Commands}}{{range $group := .Groups}}
+
+{{.Title}}{{range $all}}{{if and (eq .GroupID $group.ID) .IsAvailableCommand}}
+  {{rpad .Name .NamePadding}} {{.Short}}{{end}}{{end}}{{end}}
+{{- if and .HasAvailableSubCommands (not .AllChildCommandsHaveGroup)}}
+
+{{if .Groups}}Other commands:{{else}}Commands:{{end}}{{range $all}}{{if and (eq .GroupID "") .IsAvailableCommand}}
+  {{rpad .Name .NamePadding}} {{.Short}}{{end}}{{end}}{{end}}
+{{- if .HasAvailableLocalFlags}}
+
+Flags:
+{{.LocalFlags.FlagUsages | trimTrailingWhitespaces}}{{end}}
+{{- if .HasAvailableInheritedFlags}}
+
+Global flags:
+{{.InheritedFlags.FlagUsages | trimTrailingWhitespaces}}{{end}}
+{{- if .HasExample}}
+
+Examples:
+{{.Example}}{{end}}
+`
+
+func (a *app) rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:     "lockvault",
+		Short:   "Lockvault keeps deduplicated, encrypted backups at two sites",
+		Version: version(),
+		Example: `  lockvault dev up --dir /tmp/vault
+  export LOCKVAULT_CONFIG=/tmp/vault/client.json
+  lockvault backup ~/Documents --source laptop
+  lockvault restore latest /tmp/documents --source laptop`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetIn(a.stdin)
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
+	root.SetUsageTemplate(usageTemplate)
+
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.configPath, "config", "", "the client's config `FILE` (default $LOCKVAULT_CONFIG)")
+	flags.StringVar(&a.site, "site", "", "talk only to the site with this `NAME` (default: either, with failover)")
+	flags.BoolVar(&a.json, "json", false, "print one JSON value on standard output")
+
+	for _, group := range a.commands() {
+		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
+		for _, command := range group.commands {
+			command.GroupID = group.title
+			root.AddCommand(command)
+		}
+	}
+	root.InitDefaultCompletionCmd()
+	a.separateUsageErrors(root)
+	return root
+}
+
+// separateUsageErrors makes every command mark when its own code starts, and makes
+// those that only hold other commands refuse an unknown one.
+func (a *app) separateUsageErrors(command *cobra.Command) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, args []string) error {
+			a.started = true
+			return run(command, args)
+		}
+	} else if command.Run == nil {
+		command.Args = knownCommand
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+	for _, child := range command.Commands() {
+		a.separateUsageErrors(child)
+	}
+}
+
+func knownCommand(parent *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		return nil
+	}
+	parent.SuggestionsMinimumDistance = 2
+	if near := parent.SuggestionsFor(args[0]); len(near) > 0 {
+		return fmt.Errorf("unknown command %q: did you mean %q?", args[0], near[0])
+	}
+	return fmt.Errorf("unknown command %q", args[0])
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
