@@ -25,6 +25,8 @@ type Identity struct {
 	Serial string // names the credential, for revocation
 	Roles  Roles
 	Source string // with RoleSource: the one source it acts for, or AnySource
+	// Expires is the cluster's date, in Unix seconds, at which the certificate ends; 0 is never.
+	Expires int64
 
 	Node        NodeID // with RoleNode
 	Site        Site

@@ -1,0 +1,54 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+
+	"github.com/lockvault/lockvault/internal/pki"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const clientKind = "client"
+
+// Client is all that a client needs to reach a cluster. Many may share one Trust
+// and one Map: copy the struct and change its Credential.
+type Client struct {
+	Trust       *pki.Trust      `json:"authorities"`
+	Credential  *pki.Credential `json:"credential"`
+	DedupSecret Secret          `json:"dedup_secret"`
+	Map         *site.Map       `json:"map"`
+}
+
+// LoadClient reads a client's config.
+func LoadClient(path string) (*Client, error) {
+	c := new(Client)
+	if err := load(path, clientKind, c); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Save writes the config.
+func (c *Client) Save(path string) error {
+	return WriteJSON(path, struct {
+		header
+		*Client
+	}{header{clientKind, formatVersion}, c})
+}
+
+// ClientTLS returns the settings for dialling nodes.
+func (c *Client) ClientTLS() *tls.Config { return c.Trust.ClientTLS(c.Credential) }
+
+// Identity returns what the credential says. It checks a signature: keep the result.
+func (c *Client) Identity() (*vault.Identity, error) { return c.Trust.Check(c.Credential) }
+
+func (c *Client) check() error {
+	if c.Trust == nil || c.Credential == nil || c.DedupSecret == (Secret{}) {
+		return errors.New("it needs authorities, a credential and a dedup secret")
+	}
+	if _, err := c.Identity(); err != nil {
+		return err
+	}
+	return checkMap(c.Map)
+}

@@ -1,0 +1,145 @@
+// Package config reads and writes the files that give a node or a client its
+// place in a cluster. What Load returns is whole and consistent; what Save leaves
+// on disk is the old file or the new one, readable by its owner alone.
+package config
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	formatVersion = 1
+	maxFileBytes  = 16 << 20
+)
+
+// header opens every file.
+type header struct {
+	Kind    string `json:"lockvault"`
+	Version int    `json:"version"`
+}
+
+type checker interface{ check() error }
+
+func load(path, kind string, into checker) error {
+	raw, err := ReadFile(path)
+	if err == nil {
+		err = parse(raw, kind, into)
+	}
+	if err != nil {
+		return vault.Errorf(vault.Invalid, "read %s config %q: %v", kind, path, err)
+	}
+	return nil
+}
+
+func parse(raw []byte, kind string, into checker) error {
+	var head header
+	switch err := json.Unmarshal(raw, &head); {
+	case err != nil:
+		return fmt.Errorf("it is damaged, or is not a Lockvault config: %w", err)
+	case head.Kind == "":
+		return errors.New("it is not a Lockvault config")
+	case head.Kind != kind:
+		return fmt.Errorf("it is a %q config", head.Kind)
+	case head.Version != formatVersion:
+		return fmt.Errorf("it has format %d, and this program reads format %d", head.Version, formatVersion)
+	}
+	err := json.Unmarshal(raw, into)
+	if err == nil {
+		err = into.check()
+	}
+	if err != nil {
+		return fmt.Errorf("it is damaged: %w", err)
+	}
+	return nil
+}
+
+// ReadFile reads a file of settings, whose size is bounded. Its errors leave out the path.
+func ReadFile(path string) (raw []byte, err error) {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		raw, err = io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return nil, pathErr.Err
+	}
+	if len(raw) > maxFileBytes {
+		return nil, fmt.Errorf("it is larger than %d MiB", maxFileBytes>>20)
+	}
+	return raw, err
+}
+
+// WriteJSON replaces a file, atomically and durably, by one that only its owner can read.
+func WriteJSON(path string, value any) error {
+	raw, err := json.MarshalIndent(value, "", " ")
+	if err == nil {
+		err = replace(path, append(raw, '\n'))
+	}
+	if err != nil {
+		return fmt.Errorf("write %q: %w", path, err)
+	}
+	return nil
+}
+
+func replace(path string, content []byte) error {
+	dir := filepath.Dir(path)
+	file, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return err
+	}
+	if runtime.GOOS == "windows" { // it cannot sync a folder
+		return nil
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// checkMap makes sure that nothing indexes past a map's lists.
+func checkMap(m *site.Map) error {
+	if m == nil || len(m.Sites) != vault.Sites || len(m.Cells) == 0 || len(m.Nodes) == 0 || m.Settings == nil {
+		return errors.New("its map needs two sites, cells, nodes and settings")
+	}
+	if m.Sites[0] == nil || m.Sites[1] == nil {
+		return errors.New("its map has an empty site")
+	}
+	for _, cell := range m.Cells {
+		if cell == nil {
+			return errors.New("its map has an empty cell")
+		}
+	}
+	for i, n := range m.Nodes {
+		if n == nil || n.Id == 0 || n.Site >= vault.Sites || int(n.Cell) >= len(m.Cells) || n.Address == "" {
+			return fmt.Errorf("node %d of its map lacks an ID, a site, a cell or an address", i+1)
+		}
+	}
+	return CheckChunkSize(uint64(m.Settings.ChunkSize))
+}
+
+// CheckChunkSize refuses an average chunk size that a cluster cannot have.
+func CheckChunkSize(size uint64) error {
+	if size < 1<<10 || size > 1<<20 || size&(size-1) != 0 {
+		return vault.Errorf(vault.Invalid, "the chunk size must be a power of two from 1KiB to 1MiB, not %d bytes", size)
+	}
+	return nil
+}
