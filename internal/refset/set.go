@@ -145,3 +145,16 @@ func Walk(raw []byte, visit func(pack vault.PackID, slots Slots)) (err error) {
 	}
 	return nil
 }
+
+// ByCell splits the set by the cell of each pack. The parts are views that
+// share its memory, so they are only for reading.
+func (s Set) ByCell() map[vault.CellID]Set {
+	cells := map[vault.CellID]Set{}
+	for pack, slots := range s {
+		if cells[pack.Cell()] == nil {
+			cells[pack.Cell()] = Set{}
+		}
+		cells[pack.Cell()][pack] = slots
+	}
+	return cells
+}

@@ -1,0 +1,126 @@
+// Package claim lets an upload use chunks that are already stored (R10).
+//
+// A ref that is claimed under an upload's epochs is not reclaimed, at either
+// site, while the upload holds those epochs. Claiming a live slot writes nothing.
+package claim
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/batch"
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+const (
+	// partBytes is about the most that one upload adds to a request, and that one rescue logs.
+	partBytes = 128 << 10
+	// callTimeout bounds one request, through a change of leader at the far end.
+	callTimeout = 20 * time.Second
+)
+
+// Weights are bytes of encoded refs. Enough batches overlap to fill a link of some tens of milliseconds.
+var limits = batch.Limits{InFlight: 16, BatchWeight: 2 * partBytes, QueueWeight: 128 << 20, Gap: 2 * time.Millisecond}
+
+var method = wire.NewMethod[Request, Reply]("claim.claim", vault.RoleNode)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+}
+
+// Service makes claims for this node's uploads, and answers those on its cell's packs.
+type Service struct {
+	peers site.Peers
+	log   rsm.Log
+
+	mu       sync.Mutex
+	batchers map[target]*batch.Batcher[part, refset.Set]
+}
+
+// target is one cell at one site.
+type target struct {
+	site vault.Site
+	cell vault.CellID
+}
+
+// part is some of one upload's refs in one cell.
+type part struct {
+	epoch vault.Cycle
+	refs  []byte
+}
+
+// New starts answering claims.
+func New(config Config) (*Service, error) {
+	s := &Service{peers: config.Peers, log: config.Log, batchers: map[target]*batch.Batcher[part, refset.Set]{}}
+	method.Handle(config.Server, s.answer)
+	return s, nil
+}
+
+// Claim claims the refs at both sites, and returns those that either site lacks:
+// their chunks must be sent again. An error is Unavailable or Busy if trying again may help.
+func (s *Service) Claim(ctx context.Context, refs refset.Set, epochs vault.Cycles) (refset.Set, error) {
+	missed := refset.Set{}
+	var tickets []batch.Ticket[part, refset.Set]
+	for cell, share := range refs.ByCell() {
+		if int(cell) >= len(s.peers.Map().Cells) {
+			missed.Merge(share)
+			continue
+		}
+		for _, encoded := range share.EncodeParts(partBytes) {
+			for at := range vault.Site(vault.Sites) {
+				tickets = append(tickets, s.batcher(target{at, cell}).Add(part{epochs[at], encoded}, len(encoded)))
+			}
+		}
+	}
+	for _, ticket := range tickets {
+		batchMissed, err := ticket.Wait(ctx)
+		if vault.KindOf(err) == vault.Unknown {
+			err = vault.Rekind(vault.Unavailable, err) // a claim that landed anyway does no harm
+		}
+		if err != nil {
+			return nil, err
+		}
+		for pack, slots := range batchMissed {
+			if own := slices.Clone(slots).And(refs[pack]); !own.Empty() {
+				missed[pack] = missed[pack].Or(own)
+			}
+		}
+	}
+	return missed, nil
+}
+
+func (s *Service) batcher(to target) *batch.Batcher[part, refset.Set] {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.batchers[to]
+	if b == nil {
+		b = batch.New(limits, func(parts []part) ([]refset.Set, error) { return s.send(to, parts) })
+		s.batchers[to] = b
+	}
+	return b
+}
+
+// send gives every part the misses of the whole batch.
+func (s *Service) send(to target, parts []part) ([]refset.Set, error) {
+	request := &Request{Refs: make([][]byte, len(parts))}
+	for i, p := range parts {
+		request.Epoch, request.Refs[i] = max(request.Epoch, uint64(p.epoch)), p.refs
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	reply, err := method.Call(ctx, s.peers.Cell(to.site, to.cell), request)
+	if err != nil {
+		return nil, vault.Errorf(vault.KindOf(err), "claim chunks in cell %d at %s: %v", to.cell, s.peers.Map().Sites[to.site].Name, err)
+	}
+	missed, err := refset.Decode(reply.Missed)
+	return slices.Repeat([]refset.Set{missed}, len(parts)), err
+}
