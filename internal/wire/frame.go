@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	protocolVersion = 1
+	headerBytes     = 12
+	maxMethodBytes  = 255
+	maxErrorBytes   = 4 << 10
+	// bulkBytes is the size from which a message would hold up the small ones behind it.
+	bulkBytes = 256 << 10
+)
+
+type frameType uint8
+
+// The types of frame. docs/formats/wire.md describes them; no value may change.
+const (
+	frameCall    frameType = 1 // detail: the length of the method's name, which precedes the body
+	frameReply   frameType = 2
+	frameError   frameType = 3 // from the handler; detail: a vault.Kind
+	frameRefusal frameType = 4 // the handler never ran; detail: a vault.Kind
+	frameCancel  frameType = 5
+	framePing    frameType = 6
+	framePong    frameType = 7
+	frameGoodbye frameType = 8 // refuses every unanswered call; detail: a vault.Kind
+)
+
+type header struct {
+	typ    frameType
+	detail uint8
+	call   uint32
+	size   int // of the body
+}
+
+// parseHeader checks all that can be checked before the body is allocated.
+func parseHeader(raw *[headerBytes]byte) (header, error) {
+	if raw[0] != protocolVersion {
+		return header{}, vault.Errorf(vault.Invalid,
+			"protocol version %d is not known to this release, which speaks version %d", raw[0], protocolVersion)
+	}
+	h := header{typ: frameType(raw[1]), detail: raw[2], call: binary.BigEndian.Uint32(raw[4:])}
+	var limit uint32
+	switch h.typ {
+	case frameCall, frameReply:
+		limit = MaxMessageBytes
+	case frameError, frameRefusal, frameGoodbye:
+		limit = maxErrorBytes
+	case frameCancel, framePing, framePong:
+	default:
+		return header{}, vault.Errorf(vault.Invalid, "frame type %d is not known to this release", h.typ)
+	}
+	size := binary.BigEndian.Uint32(raw[8:])
+	if size > limit {
+		return header{}, vault.Errorf(vault.Invalid, "a frame of %d bytes is past its limit of %d", size, limit)
+	}
+	h.size = int(size)
+	return h, nil
+}
+
+// frame is an encoded frame in a pooled buffer.
+type frame struct {
+	bytes []byte
+	gone  func() // if set, runs once the frame is written or dropped
+}
+
+const smallestClass = 9 // 512 bytes
+
+// framePools holds a pool for each power of two.
+var framePools [26]sync.Pool
+
+func allocate(size int) *frame {
+	class := max(bits.Len(uint(size-1)), smallestClass)
+	f, ok := framePools[class].Get().(*frame)
+	if !ok {
+		f = &frame{bytes: make([]byte, 1<<class)}
+	}
+	f.bytes = f.bytes[:size]
+	return f
+}
+
+func (f *frame) release() {
+	if f.gone != nil {
+		f.gone()
+		f.gone = nil
+	}
+	framePools[bits.Len(uint(cap(f.bytes)-1))].Put(f)
+}
+
+func (f *frame) setCall(call uint32) { binary.BigEndian.PutUint32(f.bytes[4:], call) }
+
+// newFrame writes the header and the method's name, and leaves room for the body.
+func newFrame(h header, method string) *frame {
+	f := allocate(headerBytes + len(method) + h.size)
+	f.bytes[0], f.bytes[1], f.bytes[2], f.bytes[3] = protocolVersion, byte(h.typ), h.detail, 0
+	f.setCall(h.call)
+	binary.BigEndian.PutUint32(f.bytes[8:], uint32(h.size))
+	copy(f.bytes[headerBytes:], method)
+	return f
+}
+
+func messageFrame(typ frameType, call uint32, method string, message Message) (*frame, error) {
+	size := message.SizeVT()
+	if err := checkSize(method, size); err != nil {
+		return nil, err
+	}
+	f := newFrame(header{typ, uint8(len(method)), call, size}, method)
+	if _, err := message.MarshalToSizedBufferVT(f.bytes[headerBytes+len(method):]); err != nil {
+		f.release()
+		return nil, vault.Errorf(vault.Invalid, "encode a message: %w", err)
+	}
+	return f, nil
+}
+
+func checkSize(method string, size int) error {
+	if size > MaxMessageBytes || len(method) > maxMethodBytes {
+		return vault.Errorf(vault.Invalid, "a message of %d bytes is past the limit of %d", size, MaxMessageBytes)
+	}
+	return nil
+}
+
+func errorFrame(typ frameType, call uint32, err error) *frame {
+	text := err.Error()
+	text = text[:min(len(text), maxErrorBytes)]
+	f := newFrame(header{typ, uint8(vault.KindOf(err)), call, len(text)}, "")
+	copy(f.bytes[headerBytes:], text)
+	return f
+}
+
+func parseError(h header, body []byte) error {
+	return vault.Errorf(max(vault.Kind(h.detail), vault.Failed), "%s", body)
+}
+
+// unanswered marks an error that is not a handler's answer, so another node may do better.
+type unanswered struct{ error }
+
+func (e unanswered) Unwrap() error { return e.error }

@@ -1,0 +1,221 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// silenceTimeout ends a connection that sends nothing. A caller that waits keeps pinging.
+	silenceTimeout = 2 * time.Minute
+	// lingerTime lets a peer read why it is being turned away before a reset can overtake that.
+	lingerTime = time.Second
+)
+
+// inbound is the server's end of a connection.
+type inbound struct {
+	stream
+	server *Server
+	from   *vault.Identity
+	shared *budget
+	own    budget
+
+	// The reader's.
+	inBody   bool
+	lastSign time.Time // when the deadline last moved
+	method   [maxMethodBytes]byte
+
+	running map[uint32]context.CancelFunc // guarded by mu
+}
+
+func (s *Server) serveConn(conn net.Conn) {
+	c := &inbound{server: s, running: map[uint32]context.CancelFunc{}}
+	c.socket.Conn, c.socket.onRead = conn, c.heard
+	c.tls = tls.Server(&c.socket, s.config.TLS)
+	defer c.end()
+
+	_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	err := c.handshake()
+	s.handshakes.Add(-1)
+	if flushErr := c.socket.flush(); err != nil || flushErr != nil {
+		s.config.Logger.Debug("a handshake failed", "peer", conn.RemoteAddr(), "error", err)
+		c.linger()
+		return
+	}
+	if c.from, err = identify(c.tls, s.config.Identify); err != nil {
+		c.goodbye(vault.Errorf(vault.Denied, "the certificate is refused: %s", err.Error()))
+		return
+	}
+	if c.from.Has(vault.RoleNode) {
+		c.shared, c.own.limit, c.socket.sent = &s.nodes, nodeConnectionLimits, &s.sent[c.from.Site%vault.Sites]
+	} else {
+		c.shared, c.own.limit = &s.clients, clientConnectionLimits
+		defer s.clientConnections.Add(-1)
+		if s.clientConnections.Add(1) > maxClientConnections {
+			c.goodbye(vault.Errorf(vault.Busy, "the node has too many clients"))
+			return
+		}
+	}
+	c.heard()
+	for err == nil {
+		err = c.receive()
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.goodbye(vault.Errorf(vault.Unavailable, "the node closed an idle connection"))
+	} else if errors.Is(err, vault.Invalid) {
+		c.goodbye(err)
+	}
+}
+
+func identify(conn *tls.Conn, who Identify) (*vault.Identity, error) {
+	chain := conn.ConnectionState().PeerCertificates
+	if len(chain) == 0 {
+		return nil, errors.New("none was presented")
+	}
+	return who(chain[0])
+}
+
+// heard runs whenever bytes arrive.
+func (c *inbound) heard() {
+	if c.shared == nil || time.Since(c.lastSign) < tickInterval {
+		return
+	}
+	c.lastSign = time.Now()
+	_ = c.socket.SetReadDeadline(c.lastSign.Add(silenceTimeout))
+	if c.inBody { // the caller's pings are stuck behind this request
+		c.send(newFrame(header{typ: framePong}, ""), false)
+	}
+}
+
+func (c *inbound) receive() error {
+	h, err := c.readHeader()
+	if err != nil {
+		return err
+	}
+	switch h.typ {
+	case frameCall:
+		c.inBody = true
+		defer func() { c.inBody = false }()
+		return c.receiveCall(h)
+	case framePing:
+		c.send(newFrame(header{typ: framePong}, ""), false)
+	case frameCancel:
+		c.mu.Lock()
+		cancel := c.running[h.call]
+		c.mu.Unlock()
+		if cancel != nil {
+			cancel()
+		}
+	default:
+		return vault.Errorf(vault.Invalid, "a caller may not send a frame of type %d", h.typ)
+	}
+	return nil
+}
+
+func (c *inbound) receiveCall(h header) error {
+	method := c.method[:h.detail]
+	if _, err := io.ReadFull(c.tls, method); err != nil {
+		return err
+	}
+	route, err := c.server.route(c.from, string(method))
+	if err == nil && (!c.own.fits(h.size) || !c.shared.fits(h.size)) {
+		err = vault.Errorf(vault.Busy, "the node is overloaded")
+	}
+	if err != nil {
+		c.send(errorFrame(frameRefusal, h.call, err), false)
+		return c.skipBody(h.size)
+	}
+	c.charge(1, h.size)
+	body, err := c.readBody(h.size)
+	var ctx context.Context
+	if err == nil {
+		ctx, err = c.begin(h.call)
+	}
+	if err != nil {
+		c.charge(-1, -h.size)
+		return err
+	}
+	c.server.workers.run(func() { c.answer(ctx, route, h, body) })
+	return nil
+}
+
+func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[call] != nil {
+		return nil, vault.Errorf(vault.Invalid, "call %d is already running", call)
+	}
+	ctx, c.running[call] = context.WithCancel(context.Background())
+	return ctx, nil
+}
+
+func (c *inbound) answer(ctx context.Context, route *Route, h header, body []byte) {
+	reply, err := c.server.invoke(ctx, route, c.from, body)
+	var f *frame
+	if err == nil {
+		if f, err = messageFrame(frameReply, h.call, "", reply); err != nil {
+			err = unsendable(route.Name, err)
+		}
+	} else if ctx.Err() != nil && vault.KindOf(err) == vault.Failed {
+		err = vault.Rekind(vault.Unknown, err) // cut short, at who knows what point
+	}
+	if err != nil {
+		f = errorFrame(frameError, h.call, err)
+	}
+	// A reply counts until it has left, so a caller that does not read meets Busy.
+	size := len(f.bytes)
+	c.charge(0, size-h.size)
+	f.gone = func() { c.charge(-1, -size) }
+	c.mu.Lock()
+	delete(c.running, h.call)
+	c.push(f, true)
+}
+
+func (c *inbound) charge(calls, bytes int) {
+	c.own.add(calls, bytes)
+	c.shared.add(calls, bytes)
+}
+
+// send queues a frame that no budget covers, and drops a caller that lets those pile up.
+func (c *inbound) send(f *frame, mayWait bool) {
+	c.mu.Lock()
+	if len(c.queue) >= maxQueuedFrames {
+		defer func() { _ = c.socket.Close() }()
+	}
+	c.push(f, mayWait)
+}
+
+// goodbye tells the caller that no unanswered call has run, if that is so.
+func (c *inbound) goodbye(reason error) {
+	if c.own.calls.Load() == 0 {
+		c.send(errorFrame(frameGoodbye, 0, reason), true)
+		c.linger()
+	}
+}
+
+func (c *inbound) linger() {
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
+	_, _ = io.Copy(io.Discard, c.socket.Conn)
+}
+
+func (c *inbound) end() {
+	c.mu.Lock()
+	conn, dropped := c.shut()
+	for _, cancel := range c.running {
+		cancel()
+	}
+	c.mu.Unlock()
+	_ = conn.Close()
+	for _, f := range dropped {
+		f.release()
+	}
+	c.server.forget(conn)
+}

@@ -1,0 +1,92 @@
+package wire
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// DefaultPatience is how long a remote may be silent while it owes an answer.
+const DefaultPatience = time.Second
+
+// PoolConfig is what a Pool needs.
+type PoolConfig struct {
+	Network  Network // TCP if nil
+	TLS      *tls.Config
+	Identify Identify
+	// Patience replaces DefaultPatience. It grows by itself for a remote that has been slow lately.
+	Patience time.Duration
+}
+
+// Pool holds connections to nodes. It dials them when needed and closes them when idle.
+type Pool struct {
+	config  PoolConfig
+	started time.Time
+	sent    atomic.Uint64
+	closed  atomic.Bool
+	// bulkReplies holds the methods that have had a large reply.
+	bulkReplies sync.Map
+
+	mu      sync.Mutex
+	remotes map[remoteKey]*Remote
+}
+
+type remoteKey struct {
+	address string
+	node    vault.NodeID
+}
+
+// NewPool returns an empty pool.
+func NewPool(config PoolConfig) *Pool {
+	if config.Network == nil {
+		config.Network = TCP{}
+	}
+	config.Patience = cmp.Or(config.Patience, DefaultPatience)
+	return &Pool{config: config, started: time.Now(), remotes: map[remoteKey]*Remote{}}
+}
+
+// At returns the way to the node at an address. A node of 0 accepts any node of the cluster.
+func (p *Pool) At(address string, node vault.NodeID) *Remote {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	key := remoteKey{address, node}
+	if p.remotes[key] == nil {
+		p.remotes[key] = &Remote{pool: p, remoteKey: key}
+	}
+	return p.remotes[key]
+}
+
+// Connect returns once the node is connected, or cannot be. If ctx ends first, the dial goes on.
+func (p *Pool) Connect(ctx context.Context, address string, node vault.NodeID) error {
+	c, err := p.At(address, node).connection(false)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-c.dialled:
+		return c.dialErr
+	case <-ctx.Done():
+		return gaveUp(vault.Unavailable, address, context.Cause(ctx))
+	}
+}
+
+// Sent returns how many bytes the pool has put on the network.
+func (p *Pool) Sent() uint64 { return p.sent.Load() }
+
+// Close ends every connection, and fails the calls that are running and all later ones.
+func (p *Pool) Close() {
+	p.closed.Store(true)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, remote := range p.remotes {
+		remote.close()
+	}
+}
+
+// now reads the monotonic clock as a number that fits an atomic and is never 0.
+func (p *Pool) now() time.Duration { return time.Since(p.started) + 1 }

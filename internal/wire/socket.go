@@ -1,0 +1,117 @@
+package wire
+
+import (
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// gatherBytes is about the most that one system call reads or writes.
+	gatherBytes = 240 << 10
+	// stallTimeout ends a connection whose peer takes none of what is written to it.
+	stallTimeout = 30 * time.Second
+)
+
+// socket lies under TLS, which by itself makes a system call for each record.
+// It borrows buffers only while a burst lasts, so an idle connection holds none.
+type socket struct {
+	net.Conn
+	onRead func()         // runs in the reader whenever bytes arrive
+	sent   *atomic.Uint64 // may be nil
+
+	// TLS also writes from the reader (alerts, key updates). Those bytes leave with the next flush.
+	mu       sync.Mutex
+	gathered *frame
+	burst    int
+
+	// The reader's.
+	handshaking bool // the reader is the writer too, and must flush before it waits
+	expected    int  // bytes known to be on their way
+	ahead       *frame
+	unread      []byte
+}
+
+// Write only gathers; flush sends.
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.gathered == nil {
+		s.gathered = allocate(max(len(p), s.burst))
+		s.gathered.bytes = s.gathered.bytes[:0]
+	}
+	if size := len(s.gathered.bytes) + len(p); size > cap(s.gathered.bytes) {
+		if size > 4*gatherBytes {
+			return 0, io.ErrShortBuffer
+		}
+		larger := allocate(size)
+		larger.bytes = append(larger.bytes[:0], s.gathered.bytes...)
+		s.gathered.release()
+		s.gathered = larger
+	}
+	s.gathered.bytes = append(s.gathered.bytes, p...)
+	return len(p), nil
+}
+
+// expectWrite sizes the buffer for the plain bytes that will come before the next flush.
+func (s *socket) expectWrite(plain int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.burst = plain + plain/32
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	gathered := s.gathered
+	s.gathered = nil
+	s.mu.Unlock()
+	if gathered == nil {
+		return nil
+	}
+	defer gathered.release()
+	if err := s.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return err
+	}
+	n, err := s.Conn.Write(gathered.bytes)
+	if s.sent != nil {
+		s.sent.Add(uint64(n))
+	}
+	return err
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.ahead == nil {
+		if s.expected <= 2*len(p) {
+			return s.read(p)
+		}
+		ahead := allocate(min(s.expected+s.expected/32, gatherBytes))
+		n, err := s.read(ahead.bytes)
+		if n == 0 {
+			ahead.release()
+			return 0, err
+		}
+		s.ahead, s.unread = ahead, ahead.bytes[:n]
+	}
+	n := copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		s.ahead.release()
+		s.ahead, s.unread = nil, nil
+	}
+	return n, nil
+}
+
+func (s *socket) read(p []byte) (int, error) {
+	if s.handshaking {
+		if err := s.flush(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := s.Conn.Read(p)
+	if n > 0 {
+		s.expected = max(s.expected-n, 0)
+		s.onRead()
+	}
+	return n, err
+}

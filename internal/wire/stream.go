@@ -1,0 +1,150 @@
+package wire
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Limits of what waits to be written to one connection.
+const (
+	maxQueuedFrames = 1 << 16
+	maxQueuedBytes  = 1 << 30
+)
+
+const lastWordTime = 100 * time.Millisecond
+
+// stream reads and writes frames. One goroutine reads. Any may send: the first
+// to find no writer becomes it, and takes along what the others queue meanwhile.
+type stream struct {
+	socket socket
+	tls    *tls.Conn
+	head   [headerBytes]byte
+	broken bool // the writer's
+
+	mu      sync.Mutex // the connection that embeds the stream shares it
+	queue   []*frame
+	spare   []*frame
+	queued  int    // bytes in queue
+	round   uint64 // how often the queue has been taken for writing
+	writing bool
+	closed  bool
+}
+
+// handshake leaves its last flight gathered, to go out with the first frame.
+func (s *stream) handshake() error {
+	s.socket.handshaking = true
+	defer func() { s.socket.handshaking = false }()
+	return s.tls.Handshake()
+}
+
+func (s *stream) readHeader() (header, error) {
+	if _, err := io.ReadFull(s.tls, s.head[:]); err != nil {
+		return header{}, err
+	}
+	return parseHeader(&s.head)
+}
+
+// readBody returns a buffer that is the caller's alone.
+func (s *stream) readBody(size int) ([]byte, error) {
+	body := make([]byte, size)
+	s.socket.expected = size
+	_, err := io.ReadFull(s.tls, body)
+	s.socket.expected = 0
+	return body, err
+}
+
+func (s *stream) skipBody(size int) error {
+	_, err := io.CopyN(io.Discard, s.tls, int64(size))
+	return err
+}
+
+// hasRoom reports whether the queue takes another frame. The caller holds mu.
+func (s *stream) hasRoom() bool { return len(s.queue) < maxQueuedFrames && s.queued < maxQueuedBytes }
+
+// push queues f and releases mu. With mayWait, the caller writes a small frame itself.
+func (s *stream) push(f *frame, mayWait bool) {
+	if s.closed {
+		s.mu.Unlock()
+		f.release()
+		return
+	}
+	s.queue = append(s.queue, f)
+	s.queued += len(f.bytes)
+	idle, small := !s.writing, len(f.bytes) < bulkBytes
+	s.writing = true
+	s.mu.Unlock()
+	if idle && (!mayWait || !small || s.writeQueue()) {
+		go s.drain()
+	}
+}
+
+// withdraw takes back a frame that is still queued. The caller holds mu.
+func (s *stream) withdraw(f *frame) {
+	at := slices.Index(s.queue, f)
+	s.queue = slices.Delete(s.queue, at, at+1)
+	s.queued -= len(f.bytes)
+	f.release()
+}
+
+func (s *stream) drain() {
+	for more := true; more; {
+		more = s.writeQueue()
+	}
+}
+
+// writeQueue writes what is queued, and reports whether the caller is still the writer.
+func (s *stream) writeQueue() (more bool) {
+	s.mu.Lock()
+	frames, size := s.queue, s.queued
+	s.queue, s.spare, s.queued = s.spare, nil, 0
+	if !s.closed {
+		s.round++
+	}
+	s.mu.Unlock()
+
+	if !s.broken && s.write(frames, size) != nil {
+		// The reader ends the connection, after any last word that explains why.
+		time.AfterFunc(lastWordTime, func() { _ = s.socket.Close() })
+		s.broken = true
+	}
+	for _, f := range frames {
+		f.release()
+	}
+	clear(frames)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spare = frames[:0]
+	s.writing = len(s.queue) > 0
+	return s.writing
+}
+
+func (s *stream) write(frames []*frame, size int) error {
+	s.socket.expectWrite(min(size, gatherBytes))
+	room := gatherBytes
+	for _, f := range frames {
+		for rest := f.bytes; len(rest) > 0; {
+			n, err := s.tls.Write(rest[:min(len(rest), room)])
+			rest, room = rest[n:], room-n
+			if room == 0 && err == nil {
+				room, err = gatherBytes, s.socket.flush()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return s.socket.flush()
+}
+
+// shut refuses further frames and returns the socket, if there is one, for the
+// caller to close, and the frames for it to release. The caller holds mu.
+func (s *stream) shut() (net.Conn, []*frame) {
+	dropped := s.queue
+	s.closed, s.queue, s.queued = true, nil, 0
+	return s.socket.Conn, dropped
+}
