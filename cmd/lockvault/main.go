@@ -27,6 +27,9 @@ func (a *app) run(ctx context.Context, args []string) int {
 	root := a.rootCommand()
 	root.SetArgs(args)
 	command, err := root.ExecuteContextC(ctx)
+	if a.client != nil {
+		a.client.Close()
+	}
 	switch {
 	case err == nil:
 		return 0

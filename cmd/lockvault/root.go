@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
 )
 
 // app is what every command shares: the global flags and the standard streams.
@@ -16,6 +18,8 @@ type app struct {
 
 	stdin          io.Reader
 	stdout, stderr io.Writer
+
+	client *client.Client // once connect has made it
 
 	// started is set once a command's own code runs. Any error before that is wrong usage.
 	started bool

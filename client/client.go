@@ -1,0 +1,61 @@
+// Package client backs up to, restores from and manages a Lockvault cluster.
+//
+// A method that returns nil has done all that it says. Any other error has a Kind,
+// which says whether anything may have changed: test it with errors.Is or KindOf.
+// Failures of single nodes, and of a site where the other can answer, are not errors.
+package client
+
+import (
+	"github.com/lockvault/lockvault/internal/cache"
+	"github.com/lockvault/lockvault/internal/chunk"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/pki"
+	"github.com/lockvault/lockvault/internal/remote"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// Options adjust a Client. The zero value is right for most.
+type Options struct {
+	// Site names the only site to talk to. If it is empty, the client picks one and fails over.
+	Site string
+	// Cache replaces the folder under XDG_CACHE_HOME.
+	Cache Cache
+	// Network replaces TCP.
+	Network Network
+}
+
+// Client acts with one credential. It is safe for concurrent use, and cheap to
+// make: it connects only when it is first used.
+type Client struct {
+	config  *Config
+	pool    *wire.Pool
+	cluster *remote.Cluster
+	codec   *chunk.Codec
+	cache   Cache
+}
+
+// Open makes a client from a config file.
+func Open(configPath string, options Options) (*Client, error) {
+	loaded, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return New(loaded, options)
+}
+
+// New makes a client from a config, which many clients may share and none may change.
+func New(cfg *Config, options Options) (*Client, error) {
+	c := &Client{config: cfg, codec: chunk.NewCodec(cfg.DedupSecret), cache: options.Cache}
+	if c.cache == nil {
+		c.cache = cache.ForUser()
+	}
+	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: cfg.ClientTLS(), Identify: pki.Identify})
+	var err error
+	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close ends the client's connections, and fails any call that is still running.
+func (c *Client) Close() { c.pool.Close() }

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// config loads the file that --config or LOCKVAULT_CONFIG names.
+func (a *app) config() (*client.Config, error) {
+	path := cmp.Or(a.configPath, os.Getenv("LOCKVAULT_CONFIG"))
+	if path == "" {
+		return nil, vault.Errorf(vault.Invalid, "no config: give --config FILE or set LOCKVAULT_CONFIG")
+	}
+	return client.LoadConfig(path)
+}
+
+// connect returns the client that the global flags describe. It is closed when the command ends.
+func (a *app) connect() (*client.Client, error) {
+	if a.client != nil {
+		return a.client, nil
+	}
+	cfg, err := a.config()
+	if err != nil {
+		return nil, err
+	}
+	a.client, err = client.New(cfg, client.Options{Site: a.site})
+	return a.client, err
+}

@@ -1,0 +1,227 @@
+// Package fetch reads chunks from the cluster. Every chunk that it returns has been
+// decrypted and has hashed to its key, wherever it came from.
+package fetch
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/cache"
+	"github.com/lockvault/lockvault/internal/chunk"
+	"github.com/lockvault/lockvault/internal/remote"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+const (
+	// stripeBytes is the least that goes to the next gateway in turn, so that a
+	// small job never pays for a second connection.
+	stripeBytes = 256 << 10
+	maxLanes    = 8
+	// spareRest is how long a site that could not stand in for the other is left alone.
+	spareRest = 30 * time.Second
+)
+
+// Reader reads the chunks of one backup, or of an open upload's parent.
+// It is safe for concurrent use, and must not be copied once used.
+type Reader struct {
+	Route remote.Route
+	ID    vault.BackupID // of the backup or the upload
+	Codec *chunk.Codec
+	Cache cache.Cache // for tree chunks
+
+	Critical bool
+	Limit    *rate.Limiter // of bytes fetched; nil for none
+	// Enter, if set, runs before each call: a restore must be open at the site that it reads.
+	Enter func(ctx context.Context, s vault.Site, node wire.Caller) error
+
+	stripes     atomic.Uint32
+	spareFailed [vault.Sites]atomic.Pointer[time.Time] // when a site last could not stand in
+}
+
+// Batch holds chunks that have been fetched but not yet opened. One goroutine uses it.
+type Batch struct {
+	reader *Reader
+	refs   []vault.Ref // sorted, each once
+	sealed [][]byte    // empty where lost
+	from   []vault.Site
+}
+
+// Get fetches chunks in the order of their packs. The caller bounds their size.
+func (r *Reader) Get(ctx context.Context, pointers []vault.Pointer) (*Batch, error) {
+	refs, size := make([]vault.Ref, len(pointers)), uint64(0)
+	for i, p := range pointers {
+		refs[i] = p.Ref
+		size += uint64(p.Size)
+	}
+	slices.SortFunc(refs, vault.Ref.Compare)
+	var lane uint32
+	if size >= stripeBytes {
+		lane = (r.stripes.Add(1) - 1) % maxLanes
+	}
+	b, err := r.read(ctx, r.Route.Lane(int(lane)), slices.Compact(refs))
+	if err != nil {
+		return nil, err
+	}
+	var lost [vault.Sites][]int
+	for i, sealed := range b.sealed {
+		if len(sealed) == 0 {
+			lost[b.from[i]] = append(lost[b.from[i]], i)
+		}
+	}
+	for s, which := range lost {
+		if len(which) > 0 {
+			b.reread(ctx, vault.Site(s).Other(), which)
+		}
+	}
+	return b, context.Cause(ctx)
+}
+
+func (r *Reader) read(ctx context.Context, route remote.Route, refs []vault.Ref) (*Batch, error) {
+	b := &Batch{reader: r, refs: refs, sealed: make([][]byte, 0, len(refs)), from: make([]vault.Site, 0, len(refs))}
+	for len(b.sealed) < len(refs) {
+		rest := refs[len(b.sealed):]
+		rest = rest[:min(len(rest), api.MaxBatchChunks)]
+		request := &api.ReadRequest{Backup: r.ID[:], Refs: vault.AppendRefs(nil, rest), Critical: r.Critical}
+		var reply *api.ReadReply
+		var from vault.Site
+		err := route.Harmless().Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
+			if from = s; r.Enter != nil {
+				if err := r.Enter(ctx, s, node); err != nil {
+					return err
+				}
+			}
+			if reply, err = api.Read.Call(ctx, node, request); err != nil {
+				return err
+			}
+			return checkReply(reply, len(rest))
+		})
+		if err == nil {
+			err = r.pace(ctx, len(reply.Sealed))
+		}
+		if err != nil {
+			return nil, err
+		}
+		sealed := reply.Sealed
+		for _, length := range reply.Lengths {
+			b.sealed, b.from, sealed = append(b.sealed, sealed[:length:length]), append(b.from, from), sealed[length:]
+		}
+	}
+	return b, nil
+}
+
+func checkReply(reply *api.ReadReply, asked int) error {
+	var total uint64
+	for _, length := range reply.Lengths {
+		total += uint64(length)
+	}
+	if len(reply.Lengths) == 0 || len(reply.Lengths) > asked || total != uint64(len(reply.Sealed)) {
+		return vault.Errorf(vault.Unavailable, "read chunks: a node's reply is malformed")
+	}
+	return nil
+}
+
+func (r *Reader) pace(ctx context.Context, bytes int) error {
+	for r.Limit != nil && bytes > 0 {
+		step := min(bytes, r.Limit.Burst())
+		if err := r.Limit.WaitN(ctx, step); err != nil {
+			return err
+		}
+		bytes -= step
+	}
+	return nil
+}
+
+// reread replaces some chunks by a site's copies, as far as it can get them.
+func (b *Batch) reread(ctx context.Context, s vault.Site, which []int) {
+	r := b.reader
+	if failed := r.spareFailed[s].Load(); !r.Route.Reaches(s) || failed != nil && time.Since(*failed) < spareRest {
+		return
+	}
+	refs := make([]vault.Ref, len(which))
+	for i, at := range which {
+		refs[i] = b.refs[at]
+	}
+	spare, err := r.read(ctx, r.Route.At(s).Patient(remote.Patience), refs)
+	if err != nil {
+		r.spareFailed[s].Store(new(time.Now()))
+		return
+	}
+	for i, at := range which {
+		b.sealed[at], b.from[at] = spare.sealed[i], s
+	}
+}
+
+// Open appends the plain bytes of one of the batch's chunks to dst. It fails as
+// Damaged if no site within reach has a good copy.
+func (b *Batch) Open(ctx context.Context, dst []byte, p *vault.Pointer) ([]byte, error) {
+	plain, _, err := b.open(ctx, dst, p)
+	return plain, err
+}
+
+func (b *Batch) open(ctx context.Context, dst []byte, p *vault.Pointer) (plain, sealed []byte, err error) {
+	at, found := slices.BinarySearchFunc(b.refs, p.Ref, vault.Ref.Compare)
+	if !found {
+		panic("fetch: the chunk is not in this batch")
+	}
+	plain, ok := b.reader.verify(dst, p, b.sealed[at])
+	if !ok && len(b.sealed[at]) > 0 {
+		// Bytes that were spoiled on their way may be good a second time, even from the same site.
+		for _, s := range []vault.Site{b.from[at], b.from[at].Other()} {
+			b.reread(ctx, s, []int{at})
+			if plain, ok = b.reader.verify(dst, p, b.sealed[at]); ok {
+				break
+			}
+		}
+	}
+	if ok {
+		return plain, b.sealed[at], nil
+	}
+	if ctx.Err() != nil {
+		return dst, nil, context.Cause(ctx)
+	}
+	return dst, nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost or damaged", p.Ref.Slot, p.Ref.Pack)
+}
+
+func (r *Reader) verify(dst []byte, p *vault.Pointer, sealed []byte) ([]byte, bool) {
+	if len(sealed) == 0 {
+		return nil, false
+	}
+	plain, err := r.Codec.Open(dst, &p.Key, sealed)
+	return plain, err == nil && len(plain)-len(dst) == int(p.Size)
+}
+
+// Tree returns the plain bytes of tree chunks, through the cache. It is a tree.Fetch.
+func (r *Reader) Tree(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+	plains := make([][]byte, len(pointers))
+	var missing []vault.Pointer
+	for i := range pointers {
+		if plain, ok := r.verify(nil, &pointers[i], r.Cache.Get(pointers[i].Key.ID())); ok {
+			plains[i] = plain
+		} else {
+			missing = append(missing, pointers[i])
+		}
+	}
+	if len(missing) == 0 {
+		return plains, nil
+	}
+	b, err := r.Get(ctx, missing)
+	if err != nil {
+		return nil, err
+	}
+	for i := range pointers {
+		if plains[i] == nil {
+			var sealed []byte
+			if plains[i], sealed, err = b.open(ctx, nil, &pointers[i]); err != nil {
+				return nil, err
+			}
+			r.Cache.Put(pointers[i].Key.ID(), slices.Clone(sealed))
+		}
+	}
+	return plains, nil
+}

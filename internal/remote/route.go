@@ -1,0 +1,203 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+const (
+	// Patience outlasts an election, yet tells a person soon that the cluster is down.
+	Patience = 4 * time.Second
+	// busyPatience applies while the nodes answer that they are only busy.
+	busyPatience = time.Minute
+	// hedgeAfter is how long a silent node is waited for before others are dialled too.
+	hedgeAfter = 400 * time.Millisecond
+	// triesPerSite is how many failures in a row send a call to the other site.
+	triesPerSite = 2
+)
+
+// Route is a way to reach one cell. It is a wire.Caller that repeats a call on other
+// nodes, and at its other site if it has one, so calls must be idempotent.
+// While all goes well, the calls of one lane share one connection.
+type Route struct {
+	cluster  *Cluster
+	cell     vault.CellID
+	sites    []vault.Site
+	lane     int
+	patience time.Duration
+	harmless bool
+}
+
+// At returns a route to one site only.
+func (r Route) At(s vault.Site) Route {
+	r.sites = []vault.Site{s}
+	return r
+}
+
+// Prefer returns a route that tries a site first, unless it has failed lately.
+func (r Route) Prefer(s vault.Site) Route {
+	if len(r.sites) == vault.Sites {
+		r.sites = []vault.Site{s, s.Other()}
+	}
+	return r
+}
+
+// Reaches reports whether the route may use a site.
+func (r Route) Reaches(s vault.Site) bool { return slices.Contains(r.sites, s) }
+
+// Lane returns a route that starts n nodes further on, to stripe a large job.
+func (r Route) Lane(n int) Route {
+	r.lane = n
+	return r
+}
+
+// Patient returns a route that keeps trying for d after its first failure.
+func (r Route) Patient(d time.Duration) Route {
+	r.patience = d
+	return r
+}
+
+// Harmless returns a route for calls that change nothing that a user can see.
+// Where their outcome is unknown, they fail as Unavailable.
+func (r Route) Harmless() Route {
+	r.harmless = true
+	return r
+}
+
+// Call implements wire.Caller.
+func (r Route) Call(ctx context.Context, method string, request, reply wire.Message) error {
+	return r.Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, reply) })
+}
+
+// Do calls try with one node after another, until it succeeds or fails for good, or
+// patience runs out. If any try's outcome was unknown, so is that of giving up.
+func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) error) error {
+	var failures int
+	var failingSince time.Time
+	var givenUp error
+	var unknown bool
+	err := retry.For(ctx, max(busyPatience, r.patience), func() error {
+		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()))
+		if err == nil {
+			err = try(node.SiteID(), r.cluster.pool.At(node.Address, node.NodeID()))
+		}
+		if !vault.Transient(err) || vault.KindOf(err) == vault.Busy || ctx.Err() != nil {
+			failures = 0
+			return err
+		}
+		unknown = unknown || vault.KindOf(err) == vault.Unknown
+		if failures++; failures == 1 {
+			failingSince = time.Now()
+		} else if time.Since(failingSince) >= r.patience {
+			givenUp = err
+			return nil
+		}
+		r.recover(ctx, node, failures)
+		return err
+	})
+	if givenUp != nil {
+		err = givenUp
+	}
+	switch {
+	case err == nil:
+		return nil
+	case !r.harmless && (vault.KindOf(err) == vault.Unknown || unknown && (givenUp != nil || ctx.Err() != nil)):
+		return vault.Rekind(vault.Unknown, err)
+	case ctx.Err() != nil && vault.Transient(err):
+		return context.Cause(ctx)
+	case vault.KindOf(err) == vault.Unknown:
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}
+
+// recover makes the next try differ from the one that failed at node, or at connecting if node is nil.
+func (r Route) recover(ctx context.Context, node *site.Node, failures int) {
+	if node == nil {
+		if failures == 1 {
+			_ = r.cluster.askAround(ctx, r.candidates(r.cluster.Map())) // the next try reports what is wrong
+		}
+		return
+	}
+	r.cluster.shunNode(node)
+	if failures%triesPerSite == 0 {
+		r.cluster.shunSite(node.SiteID())
+	}
+}
+
+// candidates lists the nodes in the order to try them: two of the better site, then both sites by turns.
+func (r Route) candidates(m *site.Map) []*site.Node {
+	sites := r.cluster.rank(r.sites)
+	nodes := r.cluster.lineUp(m, sites[0], r.cell, r.lane)
+	if len(sites) == vault.Sites {
+		for i, other := range r.cluster.lineUp(m, sites[1], r.cell, r.lane) {
+			nodes = slices.Insert(nodes, min(triesPerSite+2*i, len(nodes)), other)
+		}
+	}
+	return nodes
+}
+
+// connect returns the first of the nodes to complete a connection. It dials the next
+// when one fails, and twice as many whenever all those being dialled stay silent.
+func (c *Cluster) connect(ctx context.Context, nodes []*site.Node) (*site.Node, error) {
+	if len(nodes) == 0 {
+		return nil, vault.Errorf(vault.Unavailable, "the cluster's map lists no node to ask")
+	}
+	if first := c.pool.At(nodes[0].Address, nodes[0].NodeID()); first.HeardWithin(shunFor) && !first.Down() {
+		return nodes[0], nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		index int
+		err   error
+	}
+	outcomes := make(chan outcome, len(nodes))
+	dialled := 0
+	dial := func(count int) {
+		for end := min(dialled+count, len(nodes)); dialled < end; dialled++ {
+			go func(i int) { outcomes <- outcome{i, c.pool.Connect(ctx, nodes[i].Address, nodes[i].NodeID())} }(dialled)
+		}
+	}
+	hedge := time.NewTicker(hedgeAfter)
+	defer hedge.Stop()
+	var failure error
+	dial(1)
+	for failed := 0; failed < len(nodes); {
+		select {
+		case <-hedge.C:
+			dial(dialled + 1)
+		case result := <-outcomes:
+			if result.err == nil {
+				c.passOver(nodes[:result.index], nodes[result.index])
+				return nodes[result.index], nil
+			}
+			if ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			}
+			// A refusal says more than silence does.
+			if failed++; failure == nil || vault.Transient(failure) && !vault.Transient(result.err) {
+				failure = result.err
+			}
+			dial(1)
+		}
+	}
+	return nil, fmt.Errorf("cannot reach the cluster: %w", failure)
+}
+
+// passOver remembers that the winner connected before the nodes that were ahead of it.
+func (c *Cluster) passOver(ahead []*site.Node, winner *site.Node) {
+	for _, node := range ahead {
+		c.shunNode(node)
+	}
+	if len(ahead) > 0 && ahead[0].Site != winner.Site {
+		c.shunSite(ahead[0].SiteID())
+	}
+}
