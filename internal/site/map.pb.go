@@ -318,8 +318,10 @@ type Settings struct {
 	CompactionDeadline int64 `protobuf:"varint,5,opt,name=compaction_deadline,json=compactionDeadline,proto3" json:"compaction_deadline,omitempty"`
 	// Cleanup starts a cycle by itself this often.
 	CleanupInterval int64 `protobuf:"varint,6,opt,name=cleanup_interval,json=cleanupInterval,proto3" json:"cleanup_interval,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The longest lock that a source may ask for without the compliance role.
+	MaxSourceLock int64 `protobuf:"varint,15,opt,name=max_source_lock,json=maxSourceLock,proto3" json:"max_source_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -394,6 +396,13 @@ func (x *Settings) GetCleanupInterval() int64 {
 	return 0
 }
 
+func (x *Settings) GetMaxSourceLock() int64 {
+	if x != nil {
+		return x.MaxSourceLock
+	}
+	return 0
+}
+
 var File_internal_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_site_map_proto_rawDesc = "" +
@@ -419,7 +428,7 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\x04cell\x18\x04 \x01(\rR\x04cell\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\"\xe2\x01\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\"\x8a\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -427,7 +436,8 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\x0eupload_timeout\x18\x03 \x01(\x03R\ruploadTimeout\x12\x19\n" +
 	"\bmax_lock\x18\x04 \x01(\x03R\amaxLock\x12/\n" +
 	"\x13compaction_deadline\x18\x05 \x01(\x03R\x12compactionDeadline\x12)\n" +
-	"\x10cleanup_interval\x18\x06 \x01(\x03R\x0fcleanupIntervalB.Z,github.com/lockvault/lockvault/internal/siteb\x06proto3"
+	"\x10cleanup_interval\x18\x06 \x01(\x03R\x0fcleanupInterval\x12&\n" +
+	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLockB.Z,github.com/lockvault/lockvault/internal/siteb\x06proto3"
 
 var (
 	file_internal_site_map_proto_rawDescOnce sync.Once

@@ -133,6 +133,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MaxLock = m.MaxLock
 	r.CompactionDeadline = m.CompactionDeadline
 	r.CleanupInterval = m.CleanupInterval
+	r.MaxSourceLock = m.MaxSourceLock
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -432,6 +433,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSourceLock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSourceLock))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.CleanupInterval != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CleanupInterval))
 		i--
@@ -591,6 +597,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.CleanupInterval != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CleanupInterval))
+	}
+	if m.MaxSourceLock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSourceLock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1374,6 +1383,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CleanupInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSourceLock", wireType)
+			}
+			m.MaxSourceLock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSourceLock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2191,6 +2219,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CleanupInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSourceLock", wireType)
+			}
+			m.MaxSourceLock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSourceLock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

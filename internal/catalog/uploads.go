@@ -1,0 +1,221 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// ID returns the upload's ID.
+func (u *Upload) ID() vault.BackupID { return vault.BackupID(u.Id) }
+
+func storedUpload(r kv.Reader, id vault.BackupID) *Upload {
+	return decode[Upload](r.Get(uploadTable.key().id(id)))
+}
+
+// GetUpload returns an open upload with its parent's key and manifest, or nil.
+func GetUpload(r kv.Reader, id vault.BackupID) *Upload {
+	u := storedUpload(r, id)
+	if len(u.GetParent()) > 0 {
+		if parent := liveBackup(r, vault.BackupID(u.Parent)); parent != nil {
+			u.ParentWraps, u.ParentManifest = parent.Wraps, parent.SealedManifest
+		}
+	}
+	return u
+}
+
+// Uploads yields the open uploads of both homes, without their parents' keys.
+func Uploads(r kv.Reader) iter.Seq[*Upload] {
+	return func(yield func(*Upload) bool) {
+		for _, raw := range kv.ScanPrefix(r, uploadTable.key()) {
+			if !yield(decode[Upload](slices.Clone(raw))) {
+				return
+			}
+		}
+	}
+}
+
+func (m *machine) putUpload(u *Upload) []byte {
+	raw := encode(u)
+	m.Set(uploadTable.key().id(u.ID()), raw)
+	return raw
+}
+
+// opened returns the stored upload if the ID is open, an error if it has ended, and neither if it is new.
+func (m *machine) opened(id vault.BackupID) ([]byte, error) {
+	if raw := m.Get(uploadTable.key().id(id)); raw != nil {
+		return raw, nil
+	}
+	if m.Get(backupTable.key().id(id)) != nil {
+		return nil, NoSuchUpload(id)
+	}
+	return nil, nil
+}
+
+func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
+	asked := c.GetUpload()
+	if err := CheckName("source", asked.GetSource()); err != nil {
+		return nil, err
+	}
+	if raw, err := m.opened(id); raw != nil || err != nil {
+		return raw, err
+	}
+	u := &Upload{Id: id[:], Source: asked.Source, Epoch: m.meta.epoch, Keep: asked.Keep, Lock: asked.Lock, Heard: m.meta.now()}
+	if newest := Newest(m, u.Source); newest != nil {
+		u.ParentFiles = newest.Files
+		if !c.NoParent && newest.canParent(u.Source) {
+			u.Parent = newest.Id
+		}
+	}
+	m.at.Emit(workEvent)
+	return m.putUpload(u), nil
+}
+
+func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
+	if raw, err := m.opened(id); raw != nil || err != nil {
+		return raw, err
+	}
+	u := &Upload{Id: id[:], Source: asked.GetSource(), Epoch: m.meta.epoch}
+	if len(asked.GetParent()) == idSize && GetBackup(m, vault.BackupID(asked.Parent)).canParent(u.Source) {
+		u.Parent = asked.Parent
+	}
+	return m.putUpload(u), nil
+}
+
+// canParent is R3's test.
+func (b *Backup) canParent(source string) bool {
+	return b != nil && b.Source == source && !b.Damaged && !b.Unconfirmed
+}
+
+func (m *machine) touch(id vault.BackupID) error {
+	u := storedUpload(m, id)
+	if u == nil {
+		return NoSuchUpload(id)
+	}
+	u.Heard = m.meta.now()
+	m.putUpload(u)
+	return nil
+}
+
+// checkpoint logs refs and takes the current epoch in one step (R12).
+func (m *machine) checkpoint(id vault.BackupID, c *Checkpoint) ([]byte, error) {
+	u := storedUpload(m, id)
+	switch {
+	case u == nil:
+		return nil, NoSuchUpload(id)
+	case c.GetNumber() == u.Checkpoints && c.GetRefs().GetNonce() == u.CheckpointNonce:
+		return encode(u), nil
+	case c.GetNumber() != u.Checkpoints+1:
+		return nil, StaleCheckpoint(id)
+	}
+	parts, err := m.gather(id, c.Refs)
+	if err != nil {
+		return nil, err
+	}
+	for i, part := range parts {
+		m.Set(checkpointTable.key().id(id).u32(c.Number).u32(uint32(i)), part)
+	}
+	m.dropStaged(u)
+	u.Checkpoints, u.CheckpointNonce, u.Epoch, u.Heard = c.Number, c.Refs.GetNonce(), m.meta.epoch, m.meta.now()
+	return m.putUpload(u), nil
+}
+
+// StaleCheckpoint is the error for a request that was made before an upload's latest checkpoint.
+func StaleCheckpoint(id vault.BackupID) error {
+	return vault.Errorf(vault.Busy, "upload %s has moved to another checkpoint", id)
+}
+
+// abort ends an upload at its home, and leaves an intent so that the twin follows (R7).
+func (m *machine) abort(id vault.BackupID, silence int64) error {
+	u := storedUpload(m, id)
+	if u == nil {
+		if silence == 0 && liveBackup(m, id) != nil {
+			return vault.Errorf(vault.Failed, "abort upload %s: it has been committed", id)
+		}
+		return nil
+	}
+	if Since(m, m.meta.now(), u.Heard) < time.Duration(silence) {
+		return nil
+	}
+	m.bury(id, u)
+	m.putIntent(id, &Intent{Action: Action_ABORT, Sequence: firstSequence})
+	return nil
+}
+
+// bury ends an ID that never became a backup. u may be nil.
+func (m *machine) bury(id vault.BackupID, u *Upload) {
+	m.closeUpload(id, u)
+	m.putBackup(id, &Backup{Sequence: firstSequence, Gone: &Tombstone{}})
+}
+
+// closeUpload lets go of all that an upload holds, its secrets included. u may be nil.
+func (m *machine) closeUpload(id vault.BackupID, u *Upload) {
+	m.at.Emit(id[:])
+	if u == nil {
+		return
+	}
+	m.Delete(uploadTable.key().id(id))
+	m.dropStaged(u)
+	if u.Checkpoints > 0 {
+		deletePrefix(m, checkpointTable.key().id(id))
+	}
+}
+
+func (m *machine) commit(id vault.BackupID, c *Commit) error {
+	u, b := storedUpload(m, id), c.GetBackup()
+	switch {
+	case u == nil && liveBackup(m, id) != nil:
+		return nil
+	case u == nil:
+		return NoSuchUpload(id)
+	case len(b.GetWraps()) != vault.Sites:
+		return malformed("commit")
+	case c.Checkpoints != u.Checkpoints:
+		return StaleCheckpoint(id)
+	}
+	if err := u.CheckEmpty(b.Files, c.AllowEmpty); err != nil {
+		return err
+	}
+	parts, err := m.gather(id, c.Refs)
+	if err != nil {
+		return err
+	}
+	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)
+	m.closeUpload(id, u)
+	m.add(id, b, parts)
+	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: firstSequence})
+	return nil
+}
+
+// CheckEmpty refuses a source that has turned empty, unless the caller says that this is right (R17).
+func (u *Upload) CheckEmpty(files uint64, allowed bool) error {
+	if files > 0 || u.ParentFiles == 0 || allowed {
+		return nil
+	}
+	return vault.Errorf(vault.Failed, "source %q has no files now, and its last backup has %d: if that is right, use --allow-empty",
+		u.Source, u.ParentFiles)
+}
+
+// Silent returns the commands that time out this home's uploads, and whether it has any open.
+func Silent(r kv.Reader, home vault.Site, timeout time.Duration) (aborts []*Command, open bool) {
+	now := Now(r)
+	var suspects []*Upload
+	for u := range Uploads(r) {
+		if u.ID().Home() != home {
+			continue
+		}
+		open = true
+		if now.RunTime-u.Heard.GetRunTime() >= int64(timeout) {
+			suspects = append(suspects, u)
+		}
+	}
+	for _, u := range suspects {
+		if Since(r, now, u.Heard) >= timeout {
+			aborts = append(aborts, &Command{Id: u.Id, Op: &Command_Abort{Abort: &Abort{Silence: int64(timeout)}}})
+		}
+	}
+	return aborts, open
+}
