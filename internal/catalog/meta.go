@@ -13,14 +13,15 @@ type meta struct {
 	order   uint64 // the highest of any backup
 	backups uint64
 	removed uint64
+	aborted uint64
 	ticks   uint64
 	runTime uint64
 	date    uint64 // the calendar as of the last tick; see Steady
 	doubt   uint64 // run time for which the voters' clocks have been far from date
 }
 
-func (m *meta) fields() [8]*uint64 {
-	return [...]*uint64{&m.epoch, &m.order, &m.backups, &m.removed, &m.ticks, &m.runTime, &m.date, &m.doubt}
+func (m *meta) fields() [9]*uint64 {
+	return [...]*uint64{&m.epoch, &m.order, &m.backups, &m.removed, &m.aborted, &m.ticks, &m.runTime, &m.date, &m.doubt}
 }
 
 func readMeta(r kv.Reader) (m meta) {
@@ -50,4 +51,10 @@ func (m *meta) encode() []byte {
 func Totals(r kv.Reader) (backups, removed uint64) {
 	m := readMeta(r)
 	return m.backups, m.removed
+}
+
+// Released grows whenever data may have become unreachable: a backup is removed, or an upload ends without one.
+func Released(r kv.Reader) uint64 {
+	m := readMeta(r)
+	return m.removed + m.aborted
 }

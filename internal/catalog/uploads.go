@@ -119,6 +119,7 @@ func (m *machine) checkpoint(id vault.BackupID, c *Checkpoint) ([]byte, error) {
 		m.Set(checkpointTable.key().id(id).u32(c.Number).u32(uint32(i)), part)
 	}
 	m.dropStaged(u)
+	m.at.Emit(workEvent) // cleanup may be waiting for the old epoch
 	u.Checkpoints, u.CheckpointNonce, u.Epoch, u.Heard = c.Number, c.Refs.GetNonce(), m.meta.epoch, m.meta.now()
 	return m.putUpload(u), nil
 }
@@ -149,6 +150,7 @@ func (m *machine) abort(id vault.BackupID, silence int64) error {
 func (m *machine) bury(id vault.BackupID, u *Upload) {
 	m.closeUpload(id, u)
 	m.putBackup(id, &Backup{Sequence: firstSequence, Gone: &Tombstone{}})
+	m.meta.aborted++
 }
 
 // closeUpload lets go of all that an upload holds, its secrets included. u may be nil.
