@@ -15,7 +15,8 @@ func (a *app) commands() []commandGroup {
 			// lock, hold, erase, policy
 		}},
 		{"Running a cluster:", []*cobra.Command{
-			// status, check, gc, node
+			a.gcCommand(),
+			// status, check, node
 		}},
 		{"Trying and measuring:", []*cobra.Command{
 			// demo, dev, bench

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// Reclaimed is what one site freed.
+type Reclaimed struct {
+	Site   string `json:"name"`
+	Chunks uint64 `json:"reclaimed_chunks"`
+}
+
+// GC expires the backups that are due, then takes every chunk that was unreachable
+// at the call off the disks of both sites. It waits for open uploads to move on or
+// time out. It needs every cell at both sites, and fails as Unavailable without them.
+func (c *Client) GC(ctx context.Context) ([]Reclaimed, error) {
+	reply, err := c.gc(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.ReclaimedChunks) != vault.Sites {
+		return nil, vault.Errorf(vault.Failed, "cleanup: the reply names %d sites", len(reply.ReclaimedChunks))
+	}
+	sites := make([]Reclaimed, vault.Sites)
+	for s, chunks := range reply.ReclaimedChunks {
+		sites[s] = Reclaimed{Site: c.cluster.Map().Sites[s].Name, Chunks: chunks}
+	}
+	return sites, nil
+}
+
+// StartGC starts the work of GC, and does not wait for it.
+func (c *Client) StartGC(ctx context.Context) error {
+	_, err := c.gc(ctx, false)
+	return err
+}
+
+func (c *Client) gc(ctx context.Context, wait bool) (*api.GCReply, error) {
+	return api.GC.Call(ctx, c.cluster.Anywhere(0).Harmless(), &api.GCRequest{Wait: wait})
+}
