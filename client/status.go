@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/health"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+type (
+	// Status is the health and space of both sites.
+	Status = health.Cluster
+	// SiteStatus sums up one site: its nodes, data, cleanup, traffic, CPU and memory.
+	SiteStatus = health.Site
+	// WrongClock is a node whose wall clock disagrees with most.
+	WrongClock = health.WrongClock
+)
+
+// statusPatience is short because status has other nodes to turn to.
+const statusPatience = 500 * time.Millisecond
+
+// Status asks every node how it is. Nodes or a site being down is a result, and no
+// error: it fails only if no node answers.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	return health.Ask(ctx, new(api.StatusRequest), c.statusRoutes()...)
+}
+
+// WaitHealthy returns once every node is up and caught up and all data is at full
+// redundancy. It fails as Unavailable if that takes longer than patience.
+func (c *Client) WaitHealthy(ctx context.Context, patience time.Duration) error {
+	return health.Wait(ctx, patience, func(s *Status) bool { return s != nil && s.Healthy }, c.statusRoutes()...)
+}
+
+// statusRoutes returns a way into each site that does not hang on any one cell.
+func (c *Client) statusRoutes() (sites []wire.Caller) {
+	last := vault.CellID(len(c.cluster.Map().Cells) - 1)
+	for _, s := range c.cluster.Sites() {
+		cells := []wire.Caller{c.cluster.Cell(s, last).Harmless().Patient(statusPatience)}
+		if last > 0 {
+			cells = append(cells, c.cluster.Cell(s, 0).Harmless().Patient(statusPatience))
+		}
+		sites = append(sites, wire.Failover(cells...))
+	}
+	return sites
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func (a *app) statusCommand() *cobra.Command {
+	var patience units.Duration
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show both sites' health and space",
+		Long: `Shows both sites' health and space. It answers, and exits 0, as long as any node does.
+
+With --wait-healthy it first waits until every node is up and caught up, the sites
+reach each other and all data is at full redundancy, and exits 5 if time runs out.`,
+		Args: cobra.NoArgs,
+		Example: `  lockvault status
+  lockvault status --wait-healthy 5m --json`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			c, err := a.connect()
+			if err != nil {
+				return err
+			}
+			var unhealthy error
+			if command.Flags().Changed("wait-healthy") {
+				unhealthy = c.WaitHealthy(command.Context(), time.Duration(patience))
+				if unhealthy != nil && !errors.Is(unhealthy, vault.Unavailable) {
+					return unhealthy
+				}
+			}
+			status, err := c.Status(command.Context())
+			if err != nil {
+				return err
+			}
+			if err := a.print(status, func(w io.Writer) { writeStatus(w, status) }); err != nil {
+				return err
+			}
+			return unhealthy
+		},
+	}
+	command.Flags().Var(&patience, "wait-healthy", "wait up to this long for the cluster to be healthy")
+	return command
+}
+
+func writeStatus(w io.Writer, status *client.Status) {
+	header, rows := []string{"SITE"}, [][]string{}
+	for _, site := range status.Sites {
+		header = append(header, site.Name)
+		for i, figure := range siteFigures(&site) {
+			if i == len(rows) {
+				rows = append(rows, []string{figure[0]})
+			}
+			if i > 0 && !site.Reachable {
+				figure[1] = "-"
+			}
+			rows[i] = append(rows[i], figure[1])
+		}
+	}
+	show.Table(w, header, rows)
+	switch {
+	case status.Healthy:
+		show.Printf(w, "\nHealthy: every node is up, and all data is at full redundancy at both sites.\n")
+	case status.Writable:
+		show.Printf(w, "\nDegraded: backups and restores go on.\n")
+	default:
+		show.Printf(w, "\nImpaired: backups may be refused.\n")
+	}
+	for _, problem := range status.Problems {
+		show.Printf(w, "  problem: %s\n", show.Line(problem))
+	}
+	for _, warning := range status.Warnings {
+		show.Printf(w, "  warning: %s\n", show.Line(warning))
+	}
+}
+
+// siteFigures returns a site's column, as pairs of a label and a value.
+func siteFigures(s *client.SiteStatus) [][2]string {
+	number := func(n uint64) string { return humanize.Comma(int64(n)) }
+	tolerated, cleanup, waiting := strconv.Itoa(s.FailuresTolerated)+" in any cell", "not yet", "none"
+	if s.FailuresTolerated < 0 {
+		tolerated = "some data is unreadable"
+	}
+	if s.CleanupCycle > 0 {
+		cleanup = fmt.Sprintf("%v ago (cycle %d)", s.CleanupAge, s.CleanupCycle)
+	}
+	if s.OldestDeadByteAge > 0 {
+		waiting = "for up to " + s.OldestDeadByteAge.String()
+	}
+	return [][2]string{
+		{"Nodes up", fmt.Sprintf("%d of %d", s.NodesUp, s.Nodes)},
+		{"More nodes it can lose", tolerated},
+		{"Packs to repair", number(s.DegradedPacks) + " of " + number(s.Packs)},
+		{"Backups", number(s.Backups)},
+		{"Backups running", number(s.OpenUploads)},
+		{"Chunks", number(s.Chunks)},
+		{"Duplicate chunks", number(s.DuplicateChunks)},
+		{"Size of chunks", show.Bytes(s.ChunkBytes)},
+		{"On disk", show.Bytes(s.DiskBytes)},
+		{"Free", show.Bytes(s.FreeBytes)},
+		{"Last cleanup", cleanup},
+		{"Dead bytes on disk", waiting},
+	}
+}

@@ -1,0 +1,21 @@
+package api
+
+import (
+	"time"
+
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// Status gathers every node's report. A source may not ask: one call wakes the whole cluster.
+var Status = wire.NewMethod[StatusRequest, StatusReply]("status.cluster", vault.AnyUser&^vault.RoleSource|vault.RoleNode)
+
+// Age moves the clocks in a cell's reports on by the time since they arrived.
+func (c *CellStatus) Age(arrived time.Time) {
+	waited := time.Since(arrived).Milliseconds()
+	for _, node := range c.Nodes {
+		if node.Report != nil {
+			node.Report.Clock += waited
+		}
+	}
+}

@@ -1,0 +1,54 @@
+//go:build unix
+
+package devnode
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// presenceFormat is a process ID and the serial of the orders in force in that process.
+const presenceFormat = "%10d %20d\n"
+
+func claimPresence(nodeDir string) (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(nodeDir, PresenceFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+		_ = file.Close()
+		return nil, fmt.Errorf("the node in %q is already running: %w", nodeDir, err)
+	}
+	return file, nil
+}
+
+// Look finds the process of the node in a folder. That process itself must not
+// call it: closing the file would drop its lock.
+func Look(nodeDir string) (Presence, error) {
+	file, err := os.Open(filepath.Join(nodeDir, PresenceFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Presence{}, nil
+	} else if err != nil {
+		return Presence{}, err
+	}
+	defer file.Close()
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if err := syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock); err != nil {
+		return Presence{}, fmt.Errorf("look for the node in %q: %w", nodeDir, err)
+	}
+	if lock.Type == syscall.F_UNLCK {
+		return Presence{}, nil
+	}
+	if lock.Pid <= 0 {
+		return Presence{}, fmt.Errorf("the node in %q runs in another container or on another machine", nodeDir)
+	}
+	var written Presence
+	if _, err := fmt.Fscan(file, &written.PID, &written.Serial); err == nil && written.PID == int(lock.Pid) {
+		return written, nil
+	}
+	return Presence{PID: int(lock.Pid)}, nil
+}

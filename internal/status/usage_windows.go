@@ -1,0 +1,11 @@
+package status
+
+import (
+	"io/fs"
+	"time"
+)
+
+// cpuTime is not measured on Windows, where only clients are supported.
+func cpuTime() time.Duration { return 0 }
+
+func heldBytes(info fs.FileInfo) uint64 { return uint64(info.Size()) }
