@@ -16,10 +16,12 @@ func (a *app) commands() []commandGroup {
 		}},
 		{"Running a cluster:", []*cobra.Command{
 			a.gcCommand(),
-			// status, check, node
+			a.statusCommand(),
+			// check, node
 		}},
 		{"Trying and measuring:", []*cobra.Command{
-			// demo, dev, bench
+			a.devCommand(),
+			// demo, bench
 		}},
 	}
 }
