@@ -1,0 +1,142 @@
+// Package keys keeps backup keys out of every log (R14).
+//
+// Each site wraps a backup's key under a secret of its own, whose six shards lie
+// in fixed slots on six nodes of the backup's cell. Four rebuild it and three
+// reveal nothing. A shard is destroyed exactly when the cell's log says that its
+// secret is closed.
+package keys
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/batch"
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// callTimeout bounds one batch, however its peers behave.
+const callTimeout = 10 * time.Second
+
+var (
+	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 20 * time.Millisecond}
+	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 5 * time.Millisecond}
+	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 10 * time.Millisecond}
+	diskLimits    = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18}
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
+	Master [32]byte
+}
+
+// Service is one node's part in keeping its cell's keys.
+type Service struct {
+	Config
+	slots *slotFile
+
+	diskWrites *batch.Batcher[[]Slot, struct{}]
+	writes     *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
+	rewrites   *batch.Batcher[namedKey, *catalog.Wrap]
+	reads      *batch.Batcher[wrapOf, Shards]
+	destroys   *batch.Batcher[wrapOf, error]
+
+	noticed    *idSet // their slots may not match the log
+	lacking    *idSet // this node has lost its shard
+	examineAll chan struct{}
+
+	ownRepairs, strandedKeys, worstMissing atomic.Int64 // for Report
+}
+
+type namedKey struct {
+	id     vault.BackupID
+	key    vault.BackupKey
+	secret uint64 // the name that the log has opened, or 0 for any
+}
+
+type wrapOf struct {
+	id   vault.BackupID
+	wrap *catalog.Wrap
+}
+
+// New opens the node's slots. Call Reconcile before the node answers anything.
+func New(config Config) (*Service, error) {
+	slots, err := openSlotFile(config.FS, config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{Config: config, slots: slots, noticed: newIDSet(), lacking: newIDSet(), examineAll: make(chan struct{}, 1)}
+	s.diskWrites = batch.New(diskLimits, s.storeSlots)
+	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))
+	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))
+	s.reads = batch.New(readLimits, bounded(s.collect))
+	s.destroys = batch.New(destroyLimits, bounded(s.destroyEverywhere))
+	s.register()
+	s.Log.Watch(rsm.Catalog, s.notice)
+	s.Log.Lead(s.watchMembers)
+	return s, nil
+}
+
+func bounded[In, Out any](run func(context.Context, []In) ([]Out, error)) func([]In) ([]Out, error) {
+	return func(ins []In) ([]Out, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		return run(ctx, ins)
+	}
+}
+
+// Close releases the slot file.
+func (s *Service) Close() error { return s.slots.file.Close() }
+
+// Writing is a key on its way to both sites.
+type Writing = batch.Ticket[namedKey, [vault.Sites]*catalog.Wrap]
+
+// Write starts to wrap the key under a fresh secret at each site. The upload must
+// be open at both.
+func (s *Service) Write(id vault.BackupID, key *vault.BackupKey) Writing {
+	return s.writes.Add(namedKey{id: id, key: *key}, 1)
+}
+
+// Read rebuilds a backup's key from this site's shards.
+func (s *Service) Read(ctx context.Context, id vault.BackupID, wrap *catalog.Wrap) (vault.BackupKey, error) {
+	shards, err := s.reads.Do(ctx, wrapOf{id, wrap}, 1)
+	if err != nil {
+		return vault.BackupKey{}, vault.Rekind(vault.Unavailable, err)
+	}
+	if found := shards.count(); found < vault.DataShards {
+		return vault.BackupKey{}, vault.Errorf(vault.Unavailable,
+			"key of backup %s: only %d of its %d shards can be read at this site", id, found, vault.TotalShards)
+	}
+	return Unwrap(&s.Master, id, shards, wrap.GetWrapped())
+}
+
+// Destroy wipes the backup's shards on every node of this cell that answers, and
+// fails unless that leaves at most two of the wrap's (R15). The log must already
+// hold the erasure.
+func (s *Service) Destroy(ctx context.Context, id vault.BackupID, wrap *catalog.Wrap) error {
+	outcome, err := s.destroys.Do(ctx, wrapOf{id, wrap}, 1)
+	if err != nil {
+		return err
+	}
+	return outcome
+}
+
+// Report adds the slots in use, and what awaits repair.
+func (s *Service) Report(report *api.NodeReport) {
+	report.KeySlots = uint64(s.slots.used())
+	s.reportRepairs(report)
+}

@@ -1,0 +1,265 @@
+package keys
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	slotFileName = "slots"
+	// The file grows by this many zeroed slots, so that most syncs change no metadata.
+	growSlots = 512
+	noSlot    = math.MaxUint32
+)
+
+var freeSlot [SlotSize]byte
+
+// slotFile is a node's key shards, in fixed slots that are overwritten in place
+// (R14). The file is never copied, shrunk or renamed: that could leave old bytes behind.
+type slotFile struct {
+	file    vfs.File
+	writing sync.Mutex // held from choosing slots until they are synced
+
+	mu    sync.RWMutex
+	first map[vault.BackupID]uint32 // heads a list of the backup's slots
+	links []slotLink                // one for each slot in the file
+	free  []uint32                  // taken from the end
+}
+
+type slotLink struct {
+	secret uint64
+	next   uint32
+}
+
+// secretName names one secret of one backup. With secret 0, it names all of them.
+type secretName struct {
+	backup vault.BackupID
+	secret uint64
+}
+
+func openSlotFile(fs vfs.FS, dir string) (*slotFile, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := fs.OpenReadWrite(fs.PathJoin(dir, slotFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	f := &slotFile{file: file}
+	if err := errors.Join(syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)), f.load()); err != nil {
+		return nil, errors.Join(fmt.Errorf("open key slots in %s: %w", dir, err), file.Close())
+	}
+	return f, nil
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// load reads every slot anew. It wipes rotted ones, which may still hold most of a shard.
+func (f *slotFile) load() error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	loaded := slotFile{first: map[vault.BackupID]uint32{}}
+	reader := bufio.NewReaderSize(io.NewSectionReader(f.file, 0, math.MaxInt64), growSlots*SlotSize)
+	for at := uint32(0); ; at++ {
+		var raw [SlotSize]byte
+		if n, err := io.ReadFull(reader, raw[:]); n == 0 && errors.Is(err, io.EOF) {
+			break
+		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		loaded.links = append(loaded.links, slotLink{})
+		slot, err := ParseSlot(raw[:])
+		switch {
+		case err == nil:
+			loaded.link(&slot, at)
+			continue
+		case !errors.Is(err, vault.Damaged):
+			return err
+		case raw != freeSlot:
+			if err := f.writeAt(make([]byte, SlotSize), at); err != nil {
+				return err
+			}
+		}
+		loaded.free = append(loaded.free, at)
+	}
+	slices.Reverse(loaded.free)
+	f.mu.Lock()
+	f.first, f.links, f.free = loaded.first, loaded.links, loaded.free
+	f.mu.Unlock()
+	// A wipe by a process that died before its sync must not be taken as done.
+	return f.file.SyncData()
+}
+
+func (f *slotFile) link(slot *Slot, at uint32) {
+	f.links[at] = slotLink{secret: slot.Secret, next: f.head(slot.Backup)}
+	f.first[slot.Backup] = at
+}
+
+func (f *slotFile) head(id vault.BackupID) uint32 {
+	if at, ok := f.first[id]; ok {
+		return at
+	}
+	return noSlot
+}
+
+// find returns the slots that hold the name. The caller holds either lock.
+func (f *slotFile) find(name secretName) (found []uint32) {
+	for at := f.head(name.backup); at != noSlot; at = f.links[at].next {
+		if name.secret == 0 || name.secret == f.links[at].secret {
+			found = append(found, at)
+		}
+	}
+	return found
+}
+
+func (f *slotFile) unlink(name secretName) {
+	head := uint32(noSlot)
+	for at := f.head(name.backup); at != noSlot; {
+		link := f.links[at]
+		if name.secret == 0 || name.secret == link.secret {
+			f.free = append(f.free, at)
+		} else {
+			f.links[at].next, head = head, at
+		}
+		at = link.next
+	}
+	if head == noSlot {
+		delete(f.first, name.backup)
+	} else {
+		f.first[name.backup] = head
+	}
+}
+
+func (f *slotFile) writeAt(raw []byte, at uint32) error {
+	_, err := f.file.WriteAt(raw, int64(at)*SlotSize)
+	return err
+}
+
+// destroy wipes the named secrets' slots, durably. It needs no free space.
+func (f *slotFile) destroy(names []secretName) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	wiped := false
+	for _, name := range names {
+		for _, at := range f.find(name) {
+			if err := f.writeAt(make([]byte, SlotSize), at); err != nil {
+				return err
+			}
+			wiped = true
+		}
+	}
+	if !wiped {
+		return nil
+	}
+	if err := f.file.SyncData(); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, name := range names {
+		f.unlink(name)
+	}
+	return nil
+}
+
+// store writes the shards, durably.
+func (f *slotFile) store(slots []Slot) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	if err := f.reserve(len(slots)); err != nil {
+		return err
+	}
+	// Slots are linked before they are written, so that those of a failed write are wiped too.
+	f.mu.Lock()
+	places := slices.Clone(f.free[len(f.free)-len(slots):])
+	f.free = f.free[:len(f.free)-len(slots)]
+	slices.Sort(places)
+	for i := range slots {
+		f.link(&slots[i], places[i])
+	}
+	f.mu.Unlock()
+
+	run := make([]byte, 0, len(slots)*SlotSize)
+	for i := range slots {
+		run = slots[i].append(run)
+		if i+1 == len(slots) || places[i+1] != places[i]+1 {
+			if err := f.writeAt(run, places[i]+1-uint32(len(run)/SlotSize)); err != nil {
+				return err
+			}
+			run = run[:0]
+		}
+	}
+	return f.file.SyncData()
+}
+
+// reserve grows the file until count slots are free.
+func (f *slotFile) reserve(count int) error {
+	for len(f.free) < count {
+		end := uint32(len(f.links))
+		if err := f.writeAt(make([]byte, growSlots*SlotSize), end); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		f.links = append(f.links, make([]slotLink, growSlots)...)
+		for at := end + growSlots; at > end; at-- {
+			f.free = append(f.free, at-1)
+		}
+		f.mu.Unlock()
+	}
+	return nil
+}
+
+// read appends the stored form of the secret's slot to dst, if it is whole.
+func (f *slotFile) read(dst []byte, name secretName) (_ []byte, ok bool) {
+	f.mu.RLock()
+	found := f.find(name)
+	f.mu.RUnlock()
+	var raw [SlotSize]byte
+	for _, at := range found {
+		if _, err := f.file.ReadAt(raw[:], int64(at)*SlotSize); err != nil {
+			continue
+		}
+		if slot, err := ParseSlot(raw[:]); err == nil && (secretName{slot.Backup, slot.Secret}) == name {
+			return append(dst, raw[:]...), true
+		}
+	}
+	return dst, false
+}
+
+// secrets returns the backup's secrets of which this node holds a shard.
+func (f *slotFile) secrets(id vault.BackupID) (secrets []uint64) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for at := f.head(id); at != noSlot; at = f.links[at].next {
+		secrets = append(secrets, f.links[at].secret)
+	}
+	return secrets
+}
+
+func (f *slotFile) backups() []vault.BackupID {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return slices.Collect(maps.Keys(f.first))
+}
+
+func (f *slotFile) used() int {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return len(f.links) - len(f.free)
+}

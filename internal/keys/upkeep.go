@@ -1,0 +1,176 @@
+package keys
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// examinePause lets notices gather, so that a backup is mostly examined once.
+	examinePause = 250 * time.Millisecond
+	// examineShare is how many backups one View examines.
+	examineShare = 128
+	// maxNoticed bounds the notices; past it, everything is examined.
+	maxNoticed = 1 << 18
+	scrubEvery = time.Hour
+)
+
+// idSet is a set of backups that wakes one worker when it gains a member.
+type idSet struct {
+	mu   sync.Mutex
+	ids  map[vault.BackupID]struct{}
+	wake chan struct{}
+}
+
+func newIDSet() *idSet {
+	return &idSet{ids: map[vault.BackupID]struct{}{}, wake: make(chan struct{}, 1)}
+}
+
+// add returns the new size.
+func (s *idSet) add(ids ...vault.BackupID) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		s.ids[id] = struct{}{}
+	}
+	if len(ids) > 0 {
+		signal(s.wake)
+	}
+	return len(s.ids)
+}
+
+func (s *idSet) take() []vault.BackupID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ids := slices.Collect(maps.Keys(s.ids))
+	s.ids = map[vault.BackupID]struct{}{}
+	return ids
+}
+
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// notice takes a catalog event: the ID of a backup whose slots may no longer match the log.
+func (s *Service) notice(event []byte) {
+	if event == nil || len(event) == idSize && s.noticed.add(vault.BackupID(event)) > maxNoticed {
+		s.noticed.take()
+		signal(s.examineAll)
+	}
+}
+
+// Run keeps this node's slots in step with the log until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
+	repairs.Go(func() { s.repairOwn(ctx) })
+	scrub := time.NewTicker(scrubEvery)
+	defer scrub.Stop()
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.noticed.wake:
+			retry.Sleep(ctx, examinePause)
+			ids := s.noticed.take()
+			if err = s.examine(ctx, ids); err != nil {
+				s.noticed.add(ids...)
+			}
+		case <-scrub.C:
+			signal(s.examineAll)
+		case <-s.examineAll:
+			if err = s.Reconcile(ctx); err != nil {
+				signal(s.examineAll)
+			}
+		}
+		if err != nil && retry.Sleep(ctx, time.Second) {
+			s.Logger.Warn("key slots could not be checked", "error", err)
+		}
+	}
+}
+
+// Reconcile reads every slot, destroys those whose secret has closed (R16), and
+// queues for repair each key of which this node should hold a shard and does not.
+func (s *Service) Reconcile(ctx context.Context) error {
+	if err := s.slots.load(); err != nil {
+		return err
+	}
+	ids := s.slots.backups()
+	state, release := s.Log.Snapshot()
+	for b := range catalog.Backups(state) {
+		if s.lacks(b) {
+			ids = append(ids, b.ID())
+		}
+	}
+	release()
+	return s.examine(ctx, ids)
+}
+
+// examine compares the backups' slots with the log. This replica may lag behind
+// the opening of a secret, so one that looks closed is judged after a Barrier.
+func (s *Service) examine(ctx context.Context, ids []vault.BackupID) error {
+	var suspects []secretName
+	var lacking []vault.BackupID
+	slices.SortFunc(ids, func(a, b vault.BackupID) int { return slices.Compare(a[:], b[:]) })
+	for some := range slices.Chunk(ids, examineShare) {
+		s.Log.View(func(state kv.Reader) {
+			for _, id := range some {
+				b := catalog.GetBackup(state, id)
+				if b != nil && s.lacks(b) {
+					lacking = append(lacking, id)
+				}
+				for _, secret := range s.slots.secrets(id) {
+					if name := (secretName{id, secret}); secret != s.wrapIn(b).GetSecret() && !s.isOpen(state, name) {
+						suspects = append(suspects, name)
+					}
+				}
+			}
+		})
+	}
+	s.lacking.add(lacking...)
+	if len(suspects) == 0 {
+		return nil
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	state, release := s.Log.Snapshot()
+	closed := slices.DeleteFunc(suspects, func(name secretName) bool { return s.isOpen(state, name) })
+	release()
+	return s.slots.destroy(closed)
+}
+
+func (s *Service) isOpen(state kv.Reader, name secretName) bool {
+	return catalog.SecretOpen(state, s.Peers.Self().SiteID(), name.backup, name.secret)
+}
+
+// wrapIn returns this site's wrap of a backup, which may be nil.
+func (s *Service) wrapIn(b *catalog.Backup) *catalog.Wrap {
+	if at := int(s.Peers.Self().SiteID()); at < len(b.GetWraps()) {
+		return b.Wraps[at]
+	}
+	return nil
+}
+
+// lacks reports whether this node should hold a shard of the backup's key, and does not.
+func (s *Service) lacks(b *catalog.Backup) bool {
+	wrap := s.wrapIn(b)
+	return slices.Contains(wrap.GetNodes(), s.Peers.Self().Id) && !slices.Contains(s.slots.secrets(b.ID()), wrap.Secret)
+}
+
+func (s *Service) backup(id vault.BackupID) (b *catalog.Backup) {
+	s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) })
+	return b
+}
