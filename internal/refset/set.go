@@ -55,6 +55,13 @@ func (s Set) Subtract(o Set) {
 	}
 }
 
+// Without returns a new set of the refs that are not in o.
+func (s Set) Without(o Set) Set {
+	rest := s.Clone()
+	rest.Subtract(o)
+	return rest
+}
+
 // Clone returns an independent copy, which is never nil.
 func (s Set) Clone() Set {
 	c := make(Set, len(s))
