@@ -31,10 +31,6 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
-    errcheck:
-      exclude-functions:
-        - (*github.com/gofrs/flock.Flock).Unlock
-        - (*os.Process).Release
     errorlint:
       errorf: false # %v is how an error's kind is replaced: see vault.Errorf
     gocritic:

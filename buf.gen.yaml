@@ -1,9 +1,10 @@
 version: v2
+# The plugins run at the versions in go.mod.
 plugins:
-  - local: protoc-gen-go
+  - local: [go, tool, protoc-gen-go]
     out: .
     opt: paths=source_relative
-  - local: protoc-gen-go-vtproto
+  - local: [go, tool, protoc-gen-go-vtproto]
     out: .
     opt:
       - paths=source_relative

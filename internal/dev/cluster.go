@@ -32,7 +32,7 @@ const (
 	dataDir  = "data"
 )
 
-// All, as a target, means every node.
+// All is the target that means every node.
 const All = "all"
 
 // pollInterval is the pause between looks at a lock or a process.

@@ -103,7 +103,7 @@ func (c *Cluster) signal(nodes []*site.Node, signals ...os.Signal) error {
 			return err
 		}
 		if process != nil {
-			defer process.Release()
+			defer func() { _ = process.Release() }()
 			processes = append(processes, process)
 		}
 	}

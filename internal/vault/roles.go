@@ -16,7 +16,7 @@ const (
 	AnyUser = RoleSource | RoleRestore | RoleCompliance | RoleAuditor | RoleAdmin
 )
 
-// AnySource, as Identity.Source, lets RoleSource act for every source.
+// AnySource is the Identity.Source that lets RoleSource act for every source.
 const AnySource = "*"
 
 // Identity is what a verified certificate says about a caller.
