@@ -24,7 +24,7 @@ var (
 // WakesLeader reports whether an event means work for the leader.
 func WakesLeader(event []byte) bool { return len(event) <= 1 }
 
-// StartsTimer reports whether an event means that a short countdown is waiting for its first tick.
+// StartsTimer reports whether an event means that a short countdown has begun, or that an expiry is near.
 func StartsTimer(event []byte) bool { return len(event) == 1 && event[0] == timerEvent[0] }
 
 // Encode returns the bytes to propose.

@@ -91,7 +91,7 @@ func (m *machine) putBackup(id vault.BackupID, b *Backup) { m.Set(backupTable.ke
 // add files a new backup. It takes from asked only what both sites share.
 func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	b := asked.shared()
-	b.Id, b.Sequence, b.Keep, b.Lock = id[:], firstSequence, m.started(b.Keep), m.started(b.Lock)
+	b.Id, b.Sequence, b.Keep, b.Lock = id[:], FirstSequence, m.started(b.Keep), m.started(b.Lock)
 	m.fileRoot(b, refs)
 	m.putBackup(id, b)
 	m.schedule(b)

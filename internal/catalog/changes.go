@@ -8,8 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// firstSequence numbers the intent that ends an upload, by commit or by abort.
-const firstSequence = 1
+// FirstSequence numbers the intent that ends an upload, by commit or by abort.
+const FirstSequence = 1
 
 // GetIntent returns the backup's outstanding intent at its home, or nil.
 func GetIntent(r kv.Reader, id vault.BackupID) *Intent {
@@ -113,7 +113,7 @@ func (m *machine) decide(id vault.BackupID, c *Decide) (*Decision, error) {
 
 // accept commits at the twin, which never refuses, but waits for the whole refset (R5).
 func (m *machine) accept(id vault.BackupID, c *Decide) error {
-	if len(c.Backup.GetWraps()) != vault.Sites || c.Intent.Sequence != firstSequence {
+	if len(c.Backup.GetWraps()) != vault.Sites || c.Intent.Sequence != FirstSequence {
 		return malformed("commit")
 	}
 	parts, err := m.gather(id, c.Refs)
@@ -133,7 +133,7 @@ func (m *machine) settle(id vault.BackupID, decision *Decision) {
 	}
 	m.Delete(intentTable.key().id(id))
 	// A cancelled request has not ended: its driver may try again, or refuse it.
-	if in.Sequence == firstSequence || decision.Refusal.GetCancelled() {
+	if in.Sequence == FirstSequence || decision.Refusal.GetCancelled() {
 		return
 	}
 	b := liveBackup(m, id)

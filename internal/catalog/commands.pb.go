@@ -1279,7 +1279,7 @@ type Tick struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// How many ticks came before it.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// Monotonic time since the leader saw the previous tick applied.
+	// Monotonic time since the leader measured the previous tick.
 	Elapsed int64 `protobuf:"varint,3,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
 	// The voters' median clock, or 0 if unknown.
 	Date          int64 `protobuf:"varint,4,opt,name=date,proto3" json:"date,omitempty"`

@@ -12,13 +12,17 @@ func (m *machine) expires(b *Backup) bool {
 	return b.Keep != nil && len(b.Holds) == 0 && b.ID().Home() == m.at.Site
 }
 
-func (b *Backup) dueKey() key {
-	return dueTable.key().u64(uint64(max(b.Keep.earliestEnd(), b.Lock.earliestEnd()))).id(b.ID())
-}
+func (b *Backup) earliestExpiry() int64 { return max(b.Keep.earliestEnd(), b.Lock.earliestEnd()) }
+
+func (b *Backup) dueKey() key { return dueTable.key().u64(uint64(b.earliestExpiry())).id(b.ID()) }
 
 func (m *machine) schedule(b *Backup) {
-	if m.expires(b) {
-		m.Set(b.dueKey(), number(uint64(max(b.Keep.Until, b.Lock.GetUntil()))))
+	if !m.expires(b) {
+		return
+	}
+	m.Set(b.dueKey(), number(uint64(max(b.Keep.Until, b.Lock.GetUntil()))))
+	if b.earliestExpiry()-int64(m.meta.runTime) < int64(shortCountdown) {
+		m.at.Emit(timerEvent)
 	}
 }
 

@@ -22,7 +22,7 @@ func ToDecide(r kv.Reader, id vault.BackupID, sequence uint64, cancel bool) (com
 	if in.Action == Action_COMMIT {
 		b := liveBackup(r, id)
 		decide.Backup = b.shared()
-		commands, decide.Refs = Staged(id, 0, b.rootParts(r))
+		commands, decide.Refs = Staged(id, 0, b.EncodedRefs(r))
 		if len(commands) > 0 {
 			// Parts are staged under an open upload, which a rebuilt twin would lack.
 			commands = append([]*Command{ToJoin(&Upload{Id: b.Id, Source: b.Source})}, commands...)

@@ -36,7 +36,8 @@ func (b *Backup) rootKey(part uint32) key {
 	return rootTable.key().u32(b.Generation).u64(b.RootIndex).id(b.ID()).u32(part)
 }
 
-func (b *Backup) rootParts(r kv.Reader) [][]byte {
+// EncodedRefs returns the parts of the backup's refset.
+func (b *Backup) EncodedRefs(r kv.Reader) [][]byte {
 	parts := make([][]byte, b.RootParts)
 	for i := range parts {
 		parts[i] = r.Get(b.rootKey(uint32(i)))
@@ -52,7 +53,7 @@ func (m *machine) fileRoot(b *Backup, parts [][]byte) {
 }
 
 func (m *machine) unfileRoot(b *Backup) [][]byte {
-	parts := b.rootParts(m)
+	parts := b.EncodedRefs(m)
 	for i := range b.RootParts {
 		m.Delete(b.rootKey(i))
 	}
@@ -120,28 +121,33 @@ func pinnedParents(r kv.Reader) map[vault.BackupID]bool {
 }
 
 // Refs returns a backup's refset.
-func Refs(r kv.Reader, b *Backup) (refset.Set, error) { return union(b.rootParts(r)) }
+func Refs(r kv.Reader, b *Backup) (refset.Set, error) { return Union(b.EncodedRefs(r)) }
 
-// Pinned returns the refsets of an upload's parent and of its checkpoints.
-func Pinned(r kv.Reader, id vault.BackupID) (parent, checkpoints refset.Set, err error) {
+// Pins are the encoded refsets that an upload keeps from cleanup.
+type Pins struct{ Parent, Checkpoints [][]byte }
+
+// Pinned returns what an open upload pins, or nil if it is not open.
+func Pinned(r kv.Reader, id vault.BackupID) *Pins {
 	u := storedUpload(r, id)
 	if u == nil {
-		return nil, nil, NoSuchUpload(id)
+		return nil
 	}
+	pins := new(Pins)
 	if len(u.Parent) > 0 {
 		if b := liveBackup(r, vault.BackupID(u.Parent)); b != nil {
-			parent, err = Refs(r, b)
+			pins.Parent = b.EncodedRefs(r)
 		} else {
-			parent, err = union(values(r, retiredTable.key().id(vault.BackupID(u.Parent))))
+			pins.Parent = values(r, retiredTable.key().id(vault.BackupID(u.Parent)))
 		}
 	}
-	if err == nil && u.Checkpoints > 0 {
-		checkpoints, err = union(values(r, checkpointTable.key().id(id)))
+	if u.Checkpoints > 0 {
+		pins.Checkpoints = values(r, checkpointTable.key().id(id))
 	}
-	return parent, checkpoints, err
+	return pins
 }
 
-func union(parts [][]byte) (refset.Set, error) {
+// Union decodes and joins the parts of a refset.
+func Union(parts [][]byte) (refset.Set, error) {
 	all := refset.Set{}
 	for _, part := range parts {
 		if err := all.MergeEncoded(part); err != nil {

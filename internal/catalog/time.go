@@ -12,8 +12,10 @@ import (
 const (
 	// MaxTick is the most run time that one tick adds.
 	MaxTick = time.Minute
-	// keptTicks is how many ticks are remembered. A countdown that is older runs MaxTick longer.
-	keptTicks = 1024
+	// TicksToStart is how many ticks pass before a new countdown runs.
+	TicksToStart = 2
+	// keptTicks is how many ticks are remembered. An older countdown assumes that those two were the longest.
+	keptTicks = 4096
 	// shortCountdown is the length below which a countdown asks for its first tick at once.
 	shortCountdown = time.Hour
 
@@ -78,14 +80,15 @@ func AgreedDate(a, b int64) int64 {
 	return max(a, b)
 }
 
-// Since returns run time that has certainly passed after start. The first tick
-// after start also covers time before it, so counting begins where that tick ends.
+// Since returns run time that has certainly passed after start. The first tick after
+// start may have been measured before it, and the second covers the time since that
+// measurement. So counting begins where the second ends.
 func Since(r kv.Reader, now, start *Moment) time.Duration {
-	first := start.GetTicks() + 1
+	first := start.GetTicks() + TicksToStart
 	if now.Ticks < first {
 		return 0
 	}
-	began := start.GetRunTime() + int64(MaxTick)
+	began := start.GetRunTime() + TicksToStart*int64(MaxTick)
 	if raw := r.Get(tickKey(first)); numberIn(raw) == first {
 		began = int64(numberIn(raw[8:]))
 	}

@@ -142,14 +142,14 @@ func (m *machine) abort(id vault.BackupID, silence int64) error {
 		return nil
 	}
 	m.bury(id, u)
-	m.putIntent(id, &Intent{Action: Action_ABORT, Sequence: firstSequence})
+	m.putIntent(id, &Intent{Action: Action_ABORT, Sequence: FirstSequence})
 	return nil
 }
 
 // bury ends an ID that never became a backup. u may be nil.
 func (m *machine) bury(id vault.BackupID, u *Upload) {
 	m.closeUpload(id, u)
-	m.putBackup(id, &Backup{Sequence: firstSequence, Gone: &Tombstone{}})
+	m.putBackup(id, &Backup{Sequence: FirstSequence, Gone: &Tombstone{}})
 	m.meta.aborted++
 }
 
@@ -188,7 +188,7 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)
 	m.closeUpload(id, u)
 	m.add(id, b, parts)
-	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: firstSequence})
+	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})
 	return nil
 }
 

@@ -161,3 +161,20 @@ func decodePEMPair(text []byte, secondKind string) (first, second []byte, err er
 	}
 	return a.Bytes, b.Bytes, nil
 }
+
+// Node returns the identity and the key in a certificate of one of this cluster's nodes.
+func (t *Trust) Node(der []byte) (*vault.Identity, ed25519.PublicKey, error) {
+	cert, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, nil, fmt.Errorf("certificate: %w", err)
+	}
+	key, ok := cert.PublicKey.(ed25519.PublicKey)
+	if !ok || cert.CheckSignatureFrom(t.root) != nil {
+		return nil, nil, errors.New("this cluster's root authority did not sign the certificate")
+	}
+	id, err := Identify(cert)
+	if err == nil && !id.Has(vault.RoleNode) {
+		err = errors.New("the certificate is not a node's")
+	}
+	return id, key, err
+}

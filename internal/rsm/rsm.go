@@ -62,6 +62,8 @@ type Log interface {
 	WaitApplied(ctx context.Context, index uint64) error
 	// Leader returns who this node believes to lead, or 0, and the term.
 	Leader() (vault.NodeID, uint64)
+	// Voters returns the cell's voters as this node has applied them. Callers must not change it.
+	Voters() []vault.NodeID
 	// Lead runs job each time this node leads and has applied all earlier terms.
 	// ctx ends with the leadership, but a deposed leader may not know it yet.
 	Lead(job func(ctx context.Context, term uint64))

@@ -15,6 +15,7 @@ type sharedLog struct {
 	site     vault.Site
 	cell     vault.CellID
 	leader   vault.NodeID
+	voters   []vault.NodeID
 
 	mu       sync.RWMutex
 	store    kv.Mem
@@ -70,6 +71,7 @@ func (l *sharedLog) Watch(machine rsm.Machine, see func([]byte)) {
 
 func (l *sharedLog) Barrier(context.Context) error             { return nil }
 func (l *sharedLog) WaitApplied(context.Context, uint64) error { return nil }
+func (l *sharedLog) Voters() []vault.NodeID                    { return l.voters }
 func (l *sharedLog) Leader() (vault.NodeID, uint64)            { return l.leader, 1 }
 
 func (r *replica) Lead(job func(context.Context, uint64)) {

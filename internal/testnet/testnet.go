@@ -14,6 +14,8 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
+const maxVoters = 5
+
 // Net is two sites of cells.
 type Net struct {
 	Map   *site.Map
@@ -43,6 +45,9 @@ func New(ctx context.Context, cells, nodesPerCell int, machines map[rsm.Machine]
 			for range nodesPerCell {
 				id := uint32(len(net.Nodes) + 1)
 				self := &site.Node{Id: id, Name: fmt.Sprint("node-", id), Site: uint32(s), Cell: uint32(cell)}
+				if len(shared.voters) < maxVoters {
+					shared.voters = append(shared.voters, self.NodeID())
+				}
 				net.Map.Nodes = append(net.Map.Nodes, self)
 				net.Nodes = append(net.Nodes, &Node{net: net, self: self, Log: &replica{shared, ctx, self.NodeID()}})
 			}

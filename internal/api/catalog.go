@@ -1,0 +1,20 @@
+package api
+
+import (
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// MaxListPage is the most backups in one ListReply.
+const MaxListPage = 2000
+
+// List shows a source only its own backups.
+var List = wire.NewMethod[ListRequest, ListReply]("backup.list", vault.AnyUser)
+
+// The calls that change a backup, at both sites.
+var (
+	Lock      = wire.NewMethod[ChangeRequest, ChangeReply]("backup.lock", vault.RoleCompliance)
+	PlaceHold = wire.NewMethod[ChangeRequest, ChangeReply]("backup.hold", vault.RoleCompliance)
+	Release   = wire.NewMethod[ChangeRequest, ChangeReply]("backup.release", vault.RoleCompliance)
+	Erase     = wire.NewMethod[ChangeRequest, ChangeReply]("backup.erase", vault.RoleCompliance)
+)

@@ -1,0 +1,106 @@
+package twin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// expiredBy stands for the requester in the audit trail.
+	expiredBy = "retention"
+	// dateRecheck is how often backups that wait only for a date are looked at, since clocks may be put right.
+	dateRecheck = 5 * time.Second
+)
+
+// ExpireDue expires the backups of this home whose retention has ended (R13).
+func (s *Service) ExpireDue(ctx context.Context) error {
+	return unavailable(retry.For(ctx, patience, func() error {
+		if err := s.config.Log.Barrier(ctx); err != nil {
+			return err
+		}
+		if left, some := s.nextDue(); !some || left > catalog.MaxTick {
+			return nil
+		}
+		_, err := s.expireDue(ctx)
+		return err
+	}))
+}
+
+func (s *Service) nextDue() (left time.Duration, some bool) {
+	s.config.Log.View(func(r kv.Reader) { left, some = catalog.NextDue(r) })
+	return left, some
+}
+
+func (l *leader) expire(ctx context.Context) (time.Duration, error) {
+	left, some := l.nextDue()
+	if !some {
+		return restFor, nil
+	}
+	if left -= l.ticker.unlogged(); left > 0 {
+		return left, nil
+	}
+	next, err := l.expireDue(ctx)
+	return min(next, dateRecheck), err
+}
+
+// expireDue also returns how soon it should run again.
+func (s *Service) expireDue(ctx context.Context) (next time.Duration, err error) {
+	here, there, err := s.probeBoth(ctx, &ProbeRequest{Tick: true})
+	if err != nil {
+		return 0, err
+	}
+	template := &catalog.Intent{Action: catalog.Action_EXPIRE, By: expiredBy}
+	s.stamp(template, here, there)
+	state, release := s.config.Log.Snapshot()
+	due, next := catalog.Due(state, min(template.Passed[0], template.Passed[1]))
+	release()
+	var mu sync.Mutex // guards next
+	err = inParallel(ctx, due, func(ctx context.Context, id vault.BackupID) error {
+		wait, err := s.expireOne(ctx, id, template.CloneVT())
+		mu.Lock()
+		defer mu.Unlock()
+		next = min(next, wait)
+		return err
+	})
+	return next, err
+}
+
+// expireOne returns how long to wait before trying again, if the backup is still there.
+func (s *Service) expireOne(ctx context.Context, id vault.BackupID, in *catalog.Intent) (wait time.Duration, err error) {
+	for range maxSteps {
+		var (
+			progress catalog.Progress
+			refusal  *catalog.Refusal
+		)
+		// An expiry has no request ID, so it takes over any other expiry of the same backup.
+		s.config.Log.View(func(r kv.Reader) {
+			if progress = catalog.Advance(r, id, nil); progress.Step == catalog.StepIntend {
+				refusal = catalog.Check(r, progress.Backup, in)
+			}
+		})
+		switch {
+		case refusal != nil:
+		case progress.Step == catalog.StepIntend:
+			in.Sequence = progress.Sequence
+			_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Intend{Intend: in}})
+		case progress.Step == catalog.StepDecide:
+			refusal, err = s.decide(ctx, id, progress.Sequence, false)
+		case progress.Step == catalog.StepFinish:
+			err = s.finish(ctx, id)
+		case progress.Step == catalog.StepWait:
+			err = vault.Errorf(vault.Busy, "another change to backup %s is under way", id)
+		default:
+			return restFor, nil
+		}
+		if err != nil || refusal != nil && !refusal.Cancelled {
+			return time.Duration(refusal.GetWait()), err
+		}
+	}
+	return 0, vault.Errorf(vault.Busy, "other changes to backup %s keep getting in the way of its expiry", id)
+}
