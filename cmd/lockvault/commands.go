@@ -6,10 +6,13 @@ import "github.com/spf13/cobra"
 func (a *app) commands() []commandGroup {
 	return []commandGroup{
 		{"Backing up and restoring:", []*cobra.Command{
-			// backup, list, restore
+			// backup, list
+			a.restoreCommand(),
 		}},
 		{"Looking inside backups:", []*cobra.Command{
-			// ls, cat, find, diff
+			a.catCommand(),
+			a.diffCommand(),
+			a.lsCommand(),
 		}},
 		{"Keeping and erasing:", []*cobra.Command{
 			// lock, hold, erase, policy

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/lockvault/lockvault/internal/vault"
@@ -35,8 +36,9 @@ func (a *app) run(ctx context.Context, args []string) int {
 		return 0
 	case !a.started:
 		err = vault.Errorf(vault.Invalid, "%v (see %s --help)", err, command.CommandPath())
-	case ctx.Err() != nil && errors.Is(err, context.Canceled) && vault.KindOf(err) != vault.Unknown:
-		err = errors.New("interrupted")
+	case ctx.Err() != nil && vault.KindOf(err) != vault.Unknown && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))):
+		plainly := strings.NewReplacer(ctx.Err().Error(), "interrupted", context.Cause(ctx).Error(), "interrupted")
+		err = errors.New(plainly.Replace(err.Error()))
 	}
 	a.note("%v", err)
 	return exitCode(err)

@@ -46,6 +46,8 @@ type Reader struct {
 
 // Batch holds chunks that have been fetched but not yet opened. One goroutine uses it.
 type Batch struct {
+	PlainBytes uint64 // of all that was asked for
+
 	reader *Reader
 	refs   []vault.Ref // sorted, each once
 	sealed [][]byte    // empty where lost
@@ -68,6 +70,7 @@ func (r *Reader) Get(ctx context.Context, pointers []vault.Pointer) (*Batch, err
 	if err != nil {
 		return nil, err
 	}
+	b.PlainBytes = size
 	var lost [vault.Sites][]int
 	for i, sealed := range b.sealed {
 		if len(sealed) == 0 {

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"io"
+	"iter"
+
+	"github.com/lockvault/lockvault/internal/snapshot"
+	"github.com/lockvault/lockvault/internal/tree"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+type (
+	// Entry is a file, folder, link or device in a backup. Its Path is raw bytes, with
+	// "/" between names; the top folder's is "". It must not be changed.
+	Entry = tree.Entry
+	// EntryKind is an Entry's type.
+	EntryKind = tree.Kind
+	// Change is a path at which two backups differ.
+	Change = snapshot.Change
+)
+
+// The kinds of Entry.
+const (
+	File        = tree.File
+	Dir         = tree.Dir
+	Symlink     = tree.Symlink
+	FIFO        = tree.FIFO
+	CharDevice  = tree.CharDevice
+	BlockDevice = tree.BlockDevice
+)
+
+// ReadOptions say what to read of a backup, and how urgently.
+type ReadOptions struct {
+	// Paths, if any, are the only files and folders to read. They are literal, and
+	// relative to the backup's top. One that is not there is NotFound.
+	Paths []string
+	// Critical asks the servers to serve this ahead of other restores.
+	Critical bool
+	// BytesPerSecond limits the traffic, if it is not 0.
+	BytesPerSecond int64
+}
+
+// Read gives each entry of a backup to visit, in path order, with a file's verified
+// content. That can be read only during the call, and need not be. It reads ahead.
+// If the backup is erased meanwhile, Read stops with NotFound.
+func (c *Client) Read(ctx context.Context, id BackupID, options ReadOptions, visit func(e *Entry, content io.Reader) error) error {
+	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
+		return s.Stream(s.Entries(selection, false), visit)
+	})
+}
+
+// WriteFile writes one file of a backup to w. The paths in options are not used.
+func (c *Client) WriteFile(ctx context.Context, w io.Writer, id BackupID, path string, options ReadOptions) error {
+	options.Paths = []string{path}
+	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
+		return s.Stream(onlyFiles(s.Entries(selection, false)), func(_ *Entry, content io.Reader) error {
+			_, err := io.Copy(w, content)
+			return err
+		})
+	})
+}
+
+func onlyFiles(entries iter.Seq2[*Entry, error]) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		for e, err := range entries {
+			if err == nil && e.Kind != File {
+				err = vault.Errorf(Failed, "%q is a %s, not a file", e.Path, e.Kind)
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	}
+}
+
+// WriteTar writes a backup to w as a POSIX (pax) archive. progress may be nil.
+func (c *Client) WriteTar(ctx context.Context, w io.Writer, id BackupID, options ReadOptions, progress func(done, total uint64)) error {
+	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
+		return s.WriteTar(w, selection, progress)
+	})
+}
+
+// Walk gives visit the entry at path and all that lies under it, in path order, and
+// reads no content. If visit returns fs.SkipDir for a folder, it skips what is in it.
+func (c *Client) Walk(ctx context.Context, id BackupID, path string, visit func(*Entry) error) error {
+	s, err := c.openBackup(ctx, id, ReadOptions{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return s.Walk(path, visit)
+}
+
+// Diff reports each path at which two backups differ, in order. It reads no content.
+func (c *Client) Diff(ctx context.Context, from, to BackupID, report func(Change) error) error {
+	before, err := c.openBackup(ctx, from, ReadOptions{})
+	if err != nil {
+		return err
+	}
+	defer before.Close()
+	after, err := c.openBackup(ctx, to, ReadOptions{})
+	if err != nil {
+		return err
+	}
+	defer after.Close()
+	return snapshot.Diff(before, after, report)
+}
+
+func (c *Client) withSelection(ctx context.Context, id BackupID, options ReadOptions, use func(*snapshot.Snapshot, snapshot.Selection) error) error {
+	s, err := c.openBackup(ctx, id, options)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	selection, err := s.Select(options.Paths...)
+	if err != nil {
+		return s.Finish(err)
+	}
+	return use(s, selection)
+}
+
+func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOptions) (*snapshot.Snapshot, error) {
+	return snapshot.Open(ctx, snapshot.Config{
+		Cluster: c.cluster, Codec: c.codec, Cache: c.cache, Critical: options.Critical, BytesPerSecond: options.BytesPerSecond,
+	}, id)
+}

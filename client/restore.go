@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/restore"
+)
+
+// RestoreOptions adjust Restore. The functions are never called at the same time.
+type RestoreOptions struct {
+	ReadOptions
+	// Overwrite allows a destination that is not empty. What the backup does not hold stays.
+	Overwrite bool
+	// Progress gets the bytes done so far, and their total if that is known.
+	Progress func(done, total uint64)
+	// Missed gets each path that could not be restored.
+	Missed func(path string, why error)
+}
+
+type (
+	// Restored is what a restore did.
+	Restored = restore.Result
+	// Shortfall counts restored entries that lack some metadata, and gives an example.
+	Shortfall = restore.Shortfall
+)
+
+// Restore makes the folder dest a copy of a backup. Nothing appears there until all
+// is fetched and verified, and the backup is known not to have been erased.
+//
+// If ctx ends or the cluster is lost, what was fetched stays in a hidden folder in
+// dest, and the same call resumes from it. If the backup is gone, that folder is removed
+// and the error is NotFound. If some paths cannot be restored, the rest are, and the
+// error says so; it is Damaged if their data is lost.
+func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options RestoreOptions) (Restored, error) {
+	s, err := c.openBackup(ctx, id, options.ReadOptions)
+	if KindOf(err) == NotFound {
+		err = restore.Discard(dest, id, err)
+	}
+	if err != nil {
+		return Restored{}, err
+	}
+	defer s.Close()
+	return restore.Run(s, dest, restore.Options{
+		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
+	})
+}

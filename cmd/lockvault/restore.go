@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func (a *app) restoreCommand() *cobra.Command {
+	var options client.RestoreOptions
+	var asTar bool
+	command := &cobra.Command{
+		Use:   "restore ID DEST",
+		Short: "Make a folder a copy of a backup",
+		Long: `Makes DEST a copy of a backup. Files appear only once all are fetched and verified.
+If it is interrupted, the same command resumes. ID may be a unique prefix, or
+"latest" with --source.`,
+		Example: `  lockvault restore 3fa9 /srv/restored
+  lockvault restore latest /home/ana --source laptop-ana --path Documents/thesis.tex --overwrite
+  lockvault restore 3fa9 /var/lib/records --site west --critical
+  lockvault restore 3fa9 --tar | ssh spare tar -xpf - --xattrs --xattrs-include='*' -C /srv`,
+		Args: func(command *cobra.Command, args []string) error {
+			if !asTar {
+				return cobra.ExactArgs(2)(command, args)
+			}
+			if len(args) != 1 && (len(args) != 2 || args[1] != "-") || a.json || options.Overwrite {
+				return errors.New("--tar writes to standard output, and takes an ID but no DEST, --json or --overwrite")
+			}
+			return nil
+		},
+	}
+	source := sourceFlag(command)
+	readFlags(command, &options.ReadOptions)
+	flags := command.Flags()
+	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup; may be repeated")
+	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace what is in the way in a DEST that is not empty")
+	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
+		switch {
+		case err != nil:
+			return err
+		case asTar:
+			return a.restoreTar(command.Context(), c, id, options.ReadOptions)
+		default:
+			return a.restore(command.Context(), c, id, args[1], options)
+		}
+	}
+	return command
+}
+
+func readFlags(command *cobra.Command, options *client.ReadOptions) {
+	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores")
+	command.Flags().Var((*units.Size)(&options.BytesPerSecond), "limit-rate", "fetch at most this much a second")
+}
+
+func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID, dest string, options client.RestoreOptions) error {
+	if dest == "" {
+		return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
+	}
+	bar := show.NewProgress(a.stderr, "Restoring")
+	options.Progress = bar.Set
+	options.Missed = func(path string, why error) {
+		show.Printf(bar, "lockvault: not restored: %s: %s\n", showPath(path), show.Line(why.Error()))
+	}
+	result, err := c.Restore(ctx, id, dest, options)
+	if bar.Stop(); err != nil && result.Missed == 0 {
+		return err
+	}
+	a.noteShortfall("the owner", result.Owners)
+	a.noteShortfall("some attributes", result.Attributes)
+	if result.Torn > 0 {
+		a.note("%s kept changing during the backup, and may be inconsistent", show.Count(result.Torn, "file"))
+	}
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{
+		"id": id, "files": result.Files, "logical_bytes": result.Bytes, "reused_bytes": result.ReusedBytes,
+		"owners_not_set": result.Owners.Count, "attributes_not_set": result.Attributes.Count, "torn_files": result.Torn,
+	}, func(w io.Writer) {
+		show.Printf(w, "Restored %s, %s, to %s\n", show.Count(result.Files, "file"), show.Bytes(result.Bytes), show.Name(dest))
+	})
+}
+
+func (a *app) noteShortfall(what string, of client.Shortfall) {
+	if of.Count > 0 {
+		a.note("could not set %s of %s, such as %s: %v", what, show.Count(of.Count, "path"), showPath(of.Path), of.Why)
+	}
+}
+
+func (a *app) restoreTar(ctx context.Context, c *client.Client, id client.BackupID, options client.ReadOptions) error {
+	if show.IsTerminal(a.stdout) {
+		return vault.Errorf(vault.Invalid, "--tar would write an archive to the terminal: redirect it to a file or a pipe")
+	}
+	bar := show.NewProgress(a.stderr, "Restoring")
+	defer bar.Stop()
+	return c.WriteTar(ctx, a.stdout, id, options, bar.Set)
+}

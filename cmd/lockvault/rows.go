@@ -1,0 +1,48 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+)
+
+// rows prints a result that may be too long for memory: a line for each row, or with --json an array.
+type rows struct {
+	out     *bufio.Writer
+	json    bool
+	started bool
+}
+
+func (a *app) rows() *rows { return &rows{out: bufio.NewWriterSize(a.stdout, 64<<10), json: a.json} }
+
+func (r *rows) add(row fmt.Stringer) error {
+	if !r.json {
+		_, err := fmt.Fprintln(r.out, row.String())
+		return err
+	}
+	encoded, err := json.Marshal(row)
+	if err != nil {
+		return err
+	}
+	lead := ",\n"
+	if !r.started {
+		lead, r.started = "[\n", true
+	}
+	_, err = fmt.Fprintf(r.out, "%s%s", lead, encoded)
+	return err
+}
+
+// end takes the outcome of the work. After a failure the array stays open, so
+// that no program takes a part for the whole.
+func (r *rows) end(err error) error {
+	switch {
+	case r.json && err != nil:
+		return err
+	case r.json && r.started:
+		_, err = r.out.WriteString("\n]\n")
+	case r.json:
+		_, err = r.out.WriteString("[]\n")
+	}
+	return cmp.Or(err, r.out.Flush())
+}

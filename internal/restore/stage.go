@@ -1,0 +1,290 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/snapshot"
+	"github.com/lockvault/lockvault/internal/tree"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// Each worker holds one batch, so their number bounds memory. Even one core needs
+// several, to keep the network busy.
+const (
+	minWorkers = 8
+	maxWorkers = 32
+)
+
+// stager builds the backup in the staging. One goroutine walks the tree; workers
+// make the entries, and whoever finishes a folder's last one finishes the folder.
+type stager struct {
+	*job
+	ctx    context.Context
+	links  *node // holds one name of each inode that has several, while they are made
+	firsts map[tree.LinkKey]*inode
+	open   sync.Map // of *node: those with a handle to close
+}
+
+// node is an entry on its way into the staging.
+type node struct {
+	entry  *tree.Entry
+	parent *node
+	name   string
+
+	inode *inode // if it has several names
+	later bool   // an earlier entry makes the inode
+
+	// waiting counts a file's parts, or a folder's entries, that are not finished,
+	// and one more until the walk has passed the last of them.
+	waiting atomic.Int32
+	making  sync.Once
+	handle  handle
+	failure atomic.Pointer[error]
+}
+
+// inode stands for the entries that are hard links to each other.
+type inode struct {
+	name    string // in stager.links
+	made    chan struct{}
+	failure error
+}
+
+func newNode(e *tree.Entry, parent *node, name string) *node {
+	n := &node{entry: e, parent: parent, name: name}
+	n.waiting.Store(1)
+	return n
+}
+
+func (n *node) fail(err error) {
+	if err != nil {
+		n.failure.CompareAndSwap(nil, new(err))
+	}
+}
+
+func (n *node) failed() error {
+	if err := n.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (j *job) stage() error {
+	workers, ctx := errgroup.WithContext(j.snapshot.Context())
+	workers.SetLimit(1 + min(max(minWorkers, runtime.GOMAXPROCS(0)), maxWorkers))
+	root := newNode(nil, nil, "")
+	root.making.Do(func() { root.handle = j.staging })
+	// No backup can hold a name with its own ID in it.
+	s := &stager{job: j, ctx: ctx, links: newNode(&tree.Entry{Kind: tree.Dir}, root, j.prefix), firsts: map[tree.LinkKey]*inode{}}
+	workers.Go(func() error {
+		return s.walk(root, snapshot.NewBatcher(j.snapshot, func(parts []part) error {
+			for i := range parts {
+				if !parts[i].Last {
+					parts[i].Item.waiting.Add(1)
+				}
+			}
+			workers.Go(func() error { return s.write(parts) })
+			return context.Cause(ctx)
+		}))
+	})
+	err := workers.Wait()
+	for n := range s.open.Range {
+		_ = n.(*node).handle.close()
+	}
+	if err != nil {
+		return err
+	}
+	return removeAll(j.staging, s.links.name)
+}
+
+func (s *stager) walk(root *node, batcher *snapshot.Batcher[*node]) error {
+	folder, last := root, ""
+	for e, err := range s.snapshot.Entries(s.selection, true) {
+		if vault.KindOf(err) == vault.Damaged && root.entry != nil {
+			_ = s.miss(last, fmt.Errorf("the entries after it cannot be listed: %w", err))
+			break
+		}
+		if err != nil {
+			return err
+		}
+		if last = e.Path; e.Kind == tree.Dir && (s.merging || e.Path == "") {
+			s.remember(e)
+		}
+		if e.Path == "" {
+			root.entry = e
+			continue
+		}
+		parent, name := tree.Split(e.Path)
+		for ; folder != root && folder.entry.Path != parent; folder = folder.parent {
+			if err := s.release(folder, nil); err != nil {
+				return err
+			}
+		}
+		if folder.entry == nil || folder.entry.Path != parent {
+			return vault.Errorf(vault.Damaged, "the backup holds %q but not its folder", e.Path)
+		}
+		n := newNode(e, folder, name)
+		if folder.waiting.Add(1); e.Kind == tree.Dir {
+			folder = n
+		} else if err := batcher.Add(s.ctx, n, s.contentOf(n)); err != nil {
+			return err
+		}
+	}
+	for ; folder != root; folder = folder.parent {
+		if err := s.release(folder, nil); err != nil {
+			return err
+		}
+	}
+	return batcher.Flush()
+}
+
+// remember keeps a folder's entry apart from the leaf that it came in.
+func (s *stager) remember(e *tree.Entry) {
+	kept := *e
+	kept.Path, kept.User, kept.Group, kept.Xattrs = strings.Clone(e.Path), "", "", nil
+	for _, xattr := range e.Xattrs {
+		kept.Xattrs = append(kept.Xattrs, tree.Xattr{Name: strings.Clone(xattr.Name), Value: strings.Clone(xattr.Value)})
+	}
+	s.folders[kept.Path] = &kept
+}
+
+// contentOf returns what must be written for n: nothing if it is a further name of an inode.
+func (s *stager) contentOf(n *node) tree.Content {
+	if key, linked := n.entry.LinkKey(); linked {
+		if n.inode, n.later = s.firsts[key]; n.later {
+			return tree.Content{}
+		}
+		n.inode = &inode{name: strconv.Itoa(len(s.firsts)), made: make(chan struct{})}
+		s.firsts[key] = n.inode
+	}
+	return n.entry.Content
+}
+
+// make creates n and the folders above it, if nobody has yet.
+func (s *stager) make(n *node) error {
+	n.making.Do(func() {
+		err := s.make(n.parent)
+		if err == nil {
+			err = s.create(n)
+		}
+		n.fail(err)
+	})
+	return n.failed()
+}
+
+func (s *stager) create(n *node) (err error) {
+	in := n.parent.handle
+	switch {
+	case n.entry.Kind == tree.Dir:
+		n.handle, err = s.createFolder(in, n.name)
+	case n.entry.Kind == tree.File && !n.later:
+		n.handle, err = in.createFile(n.name, s.resuming)
+	default:
+		if s.resuming {
+			_ = in.unlink(n.name)
+		}
+		if n.later {
+			return s.link(n)
+		}
+		return in.createSpecial(n.name, n.entry)
+	}
+	if err == nil {
+		s.open.Store(n, nil)
+	}
+	return err
+}
+
+func (s *stager) createFolder(in handle, name string) (handle, error) {
+	err := in.mkdir(name)
+	if err == nil {
+		return in.openFolder(name)
+	}
+	var found status
+	if s.resuming && errors.Is(err, fs.ErrExist) {
+		found, err = in.stat(name)
+	}
+	if err != nil {
+		return handle{}, err
+	}
+	folder, err := in.enter(name, found)
+	if err == nil {
+		_ = folder.disinherit() // an earlier try may have finished it
+	}
+	return folder, err
+}
+
+// link gives an inode a further name. Its first one is in an earlier batch, or earlier in this one.
+func (s *stager) link(n *node) error {
+	select {
+	case <-n.inode.made:
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+	if n.inode.failure != nil {
+		return n.inode.failure
+	}
+	return s.links.handle.link(n.inode.name, n.parent.handle, n.name)
+}
+
+// share makes a finished entry's inode available to its other names.
+func (s *stager) share(n *node) {
+	defer close(n.inode.made)
+	if n.inode.failure = n.failed(); n.inode.failure == nil {
+		n.inode.failure = s.make(s.links)
+	}
+	if n.inode.failure == nil {
+		if s.resuming {
+			_ = s.links.handle.unlink(n.inode.name)
+		}
+		n.inode.failure = n.parent.handle.link(n.name, s.links.handle, n.inode.name)
+	}
+}
+
+// release ends one wait of n's. After the last it finishes n, and so on upwards.
+func (s *stager) release(n *node, t *tally) error {
+	for ; n.waiting.Add(-1) == 0; n = n.parent {
+		if err := s.finish(n); err != nil {
+			return err
+		}
+		if e := n.entry; e.Kind != tree.Dir && n.failed() == nil {
+			t.files++
+			t.bytes += uint64(e.Size)
+			if e.Torn {
+				t.torn++
+			}
+		}
+	}
+	return nil
+}
+
+func (s *stager) finish(n *node) error {
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx) // n may have failed only for that, and stays for a resume
+	}
+	if s.make(n) == nil && !n.later && !n.entry.Implied {
+		n.fail(s.setMetadata(target{in: n.parent.handle, name: n.name, self: n.handle}, n.entry, !s.resuming))
+	}
+	if _, isOpen := s.open.LoadAndDelete(n); isOpen {
+		if n.fail(n.handle.close()); n.failed() != nil && n.entry.Kind == tree.File {
+			if err := n.parent.handle.unlink(n.name); err != nil {
+				return fmt.Errorf("remove the incomplete %q: %w", n.entry.Path, err)
+			}
+		}
+	}
+	if n.inode != nil && !n.later {
+		s.share(n)
+	}
+	if err := n.failed(); err != nil && s.ctx.Err() == nil {
+		return s.miss(n.entry.Path, err)
+	}
+	return context.Cause(s.ctx)
+}
