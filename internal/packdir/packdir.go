@@ -2,8 +2,8 @@
 // whether each slot is live, condemned or reclaimed.
 //
 // A slot is reclaimed only by the second of two cycles that found it unmarked
-// with no rescue between them, and stays reclaimed. A closed stripe never holds
-// a pack again. The package does no I/O.
+// with no rescue between them, and stays reclaimed. A shard begun before the
+// fence is never given a place. The package does no I/O.
 package packdir
 
 import (
@@ -25,17 +25,18 @@ const (
 	cycleTable  = 'c' // the applied cycle
 	totalsTable = 't' // Totals
 	packTable   = 'p' // pack ID: Pack
-	deadTable   = 'd' // pack ID: it has reclaimed slots on disk or in the index
-	stripeTable = 's' // stripe ID: the IDs of its packs
-	closedTable = 'x' // begun, stripe ID: closed, and not yet too old to register
+	deadTable   = 'd' // pack ID: it has reclaimed slots that are not trimmed
+	fenceTable  = 'f' // the fence
 )
 
 // The first byte of each event.
 const (
 	// CycleApplied says that Cycle has grown.
 	CycleApplied = 'c'
-	// StripeClosed is followed by the ID of a stripe whose shards may go.
-	StripeClosed = 'x'
+	// SlotsTrimmed says that some bytes may leave the disks.
+	SlotsTrimmed = 't'
+	// ShardsPlaced is followed by a pack's ID and the nodes of its shards, four bytes each.
+	ShardsPlaced = 'p'
 )
 
 // present is the value of a key that needs none.
@@ -89,8 +90,9 @@ func (d *directory) run(c *Command) error {
 	case c.MarkLost != nil:
 		d.markLost(c.MarkLost)
 		return nil
-	case c.Abandon != nil:
-		return d.abandon(c.Abandon)
+	case c.Fence != nil:
+		d.raiseFence(c.Fence.Before)
+		return nil
 	}
 	return vault.Errorf(vault.Invalid, "pack directory: the command is not known to this release")
 }
@@ -164,8 +166,7 @@ func All(r kv.Reader) iter.Seq[*Pack] {
 	}
 }
 
-// Dead yields the packs with reclaimed slots that are not yet both trimmed and
-// compacted, and those with no other slots left.
+// Dead yields the packs with reclaimed slots that are not yet trimmed.
 func Dead(r kv.Reader) iter.Seq[*Pack] {
 	return func(yield func(*Pack) bool) {
 		prefix := key(deadTable, nil)

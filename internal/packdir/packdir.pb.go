@@ -21,18 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Stripe is one erasure-coded run of bytes. It holds one pack, or several after compaction.
+// Stripe says where a pack's shards are.
 type Stripe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 16 bytes, never reused.
-	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The node of each shard: data shards, then parity.
 	Nodes        []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	DataShards   uint32   `protobuf:"varint,3,opt,name=data_shards,json=dataShards,proto3" json:"data_shards,omitempty"`
 	ParityShards uint32   `protobuf:"varint,4,opt,name=parity_shards,json=parityShards,proto3" json:"parity_shards,omitempty"`
-	// Bytes before coding.
-	Length uint64 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
-	// A cycle that this directory had applied before the first shard was written.
+	// An index of this log that was applied before the first shard was written.
+	// The directory replaces it by the index of the registration.
 	Begun         uint64 `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -68,13 +65,6 @@ func (*Stripe) Descriptor() ([]byte, []int) {
 	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Stripe) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
 func (x *Stripe) GetNodes() []uint32 {
 	if x != nil {
 		return x.Nodes
@@ -96,13 +86,6 @@ func (x *Stripe) GetParityShards() uint32 {
 	return 0
 }
 
-func (x *Stripe) GetLength() uint64 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
 func (x *Stripe) GetBegun() uint64 {
 	if x != nil {
 		return x.Begun
@@ -115,28 +98,21 @@ type Pack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Slots uint32                 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	// Sealed bytes of the chunks that are still on disk.
+	// Sealed bytes of the slots that are not trimmed.
 	Bytes  uint64  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Stripe *Stripe `protobuf:"bytes,4,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	// Where the pack lies in the stripe.
-	Offset uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length uint64 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
 	// The directory fills in the rest. A slot that is neither of these two is live.
 	Condemned []byte `protobuf:"bytes,7,opt,name=condemned,proto3" json:"condemned,omitempty"`
 	Reclaimed []byte `protobuf:"bytes,8,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
-	// Reclaimed slots whose index entries are gone.
+	// Reclaimed slots whose index entries are gone, so that their bytes may go.
 	Trimmed []byte `protobuf:"bytes,9,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	// Reclaimed slots whose bytes are gone.
-	Compacted []byte `protobuf:"bytes,10,opt,name=compacted,proto3" json:"compacted,omitempty"`
 	// The applied cycle at registration, and the last cycle that touched the pack (R11).
 	Registered uint64 `protobuf:"varint,11,opt,name=registered,proto3" json:"registered,omitempty"`
 	Swept      uint64 `protobuf:"varint,12,opt,name=swept,proto3" json:"swept,omitempty"`
-	// Counts relocations.
-	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// Too few shards are left to read it.
 	Lost bool `protobuf:"varint,14,opt,name=lost,proto3" json:"lost,omitempty"`
-	// When the oldest reclaimed slot still on disk was reclaimed, in Unix
-	// milliseconds by a clock that may be wrong. It only schedules compaction.
+	// When the oldest slot not yet trimmed was reclaimed, in Unix milliseconds by
+	// a clock that may be wrong. It is only reported.
 	DeadSince     int64 `protobuf:"varint,15,opt,name=dead_since,json=deadSince,proto3" json:"dead_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -200,20 +176,6 @@ func (x *Pack) GetStripe() *Stripe {
 	return nil
 }
 
-func (x *Pack) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *Pack) GetLength() uint64 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
 func (x *Pack) GetCondemned() []byte {
 	if x != nil {
 		return x.Condemned
@@ -235,13 +197,6 @@ func (x *Pack) GetTrimmed() []byte {
 	return nil
 }
 
-func (x *Pack) GetCompacted() []byte {
-	if x != nil {
-		return x.Compacted
-	}
-	return nil
-}
-
 func (x *Pack) GetRegistered() uint64 {
 	if x != nil {
 		return x.Registered
@@ -252,13 +207,6 @@ func (x *Pack) GetRegistered() uint64 {
 func (x *Pack) GetSwept() uint64 {
 	if x != nil {
 		return x.Swept
-	}
-	return 0
-}
-
-func (x *Pack) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
 	}
 	return 0
 }
@@ -282,7 +230,7 @@ type Totals struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Packs     uint64                 `protobuf:"varint,1,opt,name=packs,proto3" json:"packs,omitempty"`
 	LostPacks uint64                 `protobuf:"varint,2,opt,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
-	// Not reclaimed. Until a pack is compacted its bytes are shared evenly among its slots.
+	// Not reclaimed. Until a pack is trimmed its bytes are shared evenly among its slots.
 	Chunks          uint64 `protobuf:"varint,3,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	ChunkBytes      uint64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
 	CondemnedChunks uint64 `protobuf:"varint,5,opt,name=condemned_chunks,json=condemnedChunks,proto3" json:"condemned_chunks,omitempty"`
@@ -389,7 +337,7 @@ type Command struct {
 	Relocate      *Relocate              `protobuf:"bytes,4,opt,name=relocate,proto3" json:"relocate,omitempty"`
 	Trim          *Trim                  `protobuf:"bytes,5,opt,name=trim,proto3" json:"trim,omitempty"`
 	MarkLost      *MarkLost              `protobuf:"bytes,6,opt,name=mark_lost,json=markLost,proto3" json:"mark_lost,omitempty"`
-	Abandon       *Abandon               `protobuf:"bytes,7,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,9 +414,9 @@ func (x *Command) GetMarkLost() *MarkLost {
 	return nil
 }
 
-func (x *Command) GetAbandon() *Abandon {
+func (x *Command) GetFence() *Fence {
 	if x != nil {
-		return x.Abandon
+		return x.Fence
 	}
 	return nil
 }
@@ -528,7 +476,7 @@ func (x *Result) GetMissed() []byte {
 	return nil
 }
 
-// Register adds a pack whose shards are durable, in a stripe of its own. If the
+// Register adds a pack whose shards are durable. If the
 // pack is already there nothing changes, even if the stripe differs.
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -745,12 +693,13 @@ func (x *Unmarked) GetSlots() []byte {
 	return nil
 }
 
-// Relocate moves packs to a stripe whose shards are durable: a new one, or their
-// own with other nodes. A move whose version is stale is skipped: read the record to see.
+// Relocate gives shards, which are durable there, to another node.
 type Relocate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stripe        *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	Moves         []*Move                `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    uint32                 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	// As Stripe.begun.
+	Begun         uint64  `protobuf:"varint,2,opt,name=begun,proto3" json:"begun,omitempty"`
+	Moves         []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,11 +734,18 @@ func (*Relocate) Descriptor() ([]byte, []int) {
 	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Relocate) GetStripe() *Stripe {
+func (x *Relocate) GetTo() uint32 {
 	if x != nil {
-		return x.Stripe
+		return x.To
 	}
-	return nil
+	return 0
+}
+
+func (x *Relocate) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
 }
 
 func (x *Relocate) GetMoves() []*Move {
@@ -799,16 +755,12 @@ func (x *Relocate) GetMoves() []*Move {
 	return nil
 }
 
+// Move is skipped unless the shard is still with from, and the new node has none of the pack.
 type Move struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	// The Pack.version that the move was made from.
-	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Offset  uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length  uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	Bytes   uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// All the slots that the new copy leaves out. They must be reclaimed.
-	Compacted     []byte `protobuf:"bytes,6,opt,name=compacted,proto3" json:"compacted,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,42 +802,22 @@ func (x *Move) GetPack() []byte {
 	return nil
 }
 
-func (x *Move) GetVersion() uint64 {
+func (x *Move) GetShard() uint32 {
 	if x != nil {
-		return x.Version
+		return x.Shard
 	}
 	return 0
 }
 
-func (x *Move) GetOffset() uint64 {
+func (x *Move) GetFrom() uint32 {
 	if x != nil {
-		return x.Offset
+		return x.From
 	}
 	return 0
 }
 
-func (x *Move) GetLength() uint64 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
-func (x *Move) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *Move) GetCompacted() []byte {
-	if x != nil {
-		return x.Compacted
-	}
-	return nil
-}
-
-// Trim records that the index entries of reclaimed slots are gone.
+// Trim records that the index entries of reclaimed slots are gone. A pack with
+// every slot trimmed leaves the directory.
 type Trim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Packs         []*Trimmed             `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
@@ -933,9 +865,10 @@ func (x *Trim) GetPacks() []*Trimmed {
 type Trimmed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	Slots []byte                 `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	// Also drop the record, if every slot is now trimmed.
-	Remove        bool `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	// All that are trimmed now, earlier ones included.
+	Slots []byte `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	// Sealed bytes of the other slots.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,18 +917,18 @@ func (x *Trimmed) GetSlots() []byte {
 	return nil
 }
 
-func (x *Trimmed) GetRemove() bool {
+func (x *Trimmed) GetBytes() uint64 {
 	if x != nil {
-		return x.Remove
+		return x.Bytes
 	}
-	return false
+	return 0
 }
 
-// MarkLost records that a pack cannot be read. Relocating it undoes that.
+// MarkLost records that a pack cannot be read at either site, or can be again.
 type MarkLost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,36 +970,36 @@ func (x *MarkLost) GetPack() []byte {
 	return nil
 }
 
-func (x *MarkLost) GetVersion() uint64 {
+func (x *MarkLost) GetFound() bool {
 	if x != nil {
-		return x.Version
+		return x.Found
 	}
-	return 0
+	return false
 }
 
-// Abandon closes those of the stripes that hold no pack, so that their shards may go.
-type Abandon struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only id and begun are read.
-	Stripes       []*Stripe `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
+// Fence refuses from now on all shards begun before an index of the log, so that
+// those which the directory does not name may go.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Abandon) Reset() {
-	*x = Abandon{}
+func (x *Fence) Reset() {
+	*x = Fence{}
 	mi := &file_internal_packdir_packdir_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Abandon) String() string {
+func (x *Fence) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Abandon) ProtoMessage() {}
+func (*Fence) ProtoMessage() {}
 
-func (x *Abandon) ProtoReflect() protoreflect.Message {
+func (x *Fence) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_packdir_packdir_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1078,48 +1011,41 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
-func (*Abandon) Descriptor() ([]byte, []int) {
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
 	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Abandon) GetStripes() []*Stripe {
+func (x *Fence) GetBefore() uint64 {
 	if x != nil {
-		return x.Stripes
+		return x.Before
 	}
-	return nil
+	return 0
 }
 
 var File_internal_packdir_packdir_proto protoreflect.FileDescriptor
 
 const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/packdir/packdir.proto\x12\x11lockvault.packdir\"\xa2\x01\n" +
-	"\x06Stripe\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
+	"\x1einternal/packdir/packdir.proto\x12\x11lockvault.packdir\"z\n" +
+	"\x06Stripe\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1f\n" +
 	"\vdata_shards\x18\x03 \x01(\rR\n" +
 	"dataShards\x12#\n" +
-	"\rparity_shards\x18\x04 \x01(\rR\fparityShards\x12\x16\n" +
-	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\x9c\x03\n" +
+	"\rparity_shards\x18\x04 \x01(\rR\fparityShards\x12\x14\n" +
+	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xb4\x02\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x121\n" +
-	"\x06stripe\x18\x04 \x01(\v2\x19.lockvault.packdir.StripeR\x06stripe\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x06 \x01(\x04R\x06length\x12\x1c\n" +
+	"\x06stripe\x18\x04 \x01(\v2\x19.lockvault.packdir.StripeR\x06stripe\x12\x1c\n" +
 	"\tcondemned\x18\a \x01(\fR\tcondemned\x12\x1c\n" +
 	"\treclaimed\x18\b \x01(\fR\treclaimed\x12\x18\n" +
-	"\atrimmed\x18\t \x01(\fR\atrimmed\x12\x1c\n" +
-	"\tcompacted\x18\n" +
-	" \x01(\fR\tcompacted\x12\x1e\n" +
+	"\atrimmed\x18\t \x01(\fR\atrimmed\x12\x1e\n" +
 	"\n" +
 	"registered\x18\v \x01(\x04R\n" +
 	"registered\x12\x14\n" +
-	"\x05swept\x18\f \x01(\x04R\x05swept\x12\x18\n" +
-	"\aversion\x18\r \x01(\x04R\aversion\x12\x12\n" +
+	"\x05swept\x18\f \x01(\x04R\x05swept\x12\x12\n" +
 	"\x04lost\x18\x0e \x01(\bR\x04lost\x12\x1d\n" +
 	"\n" +
 	"dead_since\x18\x0f \x01(\x03R\tdeadSince\"\x9e\x02\n" +
@@ -1133,15 +1059,15 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xfb\x02\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xf5\x02\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
 	"\x05sweep\x18\x03 \x01(\v2\x18.lockvault.packdir.SweepR\x05sweep\x127\n" +
 	"\brelocate\x18\x04 \x01(\v2\x1b.lockvault.packdir.RelocateR\brelocate\x12+\n" +
 	"\x04trim\x18\x05 \x01(\v2\x17.lockvault.packdir.TrimR\x04trim\x128\n" +
-	"\tmark_lost\x18\x06 \x01(\v2\x1b.lockvault.packdir.MarkLostR\bmarkLost\x124\n" +
-	"\aabandon\x18\a \x01(\v2\x1a.lockvault.packdir.AbandonR\aabandon\"6\n" +
+	"\tmark_lost\x18\x06 \x01(\v2\x1b.lockvault.packdir.MarkLostR\bmarkLost\x12.\n" +
+	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\fR\x06missed\"7\n" +
@@ -1157,28 +1083,26 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"unix_milli\x18\x04 \x01(\x03R\tunixMilli\"4\n" +
 	"\bUnmarked\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\fR\x05slots\"l\n" +
-	"\bRelocate\x121\n" +
-	"\x06stripe\x18\x01 \x01(\v2\x19.lockvault.packdir.StripeR\x06stripe\x12-\n" +
-	"\x05moves\x18\x02 \x03(\v2\x17.lockvault.packdir.MoveR\x05moves\"\x98\x01\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\"_\n" +
+	"\bRelocate\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\rR\x02to\x12\x14\n" +
+	"\x05begun\x18\x02 \x01(\x04R\x05begun\x12-\n" +
+	"\x05moves\x18\x03 \x03(\v2\x17.lockvault.packdir.MoveR\x05moves\"D\n" +
 	"\x04Move\x12\x12\n" +
-	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1c\n" +
-	"\tcompacted\x18\x06 \x01(\fR\tcompacted\"8\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"8\n" +
 	"\x04Trim\x120\n" +
-	"\x05packs\x18\x01 \x03(\v2\x1a.lockvault.packdir.TrimmedR\x05packs\"K\n" +
+	"\x05packs\x18\x01 \x03(\v2\x1a.lockvault.packdir.TrimmedR\x05packs\"I\n" +
 	"\aTrimmed\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"8\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"4\n" +
 	"\bMarkLost\x12\x12\n" +
-	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\">\n" +
-	"\aAbandon\x123\n" +
-	"\astripes\x18\x01 \x03(\v2\x19.lockvault.packdir.StripeR\astripesB1Z/github.com/lockvault/lockvault/internal/packdirb\x06proto3"
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\"\x1f\n" +
+	"\x05Fence\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06beforeB1Z/github.com/lockvault/lockvault/internal/packdirb\x06proto3"
 
 var (
 	file_internal_packdir_packdir_proto_rawDescOnce sync.Once
@@ -1208,7 +1132,7 @@ var file_internal_packdir_packdir_proto_goTypes = []any{
 	(*Trim)(nil),     // 11: lockvault.packdir.Trim
 	(*Trimmed)(nil),  // 12: lockvault.packdir.Trimmed
 	(*MarkLost)(nil), // 13: lockvault.packdir.MarkLost
-	(*Abandon)(nil),  // 14: lockvault.packdir.Abandon
+	(*Fence)(nil),    // 14: lockvault.packdir.Fence
 }
 var file_internal_packdir_packdir_proto_depIdxs = []int32{
 	0,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
@@ -1218,18 +1142,16 @@ var file_internal_packdir_packdir_proto_depIdxs = []int32{
 	9,  // 4: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
 	11, // 5: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
 	13, // 6: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
-	14, // 7: lockvault.packdir.Command.abandon:type_name -> lockvault.packdir.Abandon
+	14, // 7: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
 	1,  // 8: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
 	8,  // 9: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	0,  // 10: lockvault.packdir.Relocate.stripe:type_name -> lockvault.packdir.Stripe
-	10, // 11: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	12, // 12: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	0,  // 13: lockvault.packdir.Abandon.stripes:type_name -> lockvault.packdir.Stripe
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 10: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	12, // 11: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_packdir_packdir_proto_init() }

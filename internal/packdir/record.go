@@ -20,8 +20,8 @@ func (p *Pack) ReclaimedSlots() refset.Slots { return storedSlots(p.Reclaimed) }
 // TrimmedSlots returns the reclaimed slots whose index entries are gone.
 func (p *Pack) TrimmedSlots() refset.Slots { return storedSlots(p.Trimmed) }
 
-// CompactedSlots returns the reclaimed slots whose bytes are gone.
-func (p *Pack) CompactedSlots() refset.Slots { return storedSlots(p.Compacted) }
+// KeptSlots returns the slots that are not reclaimed.
+func (p *Pack) KeptSlots() refset.Slots { return p.AllSlots().AndNot(p.ReclaimedSlots()) }
 
 // EncodeSlots returns slots as a record or a command holds them.
 func EncodeSlots(slots refset.Slots) []byte {
@@ -51,11 +51,11 @@ type share struct {
 }
 
 func (p *Pack) share() share {
-	reclaimed, compacted := p.ReclaimedSlots().Len(), p.CompactedSlots().Len()
+	reclaimed, trimmed := p.ReclaimedSlots().Len(), p.TrimmedSlots().Len()
 	s := share{packs: 1, chunks: uint64(int(p.Slots) - reclaimed), condemned: uint64(p.CondemnedSlots().Len())}
-	s.dead = s.chunks == 0 || compacted < reclaimed || p.TrimmedSlots().Len() < reclaimed
+	s.dead = trimmed < reclaimed
 	if s.chunks > 0 {
-		s.bytes = p.Bytes * s.chunks / uint64(int(p.Slots)-compacted)
+		s.bytes = p.Bytes * s.chunks / uint64(int(p.Slots)-trimmed)
 		if p.Lost {
 			s.lost = 1
 		}

@@ -1,79 +1,94 @@
 package packdir
 
 import (
-	"bytes"
+	"encoding/binary"
+	"slices"
 
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-func (d *directory) register(given *Pack) error {
-	if given == nil || len(given.Id) != idSize || given.Slots == 0 || given.Slots > vault.MaxSlots {
-		return vault.Errorf(vault.Invalid, "register pack %x: malformed record", given.GetId())
+const idSize = len(vault.PackID{})
+
+// FencedBefore returns the fence: a shard begun before it that the directory does not name
+// is an orphan for good. It only grows, so a stale replica errs towards keeping shards.
+func FencedBefore(r kv.Reader) uint64 {
+	if raw := r.Get(key(fenceTable, nil)); raw != nil {
+		return binary.BigEndian.Uint64(raw)
 	}
-	if err := given.Stripe.check(); err != nil {
-		return err
+	return 0
+}
+
+func (d *directory) raiseFence(before uint64) {
+	if before = min(before, d.at.Index); before > FencedBefore(d.store) {
+		d.store.Set(key(fenceTable, nil), binary.BigEndian.AppendUint64(nil, before))
+	}
+}
+
+// checkFence refuses shards that may have been removed as orphans. Their writer starts again.
+func (d *directory) checkFence(begun uint64) error {
+	if begun < FencedBefore(d.store) {
+		return vault.Errorf(vault.Busy, "pack directory: the shards were given up before they were logged")
+	}
+	return nil
+}
+
+func (d *directory) register(given *Pack) error {
+	stripe := given.GetStripe()
+	if stripe == nil || len(given.Id) != idSize || given.Slots == 0 || given.Slots > vault.MaxSlots ||
+		stripe.DataShards == 0 || uint64(len(stripe.Nodes)) != uint64(stripe.DataShards)+uint64(stripe.ParityShards) {
+		return vault.Errorf(vault.Invalid, "register pack %x: malformed record", given.GetId())
 	}
 	if known := get(d.store, given.Id); known != nil {
 		// Cycles may have condemned its slots since, so a repeat vouches for no later one.
 		d.result.Cycle = known.Registered
 		return nil
 	}
-	if inUse(d.store, given.Stripe.Id) {
-		return vault.Errorf(vault.Failed, "register pack %x: its stripe holds other packs", given.Id)
-	}
-	if err := d.checkOpen(given.Stripe); err != nil {
+	if err := d.checkFence(stripe.Begun); err != nil {
 		return err
 	}
-	p := &Pack{
-		Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: given.Stripe, Offset: given.Offset, Length: given.Length,
-		Registered: d.result.Cycle,
-	}
+	stripe.Begun = d.at.Index
+	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle}
 	d.store.Set(key(packTable, p.Id), encode(p))
-	d.enterStripe(p)
 	d.account(p, share{}, p.share())
 	d.totals.RegisteredPacks++
+	d.emitPlaced(p)
 	return nil
+}
+
+func (d *directory) emitPlaced(p *Pack) {
+	event := append(append(make([]byte, 0, 1+idSize+4*len(p.Stripe.Nodes)), ShardsPlaced), p.Id...)
+	for _, node := range p.Stripe.Nodes {
+		event = binary.BigEndian.AppendUint32(event, node)
+	}
+	d.at.Emit(event)
+}
+
+// PlacedOn reads a ShardsPlaced event: which shard of which pack the node holds, if any.
+func PlacedOn(event []byte, node vault.NodeID) (id vault.PackID, shard int, ok bool) {
+	for raw := range slices.Chunk(event[1+idSize:], 4) {
+		if vault.NodeID(binary.BigEndian.Uint32(raw)) == node {
+			return vault.PackID(event[1:]), shard, true
+		}
+		shard++
+	}
+	return id, 0, false
 }
 
 func (d *directory) relocate(c *Relocate) error {
-	if err := c.Stripe.check(); err != nil {
-		return err
-	}
-	if err := d.checkOpen(c.Stripe); err != nil {
+	if err := d.checkFence(c.Begun); err != nil {
 		return err
 	}
 	for _, move := range c.Moves {
-		left, err := parseSlots(move.Compacted)
-		if err != nil {
-			return err
-		}
-		if p := get(d.store, move.Pack); p != nil && !left.AndNot(p.ReclaimedSlots()).Empty() {
-			return vault.Errorf(vault.Invalid, "relocate pack %x: the new copy leaves out slots that are not reclaimed", p.Id)
-		}
-	}
-	for _, move := range c.Moves {
-		if p := get(d.store, move.Pack); p != nil && p.Version == move.Version {
-			d.update(p, func() { d.move(p, c.Stripe, move) })
+		p := get(d.store, move.Pack)
+		nodes := p.GetStripe().GetNodes()
+		if uint64(move.Shard) < uint64(len(nodes)) && nodes[move.Shard] == move.From && !slices.Contains(nodes, c.To) {
+			d.update(p, func() { nodes[move.Shard] = c.To })
+			d.emitPlaced(p)
 		}
 	}
-	d.closeIfEmpty(c.Stripe)
 	return nil
-}
-
-func (d *directory) move(p *Pack, to *Stripe, move *Move) {
-	if bytes.Equal(p.Stripe.Id, to.Id) {
-		p.Stripe = to
-	} else {
-		d.leaveStripe(p)
-		p.Stripe = to
-		d.enterStripe(p)
-	}
-	p.Offset, p.Length, p.Bytes, p.Compacted, p.Lost = move.Offset, move.Length, move.Bytes, move.Compacted, false
-	p.Version++
-	if p.CompactedSlots().Len() == p.ReclaimedSlots().Len() {
-		p.DeadSince = 0
-	}
 }
 
 func (d *directory) trim(c *Trim) (err error) {
@@ -84,24 +99,30 @@ func (d *directory) trim(c *Trim) (err error) {
 		}
 	}
 	for i, t := range c.Packs {
-		p := get(d.store, t.Pack)
-		if p == nil {
-			continue
+		p, slots := get(d.store, t.Pack), trimmed[i]
+		if p == nil || !slices.Clone(slots).AndNot(p.ReclaimedSlots()).Empty() || !p.TrimmedSlots().AndNot(slots).Empty() {
+			continue // wrong, or overtaken
 		}
-		slots := trimmed[i].And(p.ReclaimedSlots()).Or(p.TrimmedSlots())
-		if t.Remove && slots.Len() == int(p.Slots) {
+		if slots.Len() == int(p.Slots) {
 			d.store.Delete(key(packTable, p.Id))
-			d.leaveStripe(p)
 			d.account(p, p.share(), share{})
+			// A repeated Register must not bring back a pack whose shards are gone.
+			d.raiseFence(p.Stripe.Begun)
 			continue
 		}
-		d.update(p, func() { p.Trimmed = EncodeSlots(slots) })
+		d.update(p, func() {
+			p.Trimmed, p.Bytes = EncodeSlots(slots), t.Bytes
+			if slots.Len() == p.ReclaimedSlots().Len() {
+				p.DeadSince = 0
+			}
+		})
 	}
+	d.at.Emit([]byte{SlotsTrimmed})
 	return nil
 }
 
 func (d *directory) markLost(c *MarkLost) {
-	if p := get(d.store, c.Pack); p != nil && p.Version == c.Version {
-		d.update(p, func() { p.Lost = true })
+	if p := get(d.store, c.Pack); p != nil {
+		d.update(p, func() { p.Lost = !c.Found })
 	}
 }

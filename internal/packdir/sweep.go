@@ -66,7 +66,6 @@ func (d *directory) sweep(c *Sweep) (err error) {
 	if c.Last {
 		d.result.Cycle = c.Cycle
 		d.store.Set(key(cycleTable, nil), binary.BigEndian.AppendUint64(nil, c.Cycle))
-		d.forgetClosed(c.Cycle)
 		d.at.Emit([]byte{CycleApplied})
 	}
 	return nil

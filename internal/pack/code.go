@@ -1,0 +1,153 @@
+package pack
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// Packs are coded in parallel, so each call keeps to one goroutine.
+var coder = sync.OnceValue(func() reedsolomon.Encoder {
+	code, err := reedsolomon.New(vault.DataShards, vault.ParityShards, reedsolomon.WithMaxGoroutines(1))
+	mustCode(err)
+	return code
+})
+
+// mustCode stops on an error that only a wrong count or size of pieces can cause.
+func mustCode(err error) {
+	if err != nil {
+		panic("pack: erasure coding: " + err.Error())
+	}
+}
+
+// Split codes the chunks, one for each of the slots in order, into a pack's shards.
+func Split(id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.TotalShards][]byte) {
+	total := 0
+	for i := range chunks {
+		total += pieceBytes(len(chunks[i].Sealed))
+	}
+	var (
+		drafts          [vault.TotalShards]draft
+		entries, pieces [vault.TotalShards][]byte
+	)
+	for index := range drafts {
+		drafts[index] = newDraft(id, index, slots, total)
+		entries[index], pieces[index] = drafts[index].entries, drafts[index].pieces
+	}
+	at := 0
+	for i := range chunks {
+		rest, name := chunks[i].Sealed, chunks[i].ID[:]
+		size := pieceBytes(len(rest))
+		for index := range vault.DataShards {
+			rest = rest[copy(pieces[index][at:at+size], rest):]
+			name = name[copy(entryAt(entries[index], i)[idPieceAt:], name):]
+		}
+		at += size
+	}
+	// The code works byte by byte, so coding all chunks at once is the same as coding each.
+	for _, part := range [][][]byte{entries[:], pieces[:]} {
+		if len(part[0]) > 0 {
+			mustCode(coder().Encode(part))
+		}
+	}
+	for index, d := range drafts {
+		rest := d.pieces
+		for i := range chunks {
+			e := entryAt(d.entries, i)
+			binary.BigEndian.PutUint32(e, uint32(len(chunks[i].Sealed)))
+			binary.BigEndian.PutUint32(e[4:], Checksum(rest[:e.pieceBytes()]))
+			rest = rest[e.pieceBytes():]
+		}
+		shards[index] = d.finish()
+	}
+	return shards
+}
+
+// Shards holds what was read of one pack, by index; nil is a shard that was not.
+type Shards [vault.TotalShards]*Shard
+
+// Holding counts the shards that have the slot.
+func (s *Shards) Holding(slot uint16) (count int) {
+	for _, shard := range s {
+		if shard != nil && shard.Slots.Has(slot) {
+			count++
+		}
+	}
+	return count
+}
+
+// Join yields, in order, each slot that at least four of the shards have. The shards come from
+// Parse; with idsOnly, ParseTable will do and no Sealed is filled in.
+func (s *Shards) Join(idsOnly bool, yield func(slot uint16, chunk Chunk)) {
+	var (
+		all     refset.Slots
+		cursors [vault.TotalShards]Shard
+		largest int
+	)
+	for index, shard := range s {
+		if shard != nil {
+			all, cursors[index], largest = all.Or(shard.Slots), *shard, max(largest, len(shard.pieces))
+		}
+	}
+	var out []byte
+	if !idsOnly {
+		out = make([]byte, 0, largest*vault.DataShards)
+	}
+	names, pieces := make([][]byte, vault.TotalShards), make([][]byte, vault.TotalShards)
+	name := make([]byte, 0, len(vault.ChunkID{}))
+	for slot := range all.All() {
+		length, ok := advance(&cursors, slot, idsOnly, names, pieces)
+		if !ok {
+			continue
+		}
+		chunk := Chunk{ID: vault.ChunkID(assemble(name, names, entryBytes-idPieceAt))}
+		if !idsOnly {
+			size := pieceBytes(length)
+			if cap(out) < size*vault.DataShards {
+				out = make([]byte, 0, size*vault.DataShards)
+			}
+			out = assemble(out, pieces, size)
+			chunk.Sealed, out = out[:length:length], out[len(out):]
+		}
+		yield(slot, chunk)
+	}
+}
+
+// advance takes the slot's pieces off the shards that have it, and reports whether they suffice.
+func advance(cursors *[vault.TotalShards]Shard, slot uint16, idsOnly bool, names, pieces [][]byte) (length int, ok bool) {
+	found, agreed := 0, true
+	for index := range cursors {
+		c := &cursors[index]
+		names[index], pieces[index] = nil, nil
+		if !c.Slots.Has(slot) {
+			continue
+		}
+		e := entryAt(c.entries, 0)
+		agreed = agreed && (found == 0 || length == e.chunkBytes())
+		found, length = found+1, e.chunkBytes()
+		names[index], c.entries = e[idPieceAt:], c.entries[entryBytes:]
+		if !idsOnly {
+			pieces[index], c.pieces = c.pieces[:e.pieceBytes()], c.pieces[e.pieceBytes():]
+		}
+	}
+	return length, agreed && found >= vault.DataShards
+}
+
+// assemble puts the four data pieces into the empty dst, which has room, rebuilding absent ones in place.
+func assemble(dst []byte, pieces [][]byte, size int) []byte {
+	dst, whole := dst[:size*vault.DataShards], true
+	for index, piece := range pieces[:vault.DataShards] {
+		place := dst[index*size : (index+1)*size]
+		if copy(place, piece) < size {
+			pieces[index], whole = place[:0], false
+		}
+	}
+	if !whole {
+		mustCode(coder().ReconstructData(pieces))
+	}
+	return dst
+}

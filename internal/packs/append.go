@@ -1,0 +1,173 @@
+package packs
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/pack"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// packBytes is where a pack takes no further chunk.
+	packBytes = 4 << 20
+	// An append this large gets packs of its own.
+	ownPackBytes = 512 << 10
+	// maxFlushBytes bounds the chunks that a node is sending, and again those that it is receiving.
+	maxFlushBytes = 192 << 20
+	// chunkOverhead is about what a chunk takes in memory beside its bytes.
+	chunkOverhead = 192
+	// A shared pack stays open for gapStep for each that is being flushed, up to maxGap.
+	gapStep = 2 * time.Millisecond
+	maxGap  = 20 * time.Millisecond
+)
+
+// Class keeps chunks that will die at different times in different packs.
+type Class uint8
+
+// The classes.
+const (
+	Young Class = iota
+	Locked
+	classes
+)
+
+// Pending is an append under way.
+type Pending struct {
+	// Refs holds each chunk's address, in order.
+	Refs  []vault.Ref
+	packs []*newPack
+}
+
+// Wait returns once every chunk is durable and registered at both sites, with the least cycle
+// that each site had applied at registration. After an error the refs must not be used.
+func (p *Pending) Wait(ctx context.Context) (vault.Cycles, error) {
+	cycles := vault.Cycles{math.MaxUint64, math.MaxUint64}
+	for _, one := range p.packs {
+		select {
+		case <-ctx.Done():
+			return vault.Cycles{}, vault.Errorf(vault.Unavailable, "storing pack %s: %v", one.id, context.Cause(ctx))
+		case <-one.done:
+		}
+		if one.err != nil {
+			return vault.Cycles{}, one.err
+		}
+		cycles = cycles.Min(one.cycles)
+	}
+	return cycles, nil
+}
+
+// newPack is a pack being filled or flushed.
+type newPack struct {
+	id     vault.PackID
+	chunks []pack.Chunk
+	bytes  int
+
+	done   chan struct{}
+	cycles vault.Cycles
+	err    error
+}
+
+func (s *Service) newPack(cell vault.CellID) *newPack {
+	return &newPack{id: vault.NewPackID(cell, s.config.Clock.Now().UnixMilli(), rand.Uint64()), done: make(chan struct{})}
+}
+
+func (p *newPack) add(chunks []pack.Chunk, to *Pending) {
+	for i := range chunks {
+		to.Refs = append(to.Refs, vault.Ref{Pack: p.id, Slot: uint16(len(p.chunks) + i)})
+		p.bytes += len(chunks[i].Sealed)
+	}
+	p.chunks, to.packs = append(p.chunks, chunks...), append(to.packs, p)
+}
+
+func weight(bytes, chunks int) int64 { return int64(bytes + chunks*chunkOverhead) }
+
+// group is one class's shared pack.
+type group struct {
+	mu        sync.Mutex
+	open      *newPack
+	flushing  int
+	lastStart time.Time
+}
+
+// Append starts to store the chunks. It keeps their Sealed bytes, which must not change afterwards.
+// It gives Busy while too much is under way.
+func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
+	total := 0
+	for i := range chunks {
+		if len(chunks[i].Sealed) > pack.MaxChunkBytes {
+			return nil, vault.Errorf(vault.Invalid, "a chunk of %d bytes is too large to store", len(chunks[i].Sealed))
+		}
+		total += len(chunks[i].Sealed)
+	}
+	if class >= classes || weight(total, len(chunks)) > maxFlushBytes {
+		return nil, vault.Errorf(vault.Invalid, "cannot store %d bytes of class %d at once", total, class)
+	}
+	if !s.sending.TryAcquire(weight(total, len(chunks))) {
+		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
+	}
+	pending := &Pending{Refs: make([]vault.Ref, 0, len(chunks))}
+	switch {
+	case total >= ownPackBytes || len(chunks) > vault.MaxSlots/4:
+		s.appendOwn(chunks, total, pending)
+	case len(chunks) > 0:
+		s.appendShared(&s.groups[class], chunks, pending)
+	}
+	return pending, nil
+}
+
+// appendOwn cuts the chunks into packs of even size.
+func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
+	target := total / max(1, (total+packBytes/2)/packBytes)
+	for len(chunks) > 0 {
+		count, size := 0, 0
+		for ; count < min(len(chunks), vault.MaxSlots) && size <= target; count++ {
+			size += len(chunks[count].Sealed)
+		}
+		p := s.newPack(s.chooseCell())
+		p.add(chunks[:count], pending)
+		chunks = chunks[count:]
+		go s.flush(p)
+	}
+}
+
+// appendShared adds to the open pack. With nothing being flushed, a pack leaves at once.
+func (s *Service) appendShared(g *group, chunks []pack.Chunk, pending *Pending) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open == nil || g.open.bytes >= packBytes || len(g.open.chunks)+len(chunks) > vault.MaxSlots {
+		p := s.newPack(s.self.CellID())
+		g.open = p
+		time.AfterFunc(min(time.Duration(g.flushing)*gapStep, maxGap)-time.Since(g.lastStart), func() { s.flushShared(g, p) })
+	}
+	g.open.add(chunks, pending)
+}
+
+func (s *Service) flushShared(g *group, p *newPack) {
+	g.mu.Lock()
+	if g.open == p {
+		g.open = nil
+	}
+	g.flushing++
+	g.lastStart = time.Now()
+	g.mu.Unlock()
+	p.cycles, p.err = s.storeTwice(p)
+	g.mu.Lock()
+	g.flushing--
+	g.mu.Unlock()
+	s.finish(p)
+}
+
+func (s *Service) flush(p *newPack) {
+	p.cycles, p.err = s.storeTwice(p)
+	s.finish(p)
+}
+
+func (s *Service) finish(p *newPack) {
+	s.sending.Release(weight(p.bytes, len(p.chunks)))
+	p.chunks = nil
+	close(p.done)
+}

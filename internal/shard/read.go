@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/pack"
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// maxOpenFiles bounds the segments that a Reader keeps open.
+const maxOpenFiles = 16
+
+var everySlot = refset.Slots(nil).WithRange(0, vault.MaxSlots)
+
+// Reader reads shards for one goroutine, and keeps their segments open until Close.
+type Reader struct {
+	store *Store
+	files map[*segment]vfs.File
+}
+
+// NewReader returns a Reader, which the caller closes soon.
+func (s *Store) NewReader() *Reader { return &Reader{s, map[*segment]vfs.File{}} }
+
+// Close lets go of the files.
+func (r *Reader) Close() {
+	for _, file := range r.files {
+		closeQuietly(file)
+	}
+	clear(r.files)
+}
+
+// Read returns a shard with those of the wanted slots that are here and sound, as pack.Select
+// does, or nil if there is none. An error says nothing about the shard.
+func (r *Reader) Read(key Key, want refset.Slots, idsOnly bool) ([]byte, error) {
+	for {
+		r.store.mu.RLock()
+		p, ok := r.store.shards[key]
+		r.store.mu.RUnlock()
+		if !ok {
+			return nil, nil
+		}
+		raw, sound, err := r.readAt(key, p, want, idsOnly)
+		if err != nil || sound || r.store.markDamaged(key, p) {
+			return raw, err
+		}
+		// A rewrite moved it meanwhile.
+	}
+}
+
+func (r *Reader) readAt(key Key, p place, want refset.Slots, idsOnly bool) (raw []byte, sound bool, err error) {
+	file := r.files[p.segment]
+	if file == nil {
+		if len(r.files) >= maxOpenFiles {
+			r.Close()
+		}
+		if file, err = r.store.FS.Open(r.store.path(p.segment.number)); errors.Is(err, fs.ErrNotExist) {
+			return nil, false, nil
+		} else if err != nil {
+			return nil, false, vault.Errorf(vault.Unavailable, "reading %s: %v", key, err)
+		}
+		r.files[p.segment] = file
+	}
+	raw, rotten, err := pack.Select(io.NewSectionReader(file, int64(p.offset), int64(p.length)), want, idsOnly)
+	if err != nil && vault.KindOf(err) != vault.Damaged {
+		return nil, false, err
+	}
+	if !key.matches(pack.ParseTable(raw)) {
+		return nil, false, nil
+	}
+	return raw, !rotten, nil
+}
+
+// whole reports whether every byte of a copy passes its checks.
+func (s *Store) whole(key Key, p place) bool {
+	r := s.NewReader()
+	defer r.Close()
+	_, sound, _ := r.readAt(key, p, everySlot, false)
+	return sound
+}
+
+// markDamaged reports whether p is still the shard's place.
+func (s *Store) markDamaged(key Key, p place) bool {
+	s.mu.Lock()
+	current := s.shards[key] == p
+	_, known := s.damaged[key]
+	if current {
+		s.damaged[key] = struct{}{}
+	}
+	s.mu.Unlock()
+	if current && !known {
+		s.Logger.Warn("a stored shard is damaged", "shard", key.String(), "file", s.path(p.segment.number))
+		s.OnDamage()
+	}
+	return current
+}
