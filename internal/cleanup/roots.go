@@ -1,0 +1,111 @@
+package cleanup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/packdir"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// take returns this cell's marks for a cycle that has begun, which means that
+// every cell has applied the one before.
+func (m *marker) take(ctx context.Context, cycle vault.Cycle) (marks, error) {
+	epoch := cycle - 1
+	// Logged even if it is not new, so that the snapshot is later than the cycle's start.
+	if _, err := m.Log.Propose(ctx, rsm.Catalog, catalog.EpochCommand(epoch)); err != nil {
+		return nil, fmt.Errorf("log epoch %d: %w", epoch, err)
+	}
+	if err := m.drain(ctx, epoch); err != nil {
+		return nil, err
+	}
+	m.tracing.Lock()
+	defer m.tracing.Unlock()
+	state, release := m.Log.Snapshot()
+	defer release()
+	return m.mark(ctx, state)
+}
+
+// drain waits until no open upload holds an epoch before this one, which has been
+// logged, so that no more can come. Such an upload may rely on slots that no root reaches.
+func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
+	var old []vault.BackupID
+	state, release := m.Log.Snapshot()
+	for u := range catalog.Uploads(state) {
+		if vault.Cycle(u.Epoch) < epoch {
+			old = append(old, u.ID())
+		}
+	}
+	release()
+	for len(old) > 0 {
+		changed := m.catalogChanged.next()
+		var u *catalog.Upload
+		m.Log.View(func(r kv.Reader) { u = catalog.GetUpload(r, old[0]) })
+		if u == nil || vault.Cycle(u.Epoch) >= epoch {
+			old = old[1:]
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// mark returns all that the roots of one snapshot reach (R9). It reads only the
+// generations that have lost a member, and the members that others have gained.
+func (m *marker) mark(ctx context.Context, state kv.Reader) (marks, error) {
+	pinned, err := trace(ctx, catalog.UploadRoots(state), &m.marked)
+	if err != nil {
+		return nil, err
+	}
+	all, known := encodeMarks(pinned), m.unions
+	m.unions = unions{}
+	for _, generation := range catalog.Generations(state) {
+		u := known[generation.ID]
+		if u == nil || u.lastLoss != generation.LastLoss {
+			u = &union{marks: marks{}, lastLoss: generation.LastLoss}
+		}
+		gained, err := trace(ctx, func(yield func([]byte) bool) {
+			for index, root := range catalog.Roots(state, generation.ID, u.through) {
+				if u.through = index; !yield(root) {
+					return
+				}
+			}
+		}, &m.marked)
+		if err == nil {
+			err = u.grow(gained)
+		}
+		if err != nil {
+			return nil, err // and the union, which is now incomplete, is forgotten
+		}
+		m.unions[generation.ID] = u
+		all.add(u.marks)
+	}
+	return all, nil
+}
+
+// Marked returns how many (backup, pack) pairs this node has read while marking.
+func (s *Service) Marked() uint64 { return s.marked.Load() }
+
+func (s *Service) survey() *Survey {
+	survey := new(Survey)
+	s.Log.View(func(r kv.Reader) {
+		totals := packdir.Sum(r)
+		backups, removed := catalog.Totals(r)
+		committed := backups + removed
+		survey.Changes = committed + catalog.Released(r) + totals.RegisteredPacks + totals.RescuedChunks
+		survey.Unsettled = totals.CondemnedChunks > 0
+		survey.ReclaimedChunks = totals.ReclaimedChunks
+		for range catalog.Uploads(r) {
+			survey.Unsettled = true
+			break
+		}
+	})
+	return survey
+}
