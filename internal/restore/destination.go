@@ -115,7 +115,7 @@ func removeStaging(in handle, name string) error {
 		return err
 	}
 	defer func() { _ = staging.close() }()
-	return removeAll(in, name)
+	return removeStaged(in, name)
 }
 
 // close lets go of the destination once all is in place.
@@ -132,7 +132,7 @@ func (d *destination) suspend() {
 
 // abandon removes the staging, and returns why with any failure to do so.
 func (d *destination) abandon(why error) error {
-	err := removeAll(d.root, d.name)
+	err := removeStaged(d.root, d.name)
 	d.suspend()
 	return leftBehind(why, d.name, err)
 }

@@ -11,7 +11,7 @@ func (h handle) stat(name string) (status, error) {
 	err := uninterrupted(func() error { return unix.Fstatat(h.fd, name, &found, unix.AT_SYMLINK_NOFOLLOW) })
 	return status{
 		isDir: found.Mode&unix.S_IFMT == unix.S_IFDIR, mounted: unix.Fstat(h.fd, &folder) == nil && folder.Dev != found.Dev,
-		mode: uint32(found.Mode) &^ unix.S_IFMT, uid: found.Uid, gid: found.Gid,
+		mode: uint32(found.Mode) &^ unix.S_IFMT, uid: found.Uid, gid: found.Gid, device: uint64(found.Dev),
 	}, err
 }
 

@@ -13,7 +13,7 @@ func (h handle) stat(name string) (status, error) {
 	})
 	return status{
 		isDir: found.Mode&unix.S_IFMT == unix.S_IFDIR, mounted: found.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
-		mode: uint32(found.Mode) &^ unix.S_IFMT, uid: found.Uid, gid: found.Gid,
+		mode: uint32(found.Mode) &^ unix.S_IFMT, uid: found.Uid, gid: found.Gid, device: unix.Mkdev(found.Dev_major, found.Dev_minor),
 	}, err
 }
 

@@ -34,6 +34,7 @@ type handle struct {
 type status struct {
 	isDir    bool
 	mounted  bool // it is the top of a file system
+	device   uint64
 	mode     uint32
 	uid, gid uint32
 }

@@ -24,6 +24,7 @@ type handle struct {
 type status struct {
 	isDir    bool
 	mounted  bool // never: a mount point counts as a link here
+	device   uint64
 	uid, gid uint32
 }
 

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -101,7 +102,12 @@ func (j *job) mergeFolders(from, to handle, name, path string, staged, present s
 		return err
 	}
 	defer func() { _ = folder.close() }()
-	if err := j.merge(source, folder, path); err != nil {
+	if v := j.volumes[path]; v == nil {
+		err = j.merge(source, folder, path)
+	} else if err = v.staging.syncAll(); err == nil {
+		err = cmp.Or(j.merge(v.staging, folder, path), removeAll(folder, j.name))
+	}
+	if err != nil {
 		folder.relock(present)
 		return err
 	}

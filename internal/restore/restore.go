@@ -53,6 +53,7 @@ type job struct {
 
 	// folders holds the entries of those that may have to be merged with the destination's.
 	folders map[string]*tree.Entry
+	volumes map[string]*volume // below the top, by path
 
 	mu         sync.Mutex // guards the rest, and the functions of Options
 	result     Result
@@ -69,12 +70,15 @@ func Run(s *snapshot.Snapshot, path string, options Options) (Result, error) {
 		}
 		return Result{}, err
 	}
-	j := &job{Options: options, snapshot: s, selection: selection, folders: map[string]*tree.Entry{}}
+	j := &job{Options: options, snapshot: s, selection: selection, folders: map[string]*tree.Entry{}, volumes: map[string]*volume{}}
 	if j.destination, err = prepare(path, s.ID(), selection, options.Overwrite); err != nil {
 		return Result{}, describe(path, err)
 	}
 	if err = s.Finish(j.stage()); err == nil {
 		err = j.place()
+	}
+	for _, v := range j.volumes {
+		_ = v.staging.close()
 	}
 	switch {
 	case err == nil:

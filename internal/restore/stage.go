@@ -15,7 +15,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
-	"github.com/lockvault/lockvault/internal/vault"
 )
 
 // Each worker holds one batch, so their number bounds memory. Even one core needs
@@ -30,8 +29,8 @@ const (
 type stager struct {
 	*job
 	ctx    context.Context
-	links  *node // holds one name of each inode that has several, while they are made
-	firsts map[tree.LinkKey]*inode
+	folder *node // where the walk is
+	inodes map[inodeKey]*inode
 	open   sync.Map // of *node: those with a handle to close
 }
 
@@ -40,6 +39,10 @@ type node struct {
 	entry  *tree.Entry
 	parent *node
 	name   string
+	volume *volume
+
+	present *handle // the destination's folder at this path, while the walk is in it
+	device  uint64  // of present
 
 	inode *inode // if it has several names
 	later bool   // an earlier entry makes the inode
@@ -52,17 +55,29 @@ type node struct {
 	failure atomic.Pointer[error]
 }
 
+type inodeKey struct {
+	tree.LinkKey
+	volume *volume
+}
+
 // inode stands for the entries that are hard links to each other.
 type inode struct {
-	name    string // in stager.links
+	name    string // in its volume's links
 	made    chan struct{}
 	failure error
 }
 
 func newNode(e *tree.Entry, parent *node, name string) *node {
 	n := &node{entry: e, parent: parent, name: name}
+	if parent != nil {
+		n.volume = parent.volume
+	}
 	n.waiting.Store(1)
 	return n
+}
+
+func impliedFolder(path string) *tree.Entry {
+	return &tree.Entry{Path: path, Kind: tree.Dir, Implied: true}
 }
 
 func (n *node) fail(err error) {
@@ -81,10 +96,11 @@ func (n *node) failed() error {
 func (j *job) stage() error {
 	workers, ctx := errgroup.WithContext(j.snapshot.Context())
 	workers.SetLimit(1 + min(max(minWorkers, runtime.GOMAXPROCS(0)), maxWorkers))
-	root := newNode(nil, nil, "")
-	root.making.Do(func() { root.handle = j.staging })
-	// No backup can hold a name with its own ID in it.
-	s := &stager{job: j, ctx: ctx, links: newNode(&tree.Entry{Kind: tree.Dir}, root, j.prefix), firsts: map[tree.LinkKey]*inode{}}
+	s := &stager{job: j, ctx: ctx, inodes: map[inodeKey]*inode{}}
+	root := newNode(impliedFolder(""), nil, "")
+	if s.newVolume(root, j.staging); j.merging {
+		root.present, root.device = &j.root, j.before.device
+	}
 	workers.Go(func() error {
 		return s.walk(root, snapshot.NewBatcher(j.snapshot, func(parts []part) error {
 			for i := range parts {
@@ -100,51 +116,82 @@ func (j *job) stage() error {
 	for n := range s.open.Range {
 		_ = n.(*node).handle.close()
 	}
+	for _, v := range j.volumes {
+		if err == nil {
+			err = removeAll(v.staging, j.prefix)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	return removeAll(j.staging, s.links.name)
+	return removeAll(j.staging, j.prefix)
 }
 
 func (s *stager) walk(root *node, batcher *snapshot.Batcher[*node]) error {
-	folder, last := root, ""
+	s.folder = root
+	defer func() {
+		for ; s.folder != root; s.folder = s.folder.parent {
+			s.folder.closePresent()
+		}
+	}()
 	for e, err := range s.snapshot.Entries(s.selection, true) {
-		if vault.KindOf(err) == vault.Damaged && root.entry != nil {
-			_ = s.miss(last, fmt.Errorf("the entries after it cannot be listed: %w", err))
-			break
+		switch {
+		case errors.Is(err, snapshot.ErrGap):
+			err = s.miss(s.folder.entry.Path, err)
+		case err != nil:
+		case e.Path == "":
+			s.remember(e)
+		default:
+			err = s.add(e, batcher)
 		}
 		if err != nil {
 			return err
 		}
-		if last = e.Path; e.Kind == tree.Dir && (s.merging || e.Path == "") {
-			s.remember(e)
-		}
-		if e.Path == "" {
-			root.entry = e
-			continue
-		}
-		parent, name := tree.Split(e.Path)
-		for ; folder != root && folder.entry.Path != parent; folder = folder.parent {
-			if err := s.release(folder, nil); err != nil {
-				return err
-			}
-		}
-		if folder.entry == nil || folder.entry.Path != parent {
-			return vault.Errorf(vault.Damaged, "the backup holds %q but not its folder", e.Path)
-		}
-		n := newNode(e, folder, name)
-		if folder.waiting.Add(1); e.Kind == tree.Dir {
-			folder = n
-		} else if err := batcher.Add(s.ctx, n, s.contentOf(n)); err != nil {
-			return err
-		}
 	}
-	for ; folder != root; folder = folder.parent {
-		if err := s.release(folder, nil); err != nil {
-			return err
-		}
+	if err := s.leaveFor(""); err != nil {
+		return err
 	}
 	return batcher.Flush()
+}
+
+func (s *stager) add(e *tree.Entry, batcher *snapshot.Batcher[*node]) error {
+	parent, name := tree.Split(e.Path)
+	if err := s.leaveFor(parent); err != nil {
+		return err
+	}
+	if s.folder.entry.Path != parent { // its entry was in a lost part of the tree
+		if err := s.add(impliedFolder(parent), batcher); err != nil {
+			return err
+		}
+	}
+	n := newNode(e, s.folder, name)
+	if s.folder.waiting.Add(1); e.Kind != tree.Dir {
+		return batcher.Add(s.ctx, n, s.contentOf(n))
+	}
+	if s.folder = n; !s.merging {
+		return nil
+	}
+	s.remember(e)
+	return s.findPresent(n)
+}
+
+// leaveFor takes the walk up to the nearest folder that holds path.
+func (s *stager) leaveFor(path string) error {
+	for !tree.Within(path, s.folder.entry.Path) {
+		left := s.folder
+		s.folder = left.parent
+		left.closePresent()
+		if err := s.release(left, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) closePresent() {
+	if n.present != nil {
+		_ = n.present.close()
+	}
 }
 
 // remember keeps a folder's entry apart from the leaf that it came in.
@@ -160,11 +207,11 @@ func (s *stager) remember(e *tree.Entry) {
 // contentOf returns what must be written for n: nothing if it is a further name of an inode.
 func (s *stager) contentOf(n *node) tree.Content {
 	if key, linked := n.entry.LinkKey(); linked {
-		if n.inode, n.later = s.firsts[key]; n.later {
+		if n.inode, n.later = s.inodes[inodeKey{key, n.volume}]; n.later {
 			return tree.Content{}
 		}
-		n.inode = &inode{name: strconv.Itoa(len(s.firsts)), made: make(chan struct{})}
-		s.firsts[key] = n.inode
+		n.inode = &inode{name: strconv.Itoa(len(s.inodes)), made: make(chan struct{})}
+		s.inodes[inodeKey{key, n.volume}] = n.inode
 	}
 	return n.entry.Content
 }
@@ -232,20 +279,20 @@ func (s *stager) link(n *node) error {
 	if n.inode.failure != nil {
 		return n.inode.failure
 	}
-	return s.links.handle.link(n.inode.name, n.parent.handle, n.name)
+	return n.volume.links.handle.link(n.inode.name, n.parent.handle, n.name)
 }
 
 // share makes a finished entry's inode available to its other names.
 func (s *stager) share(n *node) {
 	defer close(n.inode.made)
 	if n.inode.failure = n.failed(); n.inode.failure == nil {
-		n.inode.failure = s.make(s.links)
+		n.inode.failure = s.make(n.volume.links)
 	}
 	if n.inode.failure == nil {
 		if s.resuming {
-			_ = s.links.handle.unlink(n.inode.name)
+			_ = n.volume.links.handle.unlink(n.inode.name)
 		}
-		n.inode.failure = n.parent.handle.link(n.name, s.links.handle, n.inode.name)
+		n.inode.failure = n.parent.handle.link(n.name, n.volume.links.handle, n.inode.name)
 	}
 }
 
@@ -270,8 +317,8 @@ func (s *stager) finish(n *node) error {
 	if s.ctx.Err() != nil {
 		return context.Cause(s.ctx) // n may have failed only for that, and stays for a resume
 	}
-	if s.make(n) == nil && !n.later && !n.entry.Implied {
-		n.fail(s.setMetadata(target{in: n.parent.handle, name: n.name, self: n.handle}, n.entry, !s.resuming))
+	if s.make(n) == nil && !n.later && !n.entry.Implied && n.volume == n.parent.volume {
+		n.fail(s.setMetadata(target{in: n.parent.handle, name: n.name, self: n.handle}, n.entry, !s.resuming && n.volume.staging == s.staging))
 	}
 	if _, isOpen := s.open.LoadAndDelete(n); isOpen {
 		if n.fail(n.handle.close()); n.failed() != nil && n.entry.Kind == tree.File {

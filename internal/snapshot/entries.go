@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/tree"
+	"github.com/lockvault/lockvault/internal/vault"
 )
 
 // Selection is some paths of a backup with all that lies under them. It is in tree
@@ -90,33 +91,63 @@ func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
 
 func (s *Snapshot) reader() *tree.Reader { return tree.NewReader(s.ctx, s.root, s.chunks.Tree) }
 
+// ErrGap marks the error that stands for a lost part of the tree. Entries can go on after it.
+var ErrGap = errors.New("part of the list of files is lost")
+
 // Entries yields the selected entries in order, or stops with an error. With
 // ancestors, it yields the folders that lead to them too. Its user calls Finish.
 func (s *Snapshot) Entries(selection Selection, ancestors bool) iter.Seq2[*tree.Entry, error] {
 	return func(yield func(*tree.Entry, error) bool) {
-		pass := func(e *tree.Entry, err error) bool {
-			if err == nil {
-				err = s.Hold()
-			}
-			if err != nil {
-				yield(nil, err)
-				return false
-			}
-			return yield(e, nil)
-		}
 		reader := s.reader()
 		for i, top := range selection {
 			for end := 0; ancestors && end < len(top); end++ {
 				isNew := (end == 0 || top[end] == '/') && (i == 0 || !tree.Within(selection[i-1], top[:end]))
-				if isNew && !pass(reader.Lookup(top[:end])) {
+				if isNew && !s.scan(reader, top[:end], false, yield) {
 					return
 				}
 			}
-			for e, err := range reader.Under(top) {
-				if !pass(e, err) {
-					return
-				}
+			if !s.scan(reader, top, true, yield) {
+				return
 			}
+		}
+	}
+}
+
+// scan yields the entry at top and, if deep, all under it. It reports whether to go on.
+func (s *Snapshot) scan(reader *tree.Reader, top string, deep bool, yield func(*tree.Entry, error) bool) bool {
+	_ = reader.Seek(top) // Next repeats its error
+	var last *tree.Entry
+	for salvaged := false; ; {
+		e, err := reader.Next()
+		if vault.KindOf(err) == vault.Damaged && !salvaged {
+			var lost bool
+			from, near := top, top
+			if last != nil {
+				from, near = last.Path+"/", last.Path
+			}
+			gap := vault.Errorf(vault.Damaged, "%w after %q: %w", ErrGap, near, err)
+			if lost, err = reader.Salvage(from); lost && !yield(nil, gap) {
+				return false
+			}
+			if salvaged = true; err == nil {
+				continue
+			}
+		}
+		if errors.Is(err, io.EOF) || err == nil && (!tree.Within(e.Path, top) || !deep && e.Path != top) {
+			return true
+		}
+		if err == nil {
+			err = s.Hold()
+		}
+		if err != nil {
+			yield(nil, err)
+			return false
+		}
+		if !yield(e, nil) {
+			return false
+		}
+		if last, salvaged = e, false; e.Path == top && (!deep || e.Kind != tree.Dir) {
+			return true
 		}
 	}
 }

@@ -1,0 +1,93 @@
+package restore
+
+import (
+	"errors"
+	"io/fs"
+)
+
+// An entry cannot be renamed from one file system to another. So where the destination
+// has one mounted, what belongs under that folder is staged in it, under the same
+// name as at the top, and an empty folder in the staging above marks the place.
+
+// volume is one file system's staging.
+type volume struct {
+	staging handle
+	links   *node // holds one name of each inode that has several, while they are made
+}
+
+func (s *stager) newVolume(top *node, staging handle) {
+	top.making.Do(func() { top.handle = staging })
+	top.volume = &volume{staging: staging}
+	// No backup can hold a name with its own ID in it.
+	top.volume.links = newNode(impliedFolder(s.prefix), top, s.prefix)
+}
+
+// findPresent opens the destination's folder at n's path, if there is one, and gives
+// n a staging of its own if that is on another file system.
+func (s *stager) findPresent(n *node) error {
+	in := n.parent.present
+	if in == nil {
+		return nil
+	}
+	found, err := in.stat(n.name)
+	if err != nil || !found.isDir {
+		return nil
+	}
+	present, err := in.openFolder(n.name)
+	if err != nil {
+		return nil // the merge will unlock it, or say why it cannot
+	}
+	n.present, n.device = &present, found.device
+	if !found.mounted && found.device == n.parent.device || s.make(n.parent) != nil {
+		return nil
+	}
+	staging, earlier, err := claimStaging(present, s.name)
+	if err == nil && earlier && !s.resuming {
+		_ = staging.close()
+		if err = removeAll(present, s.name); err == nil {
+			staging, _, err = claimStaging(present, s.name)
+		}
+	}
+	if err != nil {
+		n.making.Do(func() { n.fail(err) })
+		return nil
+	}
+	s.newVolume(n, staging)
+	s.volumes[n.entry.Path] = n.volume
+	if err := n.parent.handle.mkdir(n.name); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// removeStaged removes the staging that is called name in a folder, after those on other file systems that it marks.
+func removeStaged(in handle, name string) error {
+	if staging, err := in.openFolder(name); err == nil {
+		err = removeMarked(staging, in, name)
+		if _ = staging.close(); err != nil {
+			return err
+		}
+	}
+	return removeAll(in, name)
+}
+
+func removeMarked(staged, present handle, stagingName string) error {
+	names, _ := staged.names()
+	for _, name := range names {
+		below, err := present.openFolder(name)
+		if err != nil {
+			continue
+		}
+		err = removeStaged(below, stagingName)
+		if found, _ := staged.stat(name); err == nil && found.isDir {
+			if stagedBelow, enterErr := staged.enter(name, found); enterErr == nil {
+				err = removeMarked(stagedBelow, below, stagingName)
+				_ = stagedBelow.close()
+			}
+		}
+		if _ = below.close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
