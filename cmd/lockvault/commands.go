@@ -6,6 +6,7 @@ import "github.com/spf13/cobra"
 func (a *app) commands() []commandGroup {
 	return []commandGroup{
 		{"Backing up and restoring:", []*cobra.Command{
+			a.listCommand(),
 			// backup, list
 			a.restoreCommand(),
 		}},
@@ -15,7 +16,12 @@ func (a *app) commands() []commandGroup {
 			a.lsCommand(),
 		}},
 		{"Keeping and erasing:", []*cobra.Command{
-			// lock, hold, erase, policy
+			a.lockCommand(),
+			a.holdCommand(),
+			a.releaseCommand(),
+			a.eraseCommand(),
+			a.receiptCommand(),
+			a.verifyReceiptCommand(),
 		}},
 		{"Running a cluster:", []*cobra.Command{
 			a.gcCommand(),

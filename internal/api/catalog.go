@@ -18,3 +18,6 @@ var (
 	Release   = wire.NewMethod[ChangeRequest, ChangeReply]("backup.release", vault.RoleCompliance)
 	Erase     = wire.NewMethod[ChangeRequest, ChangeReply]("backup.erase", vault.RoleCompliance)
 )
+
+// GetReceipt asks the backup's cell for the receipt of an earlier erasure.
+var GetReceipt = wire.NewMethod[ReceiptRequest, Receipt]("backup.receipt", vault.RoleCompliance|vault.RoleAuditor)

@@ -34,7 +34,9 @@ type ListRequest struct {
 	// Only backups whose printed ID starts with this.
 	IdPrefix string `protobuf:"bytes,4,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
 	// Only the newest backup of the source, or of the cell.
-	Newest        bool `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	Newest bool `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	// With id_prefix: in place of backups, the bare IDs of those that were erased.
+	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *ListRequest) GetIdPrefix() string {
 func (x *ListRequest) GetNewest() bool {
 	if x != nil {
 		return x.Newest
+	}
+	return false
+}
+
+func (x *ListRequest) GetErased() bool {
+	if x != nil {
+		return x.Erased
 	}
 	return false
 }
@@ -323,6 +332,50 @@ func (x *ChangeReply) GetReceipt() *Receipt {
 	return nil
 }
 
+type ReceiptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptRequest) Reset() {
+	*x = ReceiptRequest{}
+	mi := &file_internal_api_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptRequest) ProtoMessage() {}
+
+func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
+func (*ReceiptRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReceiptRequest) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
 // Receipt is both sites' word that a backup was erased.
 type Receipt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +391,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_api_catalog_proto_msgTypes[4]
+	mi := &file_internal_api_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +403,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_catalog_proto_msgTypes[4]
+	mi := &file_internal_api_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +416,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_api_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_api_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetBackup() []byte {
@@ -412,7 +465,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_api_catalog_proto_msgTypes[5]
+	mi := &file_internal_api_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +477,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_api_catalog_proto_msgTypes[5]
+	mi := &file_internal_api_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +490,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_api_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_api_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Signature) GetCertificate() []byte {
@@ -458,13 +511,14 @@ var File_internal_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/api/catalog.proto\x12\rlockvault.api\x1a\x19internal/api/backup.proto\"\x86\x01\n" +
+	"\x1ainternal/api/catalog.proto\x12\rlockvault.api\x1a\x19internal/api/backup.proto\"\x9e\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tid_prefix\x18\x04 \x01(\tR\bidPrefix\x12\x16\n" +
-	"\x06newest\x18\x05 \x01(\bR\x06newest\"\x8f\x01\n" +
+	"\x06newest\x18\x05 \x01(\bR\x06newest\x12\x16\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\"\x8f\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +
@@ -481,7 +535,9 @@ const file_internal_api_catalog_proto_rawDesc = "" +
 	"\arefused\x18\x01 \x01(\rR\arefused\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
 	"\x06backup\x18\x03 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x120\n" +
-	"\areceipt\x18\x04 \x01(\v2\x16.lockvault.api.ReceiptR\areceipt\"\xc0\x01\n" +
+	"\areceipt\x18\x04 \x01(\v2\x16.lockvault.api.ReceiptR\areceipt\"(\n" +
+	"\x0eReceiptRequest\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xc0\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12!\n" +
 	"\frequested_by\x18\x02 \x01(\tR\vrequestedBy\x12\x1c\n" +
@@ -506,23 +562,24 @@ func file_internal_api_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_api_catalog_proto_rawDescData
 }
 
-var file_internal_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_api_catalog_proto_goTypes = []any{
-	(*ListRequest)(nil),   // 0: lockvault.api.ListRequest
-	(*ListReply)(nil),     // 1: lockvault.api.ListReply
-	(*ChangeRequest)(nil), // 2: lockvault.api.ChangeRequest
-	(*ChangeReply)(nil),   // 3: lockvault.api.ChangeReply
-	(*Receipt)(nil),       // 4: lockvault.api.Receipt
-	(*Signature)(nil),     // 5: lockvault.api.Signature
-	(*Backup)(nil),        // 6: lockvault.api.Backup
-	(*Span)(nil),          // 7: lockvault.api.Span
+	(*ListRequest)(nil),    // 0: lockvault.api.ListRequest
+	(*ListReply)(nil),      // 1: lockvault.api.ListReply
+	(*ChangeRequest)(nil),  // 2: lockvault.api.ChangeRequest
+	(*ChangeReply)(nil),    // 3: lockvault.api.ChangeReply
+	(*ReceiptRequest)(nil), // 4: lockvault.api.ReceiptRequest
+	(*Receipt)(nil),        // 5: lockvault.api.Receipt
+	(*Signature)(nil),      // 6: lockvault.api.Signature
+	(*Backup)(nil),         // 7: lockvault.api.Backup
+	(*Span)(nil),           // 8: lockvault.api.Span
 }
 var file_internal_api_catalog_proto_depIdxs = []int32{
-	6, // 0: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
-	7, // 1: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
-	6, // 2: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
-	4, // 3: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
-	5, // 4: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
+	7, // 0: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
+	8, // 1: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
+	7, // 2: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
+	5, // 3: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
+	6, // 4: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -542,7 +599,7 @@ func file_internal_api_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_catalog_proto_rawDesc), len(file_internal_api_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,17 @@ func Backups(r kv.Reader) iter.Seq[*Backup] {
 	}
 }
 
+// Erased yields the IDs of the erased backups that match.
+func Erased(r kv.Reader, match func(vault.BackupID) bool) iter.Seq[vault.BackupID] {
+	return func(yield func(vault.BackupID) bool) {
+		for k, raw := range kv.ScanPrefix(r, backupTable.key()) {
+			if id := idAtEnd(k); match(id) && decode[Backup](raw).Gone.GetErasure() != nil && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
 // Newest returns the source's newest backup in this cell, or nil.
 func Newest(r kv.Reader, source string) *Backup {
 	head := r.Get(headTable.key().name(source))

@@ -116,3 +116,18 @@ func (s *Service) receipt(ctx context.Context, id vault.BackupID) (*api.Receipt,
 	}
 	return r, nil
 }
+
+func (s *Service) serveReceipt(ctx context.Context, _ *vault.Identity, request *api.ReceiptRequest) (*api.Receipt, error) {
+	id, err := vault.ID16[vault.BackupID](request.Backup)
+	if err != nil {
+		return nil, err
+	}
+	gone, err := find(ctx, s, id, catalog.GetTombstone)
+	if err != nil {
+		return nil, err
+	}
+	if gone.GetErasure() == nil {
+		return nil, vault.Errorf(vault.NotFound, "no erasure of backup %s is on record", id)
+	}
+	return s.receipt(ctx, id)
+}

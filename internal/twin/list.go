@@ -3,6 +3,7 @@ package twin
 import (
 	"context"
 	"encoding/hex"
+	"iter"
 	"slices"
 	"strings"
 
@@ -25,33 +26,56 @@ func (s *Service) serveList(ctx context.Context, from *vault.Identity, request *
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	reply := &api.ListReply{MapVersion: s.config.Peers.Map().Version}
-	size := 0
-	add := func(b *catalog.Backup) {
-		listing := b.Listing().CloneVT() // the snapshot is released before the reply is sent
-		reply.Backups, reply.Positions = append(reply.Backups, listing), append(reply.Positions, b.Position())
-		size += listing.SizeVT()
-	}
-	if request.Newest {
-		if b := newest(state, source); b != nil {
-			add(b)
-		}
-		return reply, nil
-	}
 	limit := api.MaxListPage
 	if request.Limit > 0 {
 		limit = min(limit, int(request.Limit))
 	}
-	for id := range catalog.Listed(state, source, request.After) {
-		if request.IdPrefix != "" && !printedWith(id, request.IdPrefix) {
-			continue
-		}
+	reply, size := &api.ListReply{MapVersion: s.config.Peers.Map().Version}, 0
+	for b := range matching(state, source, request) {
 		if reply.More = len(reply.Backups) == limit || size > maxPageBytes; reply.More {
 			break
 		}
-		add(catalog.GetBackup(state, id))
+		listing := b.Listing()
+		reply.Backups, reply.Positions = append(reply.Backups, listing), append(reply.Positions, b.Position())
+		size += listing.SizeVT()
 	}
 	return reply, nil
+}
+
+// matching yields the backups that a request asks for, of one source or of all.
+func matching(r kv.Reader, source string, request *api.ListRequest) iter.Seq[*catalog.Backup] {
+	named := func(id vault.BackupID) bool { return request.IdPrefix == "" || printedWith(id, request.IdPrefix) }
+	whole, notWhole := vault.ParseBackupID(request.IdPrefix)
+	switch {
+	case request.Newest:
+		return only(newest(r, source), source)
+	case request.Erased:
+		return func(yield func(*catalog.Backup) bool) {
+			for id := range catalog.Erased(r, named) {
+				// A tombstone names no source, so a listing of one source shows none.
+				if source != "" || !yield(&catalog.Backup{Id: id[:]}) {
+					return
+				}
+			}
+		}
+	case notWhole == nil:
+		return only(catalog.GetBackup(r, whole), source)
+	}
+	return func(yield func(*catalog.Backup) bool) {
+		for id := range catalog.Listed(r, source, request.After) {
+			if named(id) && !yield(catalog.GetBackup(r, id)) {
+				return
+			}
+		}
+	}
+}
+
+func only(b *catalog.Backup, source string) iter.Seq[*catalog.Backup] {
+	return func(yield func(*catalog.Backup) bool) {
+		if b != nil && (source == "" || b.Source == source) {
+			yield(b)
+		}
+	}
 }
 
 // visibleSource narrows a listing to what the caller may see. No source means all.

@@ -102,6 +102,7 @@ func New(config Config) (*Service, error) {
 	signCall.Handle(on, s.serveSign)
 	changeCall.Handle(on, s.serveChange)
 	api.List.Handle(on, s.serveList)
+	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))
 	api.PlaceHold.Handle(on, s.accept(catalog.Action_HOLD))
 	api.Release.Handle(on, s.accept(catalog.Action_RELEASE))

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const maxAnswerBytes = 64
+
+func (a *app) eraseCommand() *cobra.Command {
+	var (
+		source      *string
+		receiptPath string
+		yes         bool
+	)
+	command := &cobra.Command{
+		Use:   "erase ID",
+		Short: "Erase a backup for good, and get a signed receipt",
+		Long: `Destroys a backup's key at both sites. Once this exits 0, no restore of it succeeds,
+not even one that is running. A locked or held backup is refused with exit 3.
+
+The receipt goes to $XDG_STATE_HOME/lockvault/receipts unless --receipt names a file.`,
+		Example: `  lockvault erase 3f9c2a71
+  lockvault erase 3f9c2a71 --yes --receipt request-881.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			ctx := command.Context()
+			c, id, err := a.chosenBackup(ctx, args[0], *source)
+			if err == nil {
+				err = checkReceiptPath(receiptPath)
+			}
+			if err == nil && !yes {
+				err = a.confirmErasure(ctx, c, id)
+			}
+			if err != nil {
+				return err
+			}
+			receipt, err := c.Erase(ctx, id)
+			if err != nil {
+				return err
+			}
+			// The backup is erased, so nothing that follows may read as a failure to erase it.
+			saved, err := saveReceipt(receiptPath, receipt)
+			if err != nil {
+				a.note("the receipt was not saved (%v): get it with \"lockvault receipt %s\"", err, id)
+			}
+			return a.print(receipt, func(w io.Writer) {
+				show.Printf(w, "Erased backup %s. Its bytes leave the disks by %s.\n", id, show.Time(receipt.BytesGoneBy))
+				if err == nil {
+					show.Printf(w, "Receipt: %s\n", show.Name(saved))
+				}
+			})
+		},
+	}
+	command.Flags().BoolVar(&yes, "yes", false, "do not ask first")
+	command.Flags().StringVar(&receiptPath, "receipt", "", "write the receipt to this new `FILE`")
+	source = sourceFlag(command)
+	return command
+}
+
+func (a *app) confirmErasure(ctx context.Context, c *client.Client, id client.BackupID) error {
+	about := ""
+	// A backup that is not listed may still be in the middle of an erasure, so its home is asked all the same.
+	if l, err := c.Describe(ctx, id); err == nil {
+		about = fmt.Sprintf(" of %s, made %s (%s)", show.Name(l.Source), show.Time(l.Created), show.Bytes(l.LogicalBytes))
+	} else if !errors.Is(err, client.NotFound) {
+		return err
+	}
+	show.Printf(a.stderr, "Erase backup %s%s? This cannot be undone. [y/N] ", id, about)
+	answered := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(io.LimitReader(a.stdin, maxAnswerBytes)).ReadString('\n') // no answer means no
+		answered <- line
+	}()
+	var line string
+	select {
+	case line = <-answered:
+	case <-ctx.Done():
+	}
+	if !strings.HasSuffix(line, "\n") {
+		show.Printf(a.stderr, "\n")
+	}
+	if answer := strings.ToLower(strings.TrimSpace(line)); answer != "y" && answer != "yes" {
+		return vault.Errorf(vault.Failed, "backup %s was not erased: answer yes, or give --yes", id)
+	}
+	return nil
+}

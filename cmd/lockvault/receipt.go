@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/pki"
+	"github.com/lockvault/lockvault/internal/receipt"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func (a *app) receiptCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "receipt ID",
+		Short:   "Print the receipt of an earlier erasure",
+		Example: `  lockvault receipt 3f9c2a71 > request-881.json`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			c, id, err := a.chosenBackup(command.Context(), args[0], "")
+			if err != nil {
+				return err
+			}
+			r, err := c.Receipt(command.Context(), id)
+			if err != nil {
+				return err
+			}
+			a.json = true // a receipt has no other form
+			return a.print(r, nil)
+		},
+	}
+}
+
+func (a *app) verifyReceiptCommand() *cobra.Command {
+	var authorities string
+	command := &cobra.Command{
+		Use:   "verify-receipt FILE",
+		Short: "Check an erasure receipt, offline",
+		Long: `Checks that a node of each site signed the receipt, and that nothing in it has changed.
+It calls no node: it trusts the authorities in --ca, or else those in the client's config.`,
+		Example: `  lockvault verify-receipt request-881.json
+  lockvault verify-receipt request-881.json --ca ca.pem`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			trust, err := a.trust(authorities)
+			if err != nil {
+				return err
+			}
+			raw, err := config.ReadFile(args[0])
+			if err != nil {
+				return vault.Rekind(vault.Failed, err)
+			}
+			r, err := receipt.Parse(raw)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			signers, err := r.Verify(trust)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			return a.print(map[string]any{
+				"backup": r.Backup, "requested_by": r.RequestedBy, "requested_at": r.RequestedAt,
+				"bytes_gone_by": r.BytesGoneBy, "signed_by": []string{signers[0].Name, signers[1].Name},
+			}, func(w io.Writer) {
+				show.Printf(w, "Valid. Backup %s was erased at the request of %s, made %s.\nIts bytes leave the disks by %s. Signed by %s and %s.\n",
+					r.Backup, show.Name(r.RequestedBy), show.Time(r.RequestedAt), show.Time(r.BytesGoneBy),
+					show.Name(signers[0].Name), show.Name(signers[1].Name))
+			})
+		},
+	}
+	command.Flags().StringVar(&authorities, "ca", "", "the PEM `FILE` with the cluster's authority certificates")
+	return command
+}
+
+// trust loads the cluster's authorities from a PEM file, or with no path from the client's config.
+func (a *app) trust(path string) (*pki.Trust, error) {
+	if path == "" {
+		cfg, err := a.config()
+		if err != nil {
+			return nil, err
+		}
+		return cfg.Trust, nil
+	}
+	trust := new(pki.Trust)
+	raw, err := config.ReadFile(path)
+	if err == nil {
+		err = trust.UnmarshalText(raw)
+	}
+	if err != nil {
+		return nil, vault.Errorf(vault.Invalid, "--ca %s: %v", path, err.Error())
+	}
+	return trust, nil
+}
+
+// checkReceiptPath fails before an erasure if its receipt could not be written, or would replace a file.
+func checkReceiptPath(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return vault.Errorf(vault.Failed, "nothing was erased, since the receipt cannot be written: %v", err.Error())
+	}
+	_ = file.Close() // nothing was written
+	return os.Remove(path)
+}
+
+// saveReceipt writes to path, or with none to the user's state folder, and returns where.
+func saveReceipt(path string, r *client.Receipt) (string, error) {
+	if path == "" {
+		state := os.Getenv("XDG_STATE_HOME")
+		if !filepath.IsAbs(state) {
+			home, err := os.UserHomeDir()
+			if err != nil {
+				return "", err
+			}
+			state = filepath.Join(home, ".local", "state")
+		}
+		path = filepath.Join(state, "lockvault", "receipts", r.Backup.String()+".json")
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return "", err
+		}
+	}
+	return path, config.WriteJSON(path, r)
+}
