@@ -117,21 +117,8 @@ func replace(path string, content []byte) error {
 
 // checkMap makes sure that nothing indexes past a map's lists.
 func checkMap(m *site.Map) error {
-	if m == nil || len(m.Sites) != vault.Sites || len(m.Cells) == 0 || len(m.Nodes) == 0 || m.Settings == nil {
-		return errors.New("its map needs two sites, cells, nodes and settings")
-	}
-	if m.Sites[0] == nil || m.Sites[1] == nil {
-		return errors.New("its map has an empty site")
-	}
-	for _, cell := range m.Cells {
-		if cell == nil {
-			return errors.New("its map has an empty cell")
-		}
-	}
-	for i, n := range m.Nodes {
-		if n == nil || n.Id == 0 || n.Site >= vault.Sites || int(n.Cell) >= len(m.Cells) || n.Address == "" {
-			return fmt.Errorf("node %d of its map lacks an ID, a site, a cell or an address", i+1)
-		}
+	if err := m.Check(); err != nil {
+		return err
 	}
 	return CheckChunkSize(uint64(m.Settings.ChunkSize))
 }

@@ -52,8 +52,8 @@ func (c *Cluster) sample() (nodes []*site.Node) {
 }
 
 func (c *Cluster) getMap(ctx context.Context, from wire.Caller) error {
-	reply := struct{ Map *site.Map }{new(site.Map)}
-	if err := from.Call(ctx, "settings.get", &api.Empty{}, reply.Map); err != nil {
+	reply, err := api.GetMap.Call(ctx, from, &api.GetMapRequest{})
+	if err != nil {
 		return err
 	}
 	c.mu.Lock()

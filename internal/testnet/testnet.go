@@ -44,7 +44,7 @@ func New(ctx context.Context, cells, nodesPerCell int, machines map[rsm.Machine]
 			shared := &sharedLog{machines: machines, site: s, cell: vault.CellID(cell), leader: vault.NodeID(len(net.Nodes) + 1)}
 			for range nodesPerCell {
 				id := uint32(len(net.Nodes) + 1)
-				self := &site.Node{Id: id, Name: fmt.Sprint("node-", id), Site: uint32(s), Cell: uint32(cell)}
+				self := &site.Node{Id: id, Name: fmt.Sprint("node-", id), Address: "testnet", Site: uint32(s), Cell: uint32(cell)}
 				if len(shared.voters) < maxVoters {
 					shared.voters = append(shared.voters, self.NodeID())
 				}

@@ -1,0 +1,142 @@
+package index
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// whole is the time until which a copy that lacks nothing is whole.
+const whole = math.MaxInt64
+
+const nudgePause = time.Second
+
+// gap is what an owner may have missed. Any gap may also have left stale entries.
+// Its time is by clocks that may be wrong, and only narrows a rebuild.
+type gap struct {
+	since int64 // entries of packs made from then on, in Unix milliseconds
+	sole  bool  // the other site's copy may lack them too
+}
+
+var noGap = gap{since: whole}
+
+func (g gap) join(o gap) gap { return gap{min(g.since, o.since), g.sole || o.sole} }
+
+// gaps is this node's own: the one that it is mending, and any that opened meanwhile.
+type gaps struct {
+	wake chan struct{}
+
+	mu            sync.Mutex
+	mending, next gap
+}
+
+func (g *gaps) init(wholeUntil int64) {
+	g.wake, g.mending, g.next = make(chan struct{}, 1), gap{since: wholeUntil}, noGap
+}
+
+func (g *gaps) open(found gap) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.next = g.next.join(found)
+	signal(g.wake)
+}
+
+// take returns all that is to be mended. It stays open until mended is called.
+func (g *gaps) take() gap {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.mending, g.next = g.mending.join(g.next), noGap
+	return g.mending
+}
+
+func (g *gaps) mended() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.mending = noGap
+}
+
+func (g *gaps) wholeUntil() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return min(g.mending.since, g.next.since)
+}
+
+// debts are the gaps that this node has left at others, which do not know of them yet.
+type debts struct {
+	wake chan struct{}
+
+	mu   sync.Mutex
+	owed map[creditor]debt
+}
+
+type creditor struct {
+	site vault.Site
+	node vault.NodeID
+}
+
+type debt struct {
+	id vault.ChunkID // one that the creditor owns, to find it by
+	gap
+}
+
+// owe remembers that a row did not reach its owner at a site.
+func (s *Service) owe(at vault.Site, row []byte, missed gap) {
+	to, d := creditor{at, s.layout().owner(at, partitionOf(row))}, &s.debts
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if old, ok := d.owed[to]; ok {
+		missed = missed.join(old.gap)
+	} else if d.owed == nil {
+		d.owed = map[creditor]debt{}
+	}
+	d.owed[to] = debt{vault.ChunkID(row), missed}
+	signal(d.wake)
+}
+
+// payDebts nudges owners that missed something, until each has heard.
+func (s *Service) payDebts(ctx context.Context) {
+	for await(ctx, s.debts.wake) && retry.Sleep(ctx, nudgePause) {
+		s.debts.mu.Lock()
+		owed := s.debts.owed
+		s.debts.owed = nil
+		s.debts.mu.Unlock()
+		for at := range vault.Site(vault.Sites) {
+			s.nudge(ctx, at, owed)
+		}
+	}
+}
+
+func (s *Service) nudge(ctx context.Context, at vault.Site, owed map[creditor]debt) {
+	var (
+		rows []byte
+		sent []debt
+	)
+	for to, d := range owed {
+		if to.site == at {
+			rows = append(binary.BigEndian.AppendUint64(append(rows, d.id[:]...), uint64(d.since)), 0)
+			if sent = append(sent, d); d.sole {
+				rows[len(rows)-1] = 1
+			}
+		}
+	}
+	got := s.send(ctx, at, opNudge, rows)
+	for i, d := range sent {
+		if got.status(i) == unreached {
+			s.owe(at, d.id[:], d.gap)
+		}
+	}
+}
+
+// await waits for a signal, and reports whether ctx is still live.
+func await(ctx context.Context, wake <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	}
+	return ctx.Err() == nil
+}

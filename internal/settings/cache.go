@@ -1,0 +1,81 @@
+package settings
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	cacheName     = "map"
+	maxCacheBytes = 16 << 20
+)
+
+// Cached returns the newer of the map that a node was configured with and the one
+// on its disk. A damaged cache counts as none, since the cell has the map too.
+func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
+	path := disk.PathJoin(dir, cacheName)
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return first, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read the cluster's map: %w", err)
+	}
+	raw, err := io.ReadAll(io.LimitReader(file, maxCacheBytes))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	body := raw[:max(len(raw)-sha256.Size, 0)]
+	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], raw[len(body):]) {
+		return first, nil
+	}
+	cached, err := decodeMap(body)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", path, err)
+	case !bytes.Equal(cached.ClusterId, first.ClusterId):
+		return nil, vault.Errorf(vault.Invalid, "%s holds the data of another cluster", dir)
+	case cached.Version > first.Version:
+		return cached, cached.Check()
+	}
+	return first, nil
+}
+
+func saveCache(disk vfs.FS, dir string, m *site.Map) error {
+	body, err := encodeMap(m)
+	if err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	path, sum := disk.PathJoin(dir, cacheName), sha256.Sum256(body)
+	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(body, sum[:]...))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(disk, dir), syncDir(disk, disk.PathDir(dir)))
+}
+
+func syncDir(disk vfs.FS, dir string) error {
+	folder, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
