@@ -1,5 +1,5 @@
 // Package testnet joins one package's services in memory, for unit tests that
-// need neither Raft nor sockets. Only tests import it.
+// need neither Raft nor sockets. Only tests and the cycle benchmark import it.
 package testnet
 
 import (

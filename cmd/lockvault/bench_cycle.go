@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/internal/bench/cycle"
+	"github.com/lockvault/lockvault/internal/show"
+)
+
+func (a *app) benchCycleCommand() *cobra.Command {
+	var options cycle.Options
+	cmd := &cobra.Command{
+		Use:   "cycle",
+		Short: "Time a cleanup cycle over billions of generated slots",
+		Long: `Generates one site's pack directories and refsets in memory, with no chunk bytes behind
+them, and runs two cycles through the real mark, exchange and sweep code. It then checks
+that exactly the unreachable slots were reclaimed. It needs no cluster, and about 4 GB of
+memory for each billion slots.`,
+		Example: "  lockvault bench cycle --slots 200000000",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			r, err := cycle.Run(cmd.Context(), options)
+			if err != nil {
+				return err
+			}
+			return a.print(r, func(w io.Writer) {
+				show.Printf(w, "%s in %s, %s and %s; generated, with no chunk bytes and logs in memory.\n",
+					show.Count(r.Slots, "slot"), show.Count(r.Packs, "pack"), show.Count(r.Backups, "backup"), show.Count(r.Cells, "cell"))
+				row := func(name string, t cycle.Timing) []string {
+					return []string{name, fmt.Sprintf("%.2f s", t.Seconds), fmt.Sprint(t.Pairs), fmt.Sprint(t.LogEntries)}
+				}
+				show.Table(w, []string{"CYCLE", "TIME", "PAIRS MARKED", "LOG ENTRIES"}, [][]string{row("cold", r.Cold), row("warm", r.Warm)})
+				show.Printf(w, "Reclaimed exactly the %s that no backup reaches.\n", show.Count(r.Reclaimed, "slot"))
+			})
+		},
+	}
+	cmd.Flags().Uint64Var(&options.Slots, "slots", 2_000_000_000, "slots to generate")
+	cmd.Flags().IntVar(&options.Cells, "cells", 50, "cells in the site")
+	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the generated store")
+	return cmd
+}

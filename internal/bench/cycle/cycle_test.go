@@ -1,0 +1,23 @@
+package cycle
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func TestTwoCyclesReclaimExactlyTheGarbage(t *testing.T) {
+	result, err := Run(t.Context(), Options{Slots: 5_000_000, Cells: 5, Seed: 1})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, result.Slots, uint64(5_000_000))
+	require.NotZero(t, result.Reclaimed)
+	require.Greater(t, result.Cold.Pairs, result.Packs)
+	require.Zero(t, result.Warm.Pairs)
+}
+
+func TestBadSizesAreRefused(t *testing.T) {
+	_, err := Run(t.Context(), Options{Slots: 1})
+	require.ErrorIs(t, err, vault.Invalid)
+}
