@@ -26,6 +26,7 @@ func (a *app) commands() []commandGroup {
 		{"Running a cluster:", []*cobra.Command{
 			a.gcCommand(),
 			a.statusCommand(),
+			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			// check, node
 		}},
 		{"Trying and measuring:", []*cobra.Command{

@@ -10,11 +10,19 @@ import (
 
 // config loads the file that --config or LOCKVAULT_CONFIG names.
 func (a *app) config() (*client.Config, error) {
-	path := cmp.Or(a.configPath, os.Getenv("LOCKVAULT_CONFIG"))
-	if path == "" {
-		return nil, vault.Errorf(vault.Invalid, "no config: give --config FILE or set LOCKVAULT_CONFIG")
+	path, err := a.configFile()
+	if err != nil {
+		return nil, err
 	}
 	return client.LoadConfig(path)
+}
+
+func (a *app) configFile() (string, error) {
+	path := cmp.Or(a.configPath, os.Getenv("LOCKVAULT_CONFIG"))
+	if path == "" {
+		return "", vault.Errorf(vault.Invalid, "no config: give --config FILE or set LOCKVAULT_CONFIG")
+	}
+	return path, nil
 }
 
 // connect returns the client that the global flags describe. It is closed when the command ends.

@@ -29,6 +29,9 @@ func (a *app) run(ctx context.Context, args []string) int {
 	root.SetArgs(args)
 	command, err := root.ExecuteContextC(ctx)
 	if a.client != nil {
+		if err == nil {
+			a.renewIfDue(ctx)
+		}
 		a.client.Close()
 	}
 	switch {

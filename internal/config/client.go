@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 
 	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/site"
@@ -29,8 +30,11 @@ func LoadClient(path string) (*Client, error) {
 	return c, nil
 }
 
-// Save writes the config.
+// Save writes the config. It never replaces a file by one that LoadClient would refuse.
 func (c *Client) Save(path string) error {
+	if err := c.check(); err != nil {
+		return fmt.Errorf("write client config %q: %w", path, err)
+	}
 	return WriteJSON(path, struct {
 		header
 		*Client

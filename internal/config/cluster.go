@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/rand"
 	"errors"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/site"
@@ -26,7 +27,7 @@ type Cluster struct {
 }
 
 // NewCluster draws the secrets of a cluster with the given shape. It takes over
-// the map, and fills in its cluster ID if that is empty.
+// the map, and fills in its date, and its cluster ID if that is empty.
 func NewCluster(m *site.Map) (*Cluster, error) {
 	if err := checkMap(m); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "make a cluster: %v", err)
@@ -35,6 +36,7 @@ func NewCluster(m *site.Map) (*Cluster, error) {
 		m.ClusterId = make([]byte, clusterIDBytes)
 		rand.Read(m.ClusterId)
 	}
+	m.Credentials = &site.Credentials{Date: time.Now().Unix()}
 	c := &Cluster{RootKey: NewSecret(), MasterSecret: NewSecret(), Map: m}
 	var err error
 	c.Trust, err = pki.NewTrust(m.ClusterId, c.RootKey, c.MasterSecret.Derive(issuerPurpose))

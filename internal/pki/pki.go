@@ -23,6 +23,8 @@ const (
 	issuerName = "Lockvault client issuer"
 	// nodeHost stands in for a host name in every node's certificate.
 	nodeHost = "node.lockvault.invalid"
+
+	serialBytes = 12
 )
 
 var (
@@ -31,6 +33,17 @@ var (
 	// never is how RFC 5280 writes "no expiry".
 	never = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 )
+
+// Lifetime is how long a client's certificate lasts, by the cluster's date.
+const Lifetime = 540 * 24 * time.Hour
+
+// Expiry returns the end of a certificate that is signed at a date. Both are in Unix seconds.
+func Expiry(date int64) int64 { return date + int64(Lifetime/time.Second) }
+
+// RenewalDue reports whether a third of a certificate's life has passed at the cluster's date.
+func RenewalDue(id *vault.Identity, date int64) bool {
+	return id.Expires != 0 && id.Expires-date < int64(Lifetime/time.Second)*2/3
+}
 
 // Authority signs certificates. It is safe for concurrent use.
 type Authority struct {
@@ -49,23 +62,23 @@ func NewTrust(clusterID []byte, rootSeed, issuerSeed [32]byte) (*Trust, error) {
 		}
 	}
 	root := &Authority{template(rootName), rootKey}
-	rootDER, err := root.sign(root.cert, rootKey.Public().(ed25519.PublicKey))
+	rootDER, err := root.sign(root.cert, PublicKey(rootKey))
 	if err != nil {
 		return nil, err
 	}
 	issuer := template(issuerName)
 	issuer.MaxPathLenZero, issuer.ExtKeyUsage = true, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	issuerDER, err := root.sign(issuer, issuerKey.Public().(ed25519.PublicKey))
+	issuerDER, err := root.sign(issuer, PublicKey(issuerKey))
 	if err != nil {
 		return nil, err
 	}
-	return parseTrust(rootDER, issuerDER)
+	return ParseTrust(rootDER, issuerDER)
 }
 
 // Issue makes a new key and a certificate for it. An empty id.Serial is drawn at random.
 func (a *Authority) Issue(id vault.Identity) (*Credential, error) {
 	key := NewKey()
-	der, err := a.Certify(id, key.Public().(ed25519.PublicKey))
+	der, err := a.Certify(id, PublicKey(key))
 	if err != nil {
 		return nil, err
 	}
@@ -108,11 +121,20 @@ func (a *Authority) sign(template *x509.Certificate, key ed25519.PublicKey) ([]b
 // NewKey makes a private key.
 func NewKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(random(ed25519.SeedSize)) }
 
+// PublicKey returns a key's public half.
+func PublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return PublicKey(key) }
+
 // NewSerial makes the name of a new credential.
-func NewSerial() string { return hex.EncodeToString(random(12)) }
+func NewSerial() string { return hex.EncodeToString(random(serialBytes)) }
 
 func random(n int) []byte {
 	raw := make([]byte, n)
 	rand.Read(raw)
 	return raw
+}
+
+// IsSerial reports whether text has the form that NewSerial gives.
+func IsSerial(text string) bool {
+	raw, err := hex.DecodeString(text)
+	return err == nil && len(raw) == serialBytes && text == hex.EncodeToString(raw)
 }

@@ -20,7 +20,8 @@ type Trust struct {
 	nodes, anyone *x509.CertPool
 }
 
-func parseTrust(rootDER, issuerDER []byte) (*Trust, error) {
+// ParseTrust reads what DER returned.
+func ParseTrust(rootDER, issuerDER []byte) (*Trust, error) {
 	root, err := x509.ParseCertificate(rootDER)
 	if err != nil {
 		return nil, fmt.Errorf("root certificate: %w", err)
@@ -39,6 +40,9 @@ func parseTrust(rootDER, issuerDER []byte) (*Trust, error) {
 	return t, nil
 }
 
+// DER returns the two certificates.
+func (t *Trust) DER() (root, issuer []byte) { return t.root.Raw, t.issuer.Raw }
+
 // Root returns the authority that names nodes, given the seed of its key.
 func (t *Trust) Root(seed [32]byte) (*Authority, error) { return authority(t.root, seed) }
 
@@ -54,7 +58,7 @@ func authority(cert *x509.Certificate, seed [32]byte) (*Authority, error) {
 }
 
 func opens(key ed25519.PrivateKey, cert *x509.Certificate) bool {
-	return key.Public().(ed25519.PublicKey).Equal(cert.PublicKey)
+	return PublicKey(key).Equal(cert.PublicKey)
 }
 
 // Check returns the identity of a credential that is whole and of this cluster.
@@ -114,7 +118,7 @@ func (t *Trust) UnmarshalText(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("authorities: %w", err)
 	}
-	parsed, err := parseTrust(root, issuer)
+	parsed, err := ParseTrust(root, issuer)
 	if err == nil {
 		*t = *parsed
 	}

@@ -21,6 +21,7 @@ const (
 	Catalog  Machine = 'c'
 	Packdir  Machine = 'p'
 	Cleanup  Machine = 'g'
+	Enrol    Machine = 'e'
 )
 
 // MaxCommandBytes bounds a command.

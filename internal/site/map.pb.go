@@ -32,9 +32,10 @@ type Map struct {
 	// Exactly two, indexed by vault.Site.
 	Sites []*SiteInfo `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	// Indexed by vault.CellID. Each stands for a cell and its twin.
-	Cells         []*Cell   `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
-	Nodes         []*Node   `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Cells         []*Cell      `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	Nodes         []*Node      `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Settings      *Settings    `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Credentials   *Credentials `protobuf:"bytes,14,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +108,13 @@ func (x *Map) GetNodes() []*Node {
 func (x *Map) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Map) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
 	}
 	return nil
 }
@@ -403,11 +411,120 @@ func (x *Settings) GetMaxSourceLock() int64 {
 	return 0
 }
 
+// Credentials is what every node needs to judge a client's certificate.
+type Credentials struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's date in Unix seconds, by which certificates expire. It moves only
+	// while the cluster runs, and never in a jump, so wrong clocks lock nobody out.
+	Date int64 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	// In order of serial.
+	Revoked       []*Revocation `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credentials) Reset() {
+	*x = Credentials{}
+	mi := &file_internal_site_map_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credentials) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credentials) ProtoMessage() {}
+
+func (x *Credentials) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_site_map_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
+func (*Credentials) Descriptor() ([]byte, []int) {
+	return file_internal_site_map_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Credentials) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Credentials) GetRevoked() []*Revocation {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+type Revocation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial string                 `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The date by which all its certificates have expired anyway, or 0 if that is not known.
+	Until         int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_internal_site_map_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_site_map_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_internal_site_map_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Revocation) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *Revocation) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 var File_internal_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_site_map_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/site/map.proto\x12\x0elockvault.site\"\xfc\x01\n" +
+	"\x17internal/site/map.proto\x12\x0elockvault.site\"\xbb\x02\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -415,7 +532,8 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\x05sites\x18\x03 \x03(\v2\x18.lockvault.site.SiteInfoR\x05sites\x12*\n" +
 	"\x05cells\x18\x04 \x03(\v2\x14.lockvault.site.CellR\x05cells\x12*\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x14.lockvault.site.NodeR\x05nodes\x124\n" +
-	"\bsettings\x18\x06 \x01(\v2\x18.lockvault.site.SettingsR\bsettings\"@\n" +
+	"\bsettings\x18\x06 \x01(\v2\x18.lockvault.site.SettingsR\bsettings\x12=\n" +
+	"\vcredentials\x18\x0e \x01(\v2\x1b.lockvault.site.CredentialsR\vcredentials\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\" \n" +
@@ -437,7 +555,14 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\bmax_lock\x18\x04 \x01(\x03R\amaxLock\x12/\n" +
 	"\x13compaction_deadline\x18\x05 \x01(\x03R\x12compactionDeadline\x12)\n" +
 	"\x10cleanup_interval\x18\x06 \x01(\x03R\x0fcleanupInterval\x12&\n" +
-	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLockB.Z,github.com/lockvault/lockvault/internal/siteb\x06proto3"
+	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLock\"W\n" +
+	"\vCredentials\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
+	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\":\n" +
+	"\n" +
+	"Revocation\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05untilB.Z,github.com/lockvault/lockvault/internal/siteb\x06proto3"
 
 var (
 	file_internal_site_map_proto_rawDescOnce sync.Once
@@ -451,24 +576,28 @@ func file_internal_site_map_proto_rawDescGZIP() []byte {
 	return file_internal_site_map_proto_rawDescData
 }
 
-var file_internal_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_site_map_proto_goTypes = []any{
-	(*Map)(nil),      // 0: lockvault.site.Map
-	(*SiteInfo)(nil), // 1: lockvault.site.SiteInfo
-	(*Cell)(nil),     // 2: lockvault.site.Cell
-	(*Node)(nil),     // 3: lockvault.site.Node
-	(*Settings)(nil), // 4: lockvault.site.Settings
+	(*Map)(nil),         // 0: lockvault.site.Map
+	(*SiteInfo)(nil),    // 1: lockvault.site.SiteInfo
+	(*Cell)(nil),        // 2: lockvault.site.Cell
+	(*Node)(nil),        // 3: lockvault.site.Node
+	(*Settings)(nil),    // 4: lockvault.site.Settings
+	(*Credentials)(nil), // 5: lockvault.site.Credentials
+	(*Revocation)(nil),  // 6: lockvault.site.Revocation
 }
 var file_internal_site_map_proto_depIdxs = []int32{
 	1, // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
 	2, // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
 	3, // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
 	4, // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
+	6, // 5: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_site_map_proto_init() }
@@ -482,7 +611,7 @@ func file_internal_site_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_site_map_proto_rawDesc), len(file_internal_site_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,5 +1,10 @@
 package vault
 
+import (
+	"slices"
+	"strings"
+)
+
 // Roles is a set of the roles that a credential holds.
 type Roles uint8
 
@@ -11,6 +16,7 @@ const (
 	RoleAuditor                      // reads listings, reports and the audit trail
 	RoleAdmin                        // runs the cluster, its policies and its credentials
 	RoleNode                         // is a node of the cluster
+	RoleInvited                      // is a one-time token, good only for enrolling
 
 	// AnyUser is every role that a person or a machine being backed up can hold.
 	AnyUser = RoleSource | RoleRestore | RoleCompliance | RoleAuditor | RoleAdmin
@@ -39,4 +45,30 @@ func (id *Identity) Has(roles Roles) bool { return id.Roles&roles != 0 }
 // Owns reports whether the caller may act as the source.
 func (id *Identity) Owns(source string) bool {
 	return id.Has(RoleSource) && (id.Source == source || id.Source == AnySource)
+}
+
+// userRoleNames are in the order of the roles' bits.
+var userRoleNames = []string{"source", "restore", "compliance", "auditor", "admin"}
+
+// Names returns the names of the user roles in the set.
+func (r Roles) Names() []string {
+	names := []string{}
+	for bit, name := range userRoleNames {
+		if r&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// ParseRoles reads what Names returned.
+func ParseRoles(names []string) (roles Roles, err error) {
+	for _, name := range names {
+		bit := slices.Index(userRoleNames, name)
+		if bit < 0 {
+			return 0, Errorf(Invalid, "no role is named %q: the roles are %s", name, strings.Join(userRoleNames, ", "))
+		}
+		roles |= 1 << bit
+	}
+	return roles, nil
 }

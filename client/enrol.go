@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/pki"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// Enrol spends a token on a credential whose key is made here, and saves its config
+// at a path, in place of any file there. If it fails or is interrupted, a second call
+// with the same token and path carries on.
+func Enrol(ctx context.Context, token, configPath string, options Options) (*Config, error) {
+	invited, err := config.ParseToken(token)
+	if err != nil {
+		return nil, err
+	}
+	options.Cache = NoCache{}
+	c, err := New(invited, options)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	keyPath := configPath + ".enrolling"
+	key, err := pendingKey(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	enrolled, err := c.certify(ctx, api.Enrol, key, configPath)
+	if err == nil || errors.Is(err, Denied) {
+		_ = os.Remove(keyPath) // a leftover is only a second copy of the config's key
+	}
+	return enrolled, err
+}
+
+// pendingKey keeps the key on disk before the token is spent on it, so a lost reply loses nothing.
+func pendingKey(path string) (ed25519.PrivateKey, error) {
+	seed := config.NewSecret()
+	raw, err := config.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(raw, &seed)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
+			err = config.WriteJSON(path, seed)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("keep the new key in %q: %w", path, err)
+	}
+	return ed25519.NewKeyFromSeed(seed[:]), nil
+}
+
+// RenewIfDue replaces the config at a path, which must be this client's, by one with a
+// new key and certificate once a third of the certificate's life has passed. Until
+// then it makes no call. The command line does this after each command that succeeds.
+func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed bool, err error) {
+	id, err := c.config.Identity()
+	if err != nil || !pki.RenewalDue(id, c.cluster.Map().GetCredentials().GetDate()) {
+		return false, err
+	}
+	if configPath, err = filepath.EvalSymlinks(configPath); err != nil {
+		return false, err
+	}
+	_, err = c.certify(ctx, api.RenewCredential, pki.NewKey(), configPath)
+	return err == nil, err
+}
+
+func (c *Client) certify(
+	ctx context.Context, method wire.Method[api.CertifyRequest, api.CertifyReply], key ed25519.PrivateKey, path string,
+) (*Config, error) {
+	reply, err := method.Call(ctx, c.cluster.Anywhere(0).Harmless(), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.DedupSecret) != len(config.Secret{}) {
+		return nil, vault.Errorf(Failed, "the cluster sent a malformed secret")
+	}
+	certified := &Config{
+		Trust: c.config.Trust, Credential: &pki.Credential{Certificate: reply.Certificate, Key: key},
+		DedupSecret: config.Secret(reply.DedupSecret), Map: reply.Map,
+	}
+	if err := certified.Save(path); err != nil {
+		return nil, err
+	}
+	return certified, nil
+}

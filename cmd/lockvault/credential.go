@@ -1,0 +1,248 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/enrol"
+	"github.com/lockvault/lockvault/internal/pki"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const defaultTokenLife = 7 * 24 * time.Hour
+
+func (a *app) credentialCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "credential",
+		Short: "Invite machines and people, and list or revoke their credentials",
+		Long: `Invites machines and people, and lists or revokes their credentials. The roles are:
+
+  source      adds and restores its own backups
+  restore     lists and restores any backup
+  compliance  locks, holds and erases
+  auditor     reads listings, reports and the audit trail
+  admin       runs the cluster, its policies and its credentials`,
+		Example: `  lockvault credential invite laptop-17 > laptop-17.token
+  lockvault credential revoke laptop-17`,
+	}
+	command.AddCommand(a.inviteCommand(), a.issueCommand(), a.listCredentialsCommand(), a.revokeCommand())
+	return command
+}
+
+// grantFlags are what a new credential may do.
+type grantFlags struct {
+	roles  []string
+	source string
+}
+
+func (g *grantFlags) addTo(command *cobra.Command) {
+	command.Flags().StringSliceVar(&g.roles, "role", []string{"source"}, "a `ROLE`: source, restore, compliance, auditor or admin")
+	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for, or * for all (default: the credential's name)")
+}
+
+func (g *grantFlags) grant(name string) (client.Grant, error) {
+	roles, err := vault.ParseRoles(g.roles)
+	if err != nil {
+		return client.Grant{}, err
+	}
+	if name == vault.AnySource {
+		return client.Grant{}, vault.Errorf(vault.Invalid, "%q stands for every source, and cannot be a name", name)
+	}
+	grant := client.Grant{Name: name, Roles: roles, Source: g.source}
+	return grant, enrol.CheckIdentity(new(grant.Identity()))
+}
+
+// grants covers the names given, and those in a file of one name a line.
+func (g *grantFlags) grants(names []string, listPath string) (grants []client.Grant, err error) {
+	for _, name := range names {
+		grant, err := g.grant(name)
+		if err != nil {
+			return nil, err
+		}
+		grants = append(grants, grant)
+	}
+	if listPath == "" {
+		return grants, nil
+	}
+	raw, err := config.ReadFile(listPath)
+	if err != nil {
+		return nil, vault.Errorf(vault.Invalid, "read %q: %v", listPath, err)
+	}
+	text, err := config.ReadText(bytes.NewReader(raw))
+	if err != nil {
+		return nil, vault.Errorf(vault.Invalid, "read %q: %v", listPath, err)
+	}
+	for i, line := range strings.Split(text, "\n") {
+		if line = strings.TrimSpace(line); line == "" {
+			continue
+		}
+		grant, err := g.grant(line)
+		if err != nil {
+			return nil, vault.Errorf(vault.Invalid, "%s:%d: %v", listPath, i+1, err)
+		}
+		grants = append(grants, grant)
+	}
+	return grants, nil
+}
+
+func (a *app) inviteCommand() *cobra.Command {
+	var flags grantFlags
+	var listPath string
+	validFor := units.Duration(defaultTokenLife)
+	command := &cobra.Command{
+		Use:   "invite [NAME]...",
+		Short: "Make one-time tokens, for lockvault enrol",
+		Long: `Makes a one-time token for each name, which "lockvault enrol" turns into a credential.
+
+For one NAME it prints the token alone. Otherwise each line is a name, a tab and its token.`,
+		Example: `  lockvault credential invite laptop-17 > laptop-17.token
+  lockvault credential invite alice --role compliance --valid-for 1h
+  lockvault credential invite --names machines.txt --valid-for 30d > tokens.tsv`,
+		RunE: func(command *cobra.Command, names []string) error {
+			grants, err := flags.grants(names, listPath)
+			if err != nil {
+				return err
+			} else if len(grants) == 0 {
+				return vault.Errorf(vault.Invalid, "nobody to invite: give names, or a file of them with --names")
+			}
+			c, err := a.connect()
+			if err != nil {
+				return err
+			}
+			tokens, err := c.Invite(command.Context(), grants, time.Duration(validFor))
+			if err != nil {
+				return err
+			}
+			result := make([]map[string]string, len(grants))
+			for i, grant := range grants {
+				result[i] = map[string]string{"name": grant.Name, "token": tokens[i]}
+			}
+			return a.print(result, func(w io.Writer) {
+				for i, grant := range grants {
+					if len(grants) > 1 || listPath != "" {
+						show.Printf(w, "%s\t", show.Line(grant.Name))
+					}
+					show.Printf(w, "%s\n", tokens[i])
+				}
+			})
+		},
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&listPath, "names", "", "a `FILE` with one name on each line")
+	command.Flags().Var(&validFor, "valid-for", "how long the tokens can be used")
+	return command
+}
+
+func (a *app) issueCommand() *cobra.Command {
+	var flags grantFlags
+	var out, secretsPath string
+	command := &cobra.Command{
+		Use:   "issue NAME --out FILE",
+		Short: "Make a credential here, and write its config",
+		Long: `Makes a credential here, and writes its config. To keep a key on one machine, use invite.
+
+With --secrets it needs no cluster and no credential, which is the way back in when a site
+or every administrator's credential is lost. The cluster then has no record of it: note its serial.`,
+		Args: cobra.ExactArgs(1),
+		Example: `  lockvault credential issue bob --role restore --out bob.json
+  lockvault credential issue rescue --role restore --secrets secrets.json --out rescue.json`,
+		RunE: func(command *cobra.Command, args []string) error {
+			grant, err := flags.grant(args[0])
+			if err != nil {
+				return err
+			}
+			if _, err := os.Lstat(out); err == nil {
+				return vault.Errorf(vault.Invalid, "%q already exists: choose another file", out)
+			} else if _, err := os.Stat(filepath.Dir(out)); err != nil {
+				return vault.Errorf(vault.Invalid, "write %q: %v", out, err)
+			}
+			made, err := a.issue(command.Context(), grant, secretsPath)
+			if err != nil {
+				return err
+			}
+			if err := made.Save(out); err != nil {
+				return err
+			}
+			return a.printCredentialFile(made, out)
+		},
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&out, "out", "", "the `FILE` to write")
+	command.Flags().StringVar(&secretsPath, "secrets", "", "sign with the secrets `FILE` that init wrote")
+	_ = command.MarkFlagRequired("out")
+	return command
+}
+
+func (a *app) issue(ctx context.Context, grant client.Grant, secretsPath string) (*client.Config, error) {
+	if secretsPath != "" {
+		secrets, err := config.LoadCluster(secretsPath)
+		if err != nil {
+			return nil, err
+		}
+		return issueOffline(secrets, grant)
+	}
+	c, err := a.connect()
+	if err != nil {
+		return nil, err
+	}
+	made, err := c.Issue(ctx, []client.Grant{grant})
+	if err != nil {
+		return nil, err
+	}
+	return made[0], nil
+}
+
+func issueOffline(secrets *config.Cluster, grant client.Grant) (*client.Config, error) {
+	id := grant.Identity()
+	id.Expires = pki.Expiry(max(time.Now().Unix(), secrets.Map.GetCredentials().GetDate()))
+	return secrets.Client(id)
+}
+
+func (a *app) listCredentialsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "list [NAME]", Short: "List the credentials and tokens that the cluster has issued", Args: cobra.MaximumNArgs(1),
+		Example: "  lockvault credential list\n  lockvault credential list laptop-17 --json",
+		RunE:    a.showingCredentials((*client.Client).Credentials),
+	}
+}
+
+func (a *app) revokeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "revoke NAME|SERIAL", Short: "End one credential, or all with a name; their backups stay", Args: cobra.ExactArgs(1),
+		Example: "  lockvault credential revoke laptop-17\n  lockvault credential revoke 5f0c2a9be1d34477a0c8e612",
+		RunE:    a.showingCredentials((*client.Client).Revoke),
+	}
+}
+
+func (a *app) showingCredentials(
+	call func(*client.Client, context.Context, string) ([]client.Credential, error),
+) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		c, err := a.connect()
+		if err != nil {
+			return err
+		}
+		credentials, err := call(c, command.Context(), strings.Join(args, ""))
+		if err != nil {
+			return err
+		}
+		return a.print(credentials, func(w io.Writer) {
+			rows := make([][]string, len(credentials))
+			for i, r := range credentials {
+				rows[i] = []string{r.Name, r.Serial, strings.Join(r.Roles, ","), r.Source, r.State, show.Time(r.Created)}
+			}
+			show.Table(w, []string{"NAME", "SERIAL", "ROLES", "SOURCE", "STATE", "CREATED"}, rows)
+		})
+	}
+}

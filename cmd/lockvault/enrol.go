@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const maxTokenBytes = 64 << 10
+
+func (a *app) enrolCommand() *cobra.Command {
+	var replace bool
+	command := &cobra.Command{
+		Use:     "enrol",
+		Aliases: []string{"enroll"},
+		Short:   "Turn a one-time token into this machine's own credential",
+		Long: `Turns a one-time token into this machine's own credential, and saves it as the config.
+
+The token comes from $LOCKVAULT_TOKEN or standard input, where other users cannot see it.
+The key is made here and never leaves. Running it again with the same token is safe.`,
+		Args: cobra.NoArgs,
+		Example: `  lockvault enrol --config /etc/lockvault/client.json < laptop-17.token
+  LOCKVAULT_TOKEN=lvt1.eyJy... lockvault enrol --config client.json`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			path, err := a.configFile()
+			if err != nil {
+				return err
+			}
+			token, err := a.readToken()
+			if err != nil {
+				return err
+			}
+			enrolled, err := enrolledBefore(token, path, replace)
+			if err == nil && enrolled == nil {
+				enrolled, err = client.Enrol(command.Context(), token, path, client.Options{Site: a.site})
+			}
+			if err != nil {
+				return err
+			}
+			return a.printCredentialFile(enrolled, path)
+		},
+	}
+	command.Flags().BoolVar(&replace, "replace", false, "replace a config that is already there")
+	return command
+}
+
+func (a *app) readToken() (string, error) {
+	if token := os.Getenv("LOCKVAULT_TOKEN"); token != "" {
+		return token, nil
+	}
+	if show.IsTerminal(a.stdin) {
+		return "", vault.Errorf(vault.Invalid, "no token: give it on standard input or in LOCKVAULT_TOKEN")
+	}
+	token, err := config.ReadText(io.LimitReader(a.stdin, maxTokenBytes))
+	if err != nil {
+		return "", fmt.Errorf("read the token: %w", err)
+	}
+	return token, nil
+}
+
+// enrolledBefore returns the config at path if this token made it, and refuses to lose any other.
+func enrolledBefore(token, path string, replace bool) (*client.Config, error) {
+	invited, err := config.ParseToken(token)
+	if err != nil {
+		return nil, err
+	}
+	if present, err := client.LoadConfig(path); err == nil {
+		had, _ := present.Identity()
+		if offered, _ := invited.Identity(); had.Serial == offered.Serial {
+			return present, nil
+		}
+	}
+	if _, err := os.Lstat(path); err == nil && !replace {
+		return nil, vault.Errorf(vault.Invalid, "%q already exists: give --replace to put the new credential in its place", path)
+	}
+	return nil, nil
+}
+
+func (a *app) printCredentialFile(made *client.Config, path string) error {
+	id, err := made.Identity()
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"config": path, "name": id.Name, "serial": id.Serial, "roles": id.Roles.Names(), "source": id.Source}
+	return a.print(result, func(w io.Writer) {
+		show.Printf(w, "%s holds credential %s, for %s as %s.\n",
+			show.Line(path), id.Serial, show.Name(id.Name), strings.Join(id.Roles.Names(), " and "))
+	})
+}
+
+// renewIfDue cannot fail the command, whose own work is done.
+func (a *app) renewIfDue(ctx context.Context) {
+	path, err := a.configFile()
+	if err == nil {
+		_, err = a.client.RenewIfDue(ctx, path)
+	}
+	if err != nil {
+		a.note("the credential is due for renewal, which failed and will be tried again: %v", err)
+	}
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"io"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/install"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const initAdvice = `
+%[1]s holds the master secret and the root key.
+  Keep it and the plan offline, in two places, neither of them this cluster. With them and the
+  disks of either site you can restore everything. Without the master secret, no backup can be read.
+%[2]s is an administrator's credential, with serial %[3]s.
+%[4]s has a folder for each host. Its files hold the master secret too.
+  Move each folder's files to /etc/lockvault/nodes/ on its host, and leave no copy here.
+`
+
+func (a *app) initCommand() *cobra.Command {
+	var out, secretsPath string
+	command := &cobra.Command{
+		Use:   "init PLAN --out FOLDER",
+		Short: "Make a cluster's configs and secrets from a list of its hosts and disks",
+		Long: `Makes each node's config and certificate, an administrator's credential and the
+cluster's secrets. It contacts no host. Without --out, it only checks the plan.
+
+PLAN is a YAML file with two sites. Each disk becomes a node, and a site needs at least 8:
+
+  sites:
+    east:
+      - {host: e1.example.org, rack: a, disks: [/srv/lockvault/0, /srv/lockvault/1]}
+      - ...
+    west:
+      - ...`,
+		Args: cobra.ExactArgs(1),
+		Example: `  lockvault init cluster.yaml
+  lockvault init cluster.yaml --out vault
+  lockvault init cluster.yaml --secrets secrets.json --out recovered`,
+		RunE: func(_ *cobra.Command, args []string) error {
+			plan, err := install.ReadPlan(args[0])
+			if err != nil {
+				return err
+			}
+			if out == "" && secretsPath != "" {
+				return vault.Errorf(vault.Invalid, "name a folder for the configs with --out")
+			}
+			nodes, advice := plan.Nodes(), func(w io.Writer) { show.Printf(w, "\nThe plan can work. Give --out FOLDER to make its configs.\n") }
+			if out != "" {
+				if advice, err = writeConfigs(plan, out, secretsPath); err != nil {
+					return err
+				}
+			}
+			for _, warning := range plan.Warnings() {
+				a.note("warning: %s", warning)
+			}
+			return a.print(nodes, func(w io.Writer) {
+				rows := make([][]string, len(nodes))
+				for i, n := range nodes {
+					rows[i] = []string{n.Name, strconv.Itoa(n.Cell), n.Rack, n.Address, n.DataDir}
+				}
+				show.Table(w, []string{"NODE", "CELL", "RACK", "ADDRESS", "DISK"}, rows)
+				advice(w)
+			})
+		},
+	}
+	command.Flags().StringVar(&out, "out", "", "the new `FOLDER` to write")
+	command.Flags().StringVar(&secretsPath, "secrets", "", "make an existing cluster's configs again, from its secrets `FILE`")
+	return command
+}
+
+func writeConfigs(plan *install.Plan, out, secretsPath string) (advice func(io.Writer), err error) {
+	var cluster *config.Cluster
+	if secretsPath != "" {
+		cluster, err = config.LoadCluster(secretsPath)
+	} else {
+		cluster, err = plan.NewCluster()
+	}
+	if err != nil {
+		return nil, err
+	}
+	admin, err := issueOffline(cluster, client.Grant{Name: "admin", Roles: client.RoleAdmin})
+	if err != nil {
+		return nil, err
+	}
+	id, err := admin.Identity()
+	if err != nil {
+		return nil, err
+	}
+	in := func(name string) string { return show.Line(filepath.Join(out, name)) }
+	return func(w io.Writer) {
+		show.Printf(w, initAdvice, in(install.SecretsFile), in(install.AdminFile), id.Serial, in(install.HostsDir))
+	}, plan.Write(out, cluster, admin)
+}
