@@ -56,6 +56,9 @@ func (c *Codec) NewCutter(average int) (*Cutter, error) {
 	return cutter, nil
 }
 
+// Min returns a size that every chunk but the last exceeds.
+func (c *Cutter) Min() int { return c.min }
+
 // Max returns the size of the largest chunk.
 func (c *Cutter) Max() int { return c.max }
 

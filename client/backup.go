@@ -1,0 +1,197 @@
+package client
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"unicode/utf8"
+
+	"github.com/lockvault/lockvault/internal/backup"
+	"github.com/lockvault/lockvault/internal/source"
+	"github.com/lockvault/lockvault/internal/tree"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+type (
+	// FS is a tree of files that are not on this machine's disks. See FromFS.
+	FS = source.FS
+	// FileInfo describes one name in a folder of an FS.
+	FileInfo = source.FileInfo
+	// Filter says what to leave out of Paths.
+	Filter = source.Filter
+	// Note is about an entry that is not in a backup as it is in the source.
+	Note = backup.Note
+	// NoteKind says what became of the entry.
+	NoteKind = backup.NoteKind
+	// Counts says what a backup found.
+	Counts = backup.Counts
+)
+
+// The kinds of Note. The first two make a backup incomplete.
+const (
+	NoteUnreadable = backup.Unreadable // left out; of a folder, its contents are
+	NoteTorn       = backup.Torn       // kept changing; its last reading is saved
+	NoteVanished   = backup.Vanished   // deleted after its folder was listed
+	NoteSkipped    = backup.Skipped    // not for a backup, such as a socket
+)
+
+// Input is what to back up. Paths, Stream, Command and FromFS make one.
+type Input struct {
+	paths   []string
+	files   FS
+	name    string
+	stream  io.Reader
+	command *exec.Cmd
+}
+
+// Paths is files and folders on this machine. One folder becomes the backup's
+// root. Otherwise the root is the deepest folder that holds them all.
+func Paths(paths ...string) Input { return Input{paths: paths} }
+
+// Stream is one file with the given name. An error from r fails the backup.
+func Stream(name string, r io.Reader) Input { return Input{name: name, stream: r} }
+
+// Command is one file with the given name, which holds a command's standard
+// output. The backup starts the command, and fails unless it exits with status 0.
+func Command(name string, command *exec.Cmd) Input { return Input{name: name, command: command} }
+
+// FromFS is the files of an FS.
+func FromFS(files FS) Input { return Input{files: files} }
+
+// ReadExcludeFile returns the patterns in a text file, for Filter.Exclude.
+func ReadExcludeFile(path string) ([]string, error) { return source.ReadPatternFile(path) }
+
+// BackupOptions adjust a backup. Only Source is needed.
+type BackupOptions struct {
+	// Source names the machine or data set. Its last backup is what the new one is compared with.
+	Source string
+	// Keep is how long until the backup expires. Lock is how long nobody can erase it.
+	Keep, Lock Span
+	Labels     map[string]string
+	Filter
+	// AllowEmpty commits even if the input is empty and the last backup's was not.
+	AllowEmpty bool
+	// Reread reads even the files whose size, times and inode have not changed.
+	Reread bool
+	// BytesPerSecond limits what is sent; 0 means no limit.
+	BytesPerSecond int64
+
+	// Progress and Note, if set, are called from one goroutine at a time. A note
+	// about Paths has the entry's absolute path on this machine.
+	Progress func(logicalBytes uint64)
+	Note     func(Note)
+}
+
+// BackupResult describes a committed backup.
+type BackupResult struct {
+	ID BackupID
+	Counts
+	// NewBytes is the plain size of the chunks that had to be sent, and SentBytes
+	// their size once compressed and encrypted.
+	NewBytes, SentBytes uint64
+	// Retries counts the calls that had to be repeated.
+	Retries uint64
+}
+
+// Backup makes a backup, and returns once it is durable at both sites.
+//
+// If files were unreadable or torn, the backup is committed all the same: Backup
+// returns its result and an error of kind Incomplete. After an error of kind
+// Unknown it may have been committed. After any other, it was not.
+func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions) (*BackupResult, error) {
+	if err := options.check(input); err != nil {
+		return nil, err
+	}
+	job := &backup.Job{
+		Cluster: c.cluster, Codec: c.codec, Cache: c.cache,
+		Source: options.Source, Keep: options.Keep.API(), Lock: options.Lock.API(), Labels: options.Labels,
+		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
+		Progress: options.Progress, Note: options.Note,
+	}
+	done, err := input.open(job, options.Filter)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	made, err := backup.Run(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
+	if missed := made.Unreadable + made.Torn; missed > 0 {
+		return result, vault.Errorf(vault.Incomplete, "backup %s is committed but incomplete: %d of its paths could not be read whole", result.ID, missed)
+	}
+	return result, nil
+}
+
+func (o *BackupOptions) check(input Input) error {
+	for name, value := range o.Labels {
+		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
+			return vault.Errorf(vault.Invalid, "the label %q must have a name, and be UTF-8", name+"="+value)
+		}
+	}
+	switch streamed := input.stream != nil || input.command != nil; {
+	case o.Source == "":
+		return vault.Errorf(vault.Invalid, "a backup needs the name of its source")
+	case o.BytesPerSecond < 0:
+		return vault.Errorf(vault.Invalid, "the rate limit is negative")
+	case streamed && !tree.ValidName(input.name):
+		return vault.Errorf(vault.Invalid, "%q is not a file's name: give one without a folder", input.name)
+	case (streamed || input.files != nil) && (len(o.Exclude) > 0 || o.OneFileSystem || o.ExcludeCaches):
+		return vault.Errorf(vault.Invalid, "files can be excluded only from a backup of paths")
+	}
+	return nil
+}
+
+// open points the job at the input. Call done afterwards.
+func (in Input) open(job *backup.Job, filter Filter) (done func(), err error) {
+	switch {
+	case in.files != nil:
+		job.Tree = source.Virtual(in.files)
+		return func() {}, nil
+	case in.stream != nil:
+		if pipe, ok := in.stream.(*os.File); ok {
+			source.WidenPipe(pipe)
+		}
+		job.StreamName, job.Paths, job.Stream = in.name, []string{in.name}, func() (io.Reader, error) { return in.stream, nil }
+		return func() {}, nil
+	case in.command != nil:
+		var running *source.Command
+		job.StreamName, job.Paths, job.Stream = in.name, []string{in.name}, func() (_ io.Reader, err error) {
+			running, err = source.StartCommand(in.command)
+			return running, err
+		}
+		return func() {
+			if running != nil {
+				running.Close()
+			}
+		}, nil
+	}
+	disk, err := source.OpenDisk(in.paths, filter)
+	if err != nil {
+		return nil, err
+	}
+	job.Tree, job.Paths = disk, disk.Named()
+	return disk.Close, nil
+}
+
+// Preview lists what a backup of the paths would hold, without reading a file or
+// calling a cluster. visit gets each entry with its path in the backup; it and note may be nil.
+func Preview(ctx context.Context, paths []string, filter Filter, visit func(*Entry) error, note func(Note)) (counts Counts, err error) {
+	disk, err := source.OpenDisk(paths, filter)
+	if err != nil {
+		return counts, err
+	}
+	defer disk.Close()
+	err = source.Walk(ctx, disk, func(n *source.Node) error {
+		if about := counts.Count(disk, n); about.Kind != 0 && note != nil {
+			note(about)
+		}
+		if n.Kind == 0 || visit == nil {
+			return nil
+		}
+		return visit(&n.Entry)
+	})
+	return counts, err
+}

@@ -1,0 +1,219 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// backupMemory makes the collector work harder rather than let the heap double.
+	backupMemory = 250 << 20
+	// maxNotesInJSON bounds the list in the result. Standard error has them all.
+	maxNotesInJSON = 1000
+)
+
+type backupFlags struct {
+	client.BackupOptions
+	stdinName            string
+	labels, excludeFiles []string
+	dryRun               bool
+}
+
+func (a *app) backupCommand() *cobra.Command {
+	f := &backupFlags{}
+	command := &cobra.Command{
+		Use:   "backup {PATH... | --stdin-name FILE [-- COMMAND ARG...]} --source NAME",
+		Short: "Back up folders, standard input or a command's output",
+		Long: `Makes a backup, and exits 0 only once it is durable at both sites. If some files
+could not be read whole, it names them, commits the rest and exits 7. A command's
+output is committed only if the command exits 0.`,
+		Example: `  lockvault backup ~/Documents --source laptop-ana --keep 90d
+  lockvault backup /etc /srv --source web1 --one-file-system --exclude '*.tmp' --lock 30d
+  lockvault backup --stdin-name records.sql --source records-db -- pg_dump records`,
+		Args: f.checkArgs,
+		RunE: func(command *cobra.Command, args []string) error {
+			for _, file := range slices.Backward(f.excludeFiles) { // the last pattern decides
+				patterns, err := client.ReadExcludeFile(file)
+				if err != nil {
+					return err
+				}
+				f.Exclude = append(patterns, f.Exclude...)
+			}
+			if f.dryRun {
+				return a.previewBackup(command.Context(), args, f.Filter)
+			}
+			return a.backup(command.Context(), f, args)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.Source, "source", "", "the `NAME` of this machine or data set")
+	flags.Var(&f.Keep, "keep", "let the backup expire after this long (default: as the source's policy says, or never)")
+	flags.Var(&f.Lock, "lock", "let nobody erase the backup for this long")
+	flags.StringVar(&f.stdinName, "stdin-name", "", "back up standard input, or the command's output, as this `FILE`")
+	flags.StringArrayVar(&f.labels, "label", nil, "note `NAME=VALUE` with the backup; may be repeated")
+	flags.StringArrayVar(&f.Exclude, "exclude", nil, "leave out what matches `PATTERN`; may be repeated")
+	flags.StringArrayVar(&f.excludeFiles, "exclude-file", nil, "read such patterns from `FILE`, one a line; may be repeated")
+	flags.BoolVar(&f.ExcludeCaches, "exclude-caches", false, "leave out the contents of folders that have a CACHEDIR.TAG")
+	flags.BoolVar(&f.OneFileSystem, "one-file-system", false, "do not go into other file systems than those of the PATHs")
+	flags.BoolVar(&f.AllowEmpty, "allow-empty", false, "commit even if the source has turned empty")
+	flags.BoolVar(&f.Reread, "reread", false, "read every file, even those that look unchanged")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "only list what would be backed up")
+	flags.Var((*units.Size)(&f.BytesPerSecond), "limit-rate", "send at most this much a second")
+	return command
+}
+
+func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
+	for _, label := range f.labels {
+		name, value, _ := strings.Cut(label, "=")
+		if _, twice := f.Labels[name]; twice {
+			return fmt.Errorf("the label %q is given twice", name)
+		}
+		if f.Labels == nil {
+			f.Labels = map[string]string{}
+		}
+		f.Labels[name] = value
+	}
+	streamed, dash := command.Flags().Changed("stdin-name"), command.ArgsLenAtDash()
+	switch {
+	case f.Source == "" && !f.dryRun:
+		return errors.New("give --source NAME: the name of this machine or data set")
+	case !streamed && len(args) == 0:
+		return errors.New("give a PATH to back up, or --stdin-name FILE")
+	case streamed && f.stdinName == "":
+		return errors.New("--stdin-name is empty: name the file")
+	case streamed && len(args) > 0 && dash != 0:
+		return errors.New("--stdin-name takes no PATH; a command goes after --")
+	case streamed && len(args) == 0 && dash == 0:
+		return errors.New("the command after -- is missing")
+	case streamed && f.dryRun:
+		return errors.New("--dry-run lists PATHs, so it does not go with --stdin-name")
+	}
+	return nil
+}
+
+func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
+	switch {
+	case f.stdinName == "":
+		return client.Paths(args...), nil
+	case len(args) > 0:
+		command := exec.Command(args[0], args[1:]...) //nolint:noctx // the backup stops it
+		command.Stdin, command.Stderr = a.stdin, a.stderr
+		return client.Command(f.stdinName, command), nil
+	case show.IsTerminal(a.stdin):
+		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: pipe the data in, or give a command after --")
+	}
+	return client.Stream(f.stdinName, a.stdin), nil
+}
+
+type noteJSON struct {
+	Kind   string `json:"kind"`
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// backupJSON is the result of a backup. That of a dry run has no ID.
+type backupJSON struct {
+	ID           *client.BackupID `json:"id"`
+	LogicalBytes uint64           `json:"logical_bytes"`
+	NewBytes     uint64           `json:"new_bytes"`
+	SentBytes    uint64           `json:"sent_bytes"`
+	Files        uint64           `json:"files"`
+	Folders      uint64           `json:"folders"`
+	Incomplete   bool             `json:"incomplete"`
+	Unreadable   uint64           `json:"unreadable"`
+	Torn         uint64           `json:"torn"`
+	Vanished     uint64           `json:"vanished"`
+	Skipped      uint64           `json:"skipped"`
+	Notes        []noteJSON       `json:"notes"`
+}
+
+// noteTo returns a function that prints a note, and keeps it for the result.
+func (j *backupJSON) noteTo(w io.Writer) func(client.Note) {
+	j.Notes = []noteJSON{}
+	return func(n client.Note) {
+		show.Printf(w, "lockvault: %s: %s: %s\n", n.Kind, show.Name(n.Path), show.Line(n.Reason))
+		if len(j.Notes) < maxNotesInJSON {
+			j.Notes = append(j.Notes, noteJSON{n.Kind.String(), show.Name(n.Path), show.Line(n.Reason)})
+		}
+	}
+}
+
+func (j *backupJSON) setCounts(c client.Counts) {
+	j.LogicalBytes, j.Files, j.Folders, j.Incomplete = c.LogicalBytes, c.Files, c.Folders, c.Unreadable+c.Torn > 0
+	j.Unreadable, j.Torn, j.Vanished, j.Skipped = c.Unreadable, c.Torn, c.Vanished, c.Skipped
+}
+
+func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
+	input, err := a.backupInput(f, args)
+	if err != nil {
+		return err
+	}
+	c, err := a.connect()
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(backupMemory))
+	}
+	var total atomic.Uint64
+	if f.stdinName == "" && show.IsTerminal(a.stderr) {
+		measuring, stop := context.WithCancel(ctx)
+		defer stop()
+		go func() {
+			if counts, err := client.Preview(measuring, args, f.Filter, nil, nil); err == nil {
+				total.Store(counts.LogicalBytes)
+			}
+		}()
+	}
+	bar, summary := show.NewProgress(a.stderr, "Backing up"), &backupJSON{}
+	f.Progress, f.Note = func(done uint64) { bar.Set(done, total.Load()) }, summary.noteTo(bar)
+	result, err := c.Backup(ctx, input, f.BackupOptions)
+	if bar.Stop(); result == nil {
+		return err
+	}
+	summary.setCounts(result.Counts)
+	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
+	if printErr := a.print(summary, func(w io.Writer) {
+		show.Printf(w, "Backup %s is saved at both sites: %s, %s, of which %s is new\n",
+			result.ID, show.Count(result.Files, "file"), show.Bytes(result.LogicalBytes), show.Bytes(result.NewBytes))
+	}); printErr != nil {
+		// Exit code 1 would say that there is no backup.
+		a.note("backup %s is committed, but its result could not be printed: %v", result.ID, printErr)
+	}
+	return err
+}
+
+func (a *app) previewBackup(ctx context.Context, paths []string, filter client.Filter) (err error) {
+	var counts client.Counts
+	summary := &backupJSON{}
+	writeErr := show.Buffered(a.stdout, func(w io.Writer) {
+		counts, err = client.Preview(ctx, paths, filter, func(e *client.Entry) error {
+			if e.Path != "" && !a.json {
+				show.Printf(w, "%s\n", show.Name(e.Path))
+			}
+			return nil
+		}, summary.noteTo(a.stderr))
+	})
+	if err = errors.Join(err, writeErr); err != nil {
+		return err
+	}
+	summary.setCounts(counts)
+	return a.print(summary, func(io.Writer) {
+		a.note("dry run: would back up %s, %s", show.Count(counts.Files, "file"), show.Bytes(counts.LogicalBytes))
+	})
+}

@@ -1,0 +1,274 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/chunk"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// An upload remembers between one and two times this many of its own chunks.
+	// The cluster's index finds the older ones.
+	recentChunks = 64 << 10
+	// Once an upload has had this much to ask about, it takes the cell's nodes in turn.
+	stripeAfterBytes = 4 << 20
+	maxLanes         = 16
+	// The tree's chunks are sent in parcels of about this size, this many at once.
+	treeParcelBytes, maxTreeParcels = 1 << 20, 4
+)
+
+// piece is a chunk on its way. Its bytes lie in a parcel's buffer.
+type piece struct {
+	vault.Pointer
+	at int32
+	// first, if set, is an equal piece of this upload that gets the ref for both.
+	first *piece
+	// done is closed once the piece has its ref, or never will.
+	done <-chan struct{}
+}
+
+// wait completes the piece's pointer. Its own parcel must be done.
+func (p *piece) wait(ctx context.Context) error {
+	if p.first != nil {
+		<-p.first.done
+		p.Ref, p.first = p.first.Ref, nil
+	}
+	if p.Ref.IsZero() {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// parcel is pieces that go in one Query and one Put. They are sealed towards the
+// start of their own buffer, so it must begin with sealingRoom.
+type parcel struct {
+	bytes  []byte
+	pieces []piece // in the order of their bytes
+	done   chan struct{}
+	// cached marks chunks of the tree, which the next backup will read.
+	cached bool
+}
+
+// sealingRoom keeps sealed chunks from catching up with plain ones.
+func sealingRoom(largest, count int) int { return largest + count*chunk.Overhead }
+
+// sender gets refs for pieces.
+type sender struct {
+	run                 *run
+	limit               *rate.Limiter
+	pacing              sync.Mutex // held while waiting for limit
+	newBytes, sentBytes atomic.Uint64
+
+	mu            sync.Mutex // guards the rest
+	recent, older map[vault.ChunkKey]*piece
+	askedBytes    int64
+	lane          int
+}
+
+func (s *sender) init(r *run) {
+	if s.run = r; r.BytesPerSecond > 0 {
+		s.limit = rate.NewLimiter(rate.Limit(r.BytesPerSecond), int(max(1, min(r.BytesPerSecond/10, api.MaxBatchBytes))))
+	}
+}
+
+func (s *sender) count(plain, sealed int) {
+	s.newBytes.Add(uint64(plain))
+	s.sentBytes.Add(uint64(sealed))
+}
+
+// send gets a ref for each piece that has none, or fails the run, and then closes
+// p.done. It calls spare once, as soon as it has finished with p.bytes.
+func (s *sender) send(p *parcel, spare func()) {
+	defer close(p.done)
+	var request *api.PutRequest
+	wanted, lane := s.adopt(p)
+	wanted, err := s.query(wanted, lane)
+	if err == nil && len(wanted) > 0 {
+		request = s.seal(p, wanted)
+	}
+	if request == nil || len(request.Sealed) < len(p.bytes)/8 && len(p.bytes) > treeParcelBytes {
+		// A few changed chunks must not hold a large buffer until they are durable.
+		if request != nil {
+			request.Sealed = slices.Clone(request.Sealed)
+		}
+		spare()
+	} else {
+		defer spare()
+	}
+	if request != nil {
+		err = s.put(request, wanted, lane)
+	}
+	s.run.check(err)
+}
+
+// adopt returns the pieces that no other of this upload will get a ref for.
+func (s *sender) adopt(p *parcel) (wanted []*piece, lane int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range p.pieces {
+		one := &p.pieces[i]
+		if !one.Ref.IsZero() {
+			continue
+		}
+		if one.first = s.recent[one.Key]; one.first == nil {
+			one.first = s.older[one.Key]
+		}
+		if one.first != nil {
+			continue
+		}
+		if s.recent == nil || len(s.recent) >= recentChunks {
+			s.recent, s.older = make(map[vault.ChunkKey]*piece, len(s.recent)), s.recent
+		}
+		s.recent[one.Key], one.done = one, p.done
+		wanted = append(wanted, one)
+		s.askedBytes += int64(one.Size)
+	}
+	if len(wanted) > 0 && s.askedBytes > stripeAfterBytes {
+		s.lane = (s.lane + 1) % maxLanes
+	}
+	return wanted, s.lane
+}
+
+// query returns the pieces that the cluster lacks.
+func (s *sender) query(pieces []*piece, lane int) ([]*piece, error) {
+	if len(pieces) == 0 || s.run.ctx.Err() != nil {
+		return nil, nil
+	}
+	u := s.run.upload
+	request := &api.QueryRequest{Upload: u.id[:], Ids: make([]byte, 0, len(pieces)*len(vault.ChunkID{}))}
+	for _, one := range pieces {
+		id := one.Key.ID()
+		request.Ids = append(request.Ids, id[:]...)
+	}
+	if err := s.pace(len(request.Ids)); err != nil {
+		return nil, err
+	}
+	refs, err := obtain(u, lane, api.Query, request)
+	if err != nil || len(refs) == 0 {
+		return pieces, err
+	}
+	if len(refs) != len(pieces) {
+		return nil, vault.Errorf(vault.Failed, "a node answered a query for %d chunks with %d", len(pieces), len(refs))
+	}
+	for i, one := range pieces {
+		one.Ref = refs[i]
+	}
+	return slices.DeleteFunc(pieces, func(one *piece) bool { return !one.Ref.IsZero() }), nil
+}
+
+func (s *sender) seal(p *parcel, pieces []*piece) *api.PutRequest {
+	request := &api.PutRequest{
+		Upload: s.run.upload.id[:], Sealed: p.bytes[:0],
+		Keys: make([]byte, 0, len(pieces)*len(vault.ChunkKey{})), Lengths: make([]uint32, len(pieces)),
+	}
+	plainBytes := 0
+	for i, one := range pieces {
+		start := len(request.Sealed)
+		request.Sealed = s.run.Codec.Seal(request.Sealed, &one.Key, p.bytes[one.at:][:one.Size])
+		request.Keys, request.Lengths[i] = append(request.Keys, one.Key[:]...), uint32(len(request.Sealed)-start)
+		if plainBytes += int(one.Size); p.cached {
+			s.run.Cache.Put(one.Key.ID(), slices.Clone(request.Sealed[start:]))
+		}
+	}
+	s.count(plainBytes, len(request.Sealed))
+	return request
+}
+
+func (s *sender) put(request *api.PutRequest, pieces []*piece, lane int) error {
+	if err := s.pace(len(request.Sealed) + len(request.Keys)); err != nil {
+		return err
+	}
+	refs, err := obtain(s.run.upload, lane, api.Put, request)
+	if err != nil {
+		return err
+	}
+	if len(refs) != len(pieces) || slices.Contains(refs, vault.Ref{}) {
+		return vault.Errorf(vault.Failed, "a node did not say where it stored all of %d chunks", len(pieces))
+	}
+	for i, one := range pieces {
+		one.Ref = refs[i]
+	}
+	return nil
+}
+
+// pace waits for the turn of this many bytes. Senders go one by one, so that
+// the first is not held up by the later ones.
+func (s *sender) pace(bytes int) error {
+	if s.limit == nil {
+		return nil
+	}
+	s.pacing.Lock()
+	defer s.pacing.Unlock()
+	for ; bytes > 0; bytes -= s.limit.Burst() {
+		if err := s.limit.WaitN(s.run.ctx, min(bytes, s.limit.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// treeStore sends the tree's chunks. It is a tree.Store.
+type treeStore struct {
+	run     *run
+	plain   []byte
+	pieces  []piece
+	targets []*vault.Pointer
+	sending errgroup.Group
+	started bool
+}
+
+func (t *treeStore) Add(plain []byte, into *vault.Pointer) error {
+	*into = vault.Pointer{Key: t.run.Codec.Key(plain), Size: uint32(len(plain))}
+	if into.Ref = t.run.parent.treeRef(&into.Key); !into.Ref.IsZero() {
+		return nil
+	}
+	t.pieces, t.targets = append(t.pieces, piece{Pointer: *into, at: int32(len(t.plain))}), append(t.targets, into)
+	if t.plain = append(t.plain, plain...); len(t.plain) >= treeParcelBytes || len(t.pieces) == api.MaxBatchChunks {
+		t.dispatch()
+	}
+	return context.Cause(t.run.ctx)
+}
+
+func (t *treeStore) dispatch() {
+	if !t.started {
+		t.started = true
+		t.sending.SetLimit(maxTreeParcels)
+	}
+	largest := 0
+	for _, one := range t.pieces {
+		largest = max(largest, int(one.Size))
+	}
+	room := sealingRoom(largest, len(t.pieces))
+	b := getBuffer(room + len(t.plain))
+	copy(b.bytes[room:], t.plain)
+	for i := range t.pieces {
+		t.pieces[i].at += int32(room)
+	}
+	p, targets := &parcel{bytes: b.bytes, pieces: t.pieces, done: make(chan struct{}), cached: true}, t.targets
+	t.plain, t.pieces, t.targets = t.plain[:0], nil, nil
+	t.sending.Go(func() error {
+		t.run.sender.send(p, b.free)
+		for i, into := range targets {
+			if err := p.pieces[i].wait(t.run.ctx); err != nil {
+				return err
+			}
+			into.Ref = p.pieces[i].Ref
+		}
+		return nil
+	})
+}
+
+func (t *treeStore) Flush() error {
+	if len(t.pieces) > 0 {
+		t.dispatch()
+	}
+	return t.sending.Wait()
+}

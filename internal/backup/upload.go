@@ -1,0 +1,248 @@
+package backup
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/remote"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+const (
+	// An upload bears an outage for longer the more work it would lose.
+	leastPatience = 10 * time.Second
+	mostPatience  = 5 * time.Minute
+	// Past this many bytes of grants, an upload takes a checkpoint by itself.
+	maxGrantBytes = 256 << 10
+	minRenewal    = 10 * time.Millisecond
+	// An interrupted client waits this long to end its upload, or to hear of its commit.
+	farewell = 2 * time.Second
+)
+
+// upload is the client's end of an open upload. It keeps it alive until end.
+type upload struct {
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	route   remote.Route
+	id      vault.BackupID
+	began   time.Time
+	retries atomic.Uint64
+
+	// gate is held for reading during a Query, a Put or the Commit, and for
+	// writing during a checkpoint (R12).
+	gate          sync.RWMutex
+	checkpointing atomic.Bool
+
+	mu         sync.Mutex // guards the rest
+	grants     [][]byte   // since the last checkpoint
+	grantBytes int
+	committing bool
+	heartbeat  *time.Timer // nil after end
+	renewEvery time.Duration
+}
+
+func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCauseFunc) (*upload, *api.BeginReply, error) {
+	request := &api.BeginRequest{Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock}
+	for {
+		known := job.Cluster.Map()
+		cell := known.CellFor(job.Source)
+		u := &upload{ctx: ctx, fail: fail, began: time.Now()}
+		// A Begin whose answer is lost leaves an upload that times out unseen.
+		reply, err := call(ctx, u, job.Cluster.Anywhere(cell).Harmless(), api.Begin, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		if u.id, err = vault.ID16[vault.BackupID](reply.Upload); err != nil {
+			return nil, nil, vault.Errorf(vault.Failed, "begin a backup: the answer is malformed: %v", err)
+		}
+		u.route = job.Cluster.Cell(u.id.Home(), u.id.Cell())
+		if reply.MapVersion > known.Version {
+			// Cells may have been added. The source's next backup would look for this one in its new cell.
+			if newer, _ := job.Cluster.Refresh(ctx); newer.CellFor(job.Source) != cell {
+				u.abort(ctx)
+				continue
+			}
+		}
+		u.mu.Lock()
+		u.renewEvery = max(time.Duration(reply.RenewEvery), minRenewal)
+		u.heartbeat = time.AfterFunc(u.renewEvery, u.renew)
+		u.mu.Unlock()
+		return u, reply, nil
+	}
+}
+
+func call[Request, Reply any](
+	ctx context.Context, u *upload, route remote.Route, method wire.Method[Request, Reply], request *Request,
+) (reply *Reply, err error) {
+	again := false
+	err = route.Do(ctx, func(_ vault.Site, node wire.Caller) (err error) {
+		if again {
+			u.retries.Add(1)
+		}
+		again = true
+		reply, err = method.Call(ctx, node, request)
+		return err
+	})
+	if vault.KindOf(err) == vault.Busy {
+		err = vault.Rekind(vault.Unavailable, err)
+	}
+	return reply, err
+}
+
+func (u *upload) patient() remote.Route {
+	return u.route.Patient(min(leastPatience+time.Since(u.began)/4, mostPatience))
+}
+
+// lost explains the answer that the upload is not there.
+func (u *upload) lost(err error) error {
+	if vault.KindOf(err) == vault.NotFound {
+		return vault.Errorf(vault.Unavailable, "the cluster ended the upload, not having heard from it in time; no backup was made")
+	}
+	return err
+}
+
+type granting interface {
+	GetRefs() []byte
+	GetGrant() []byte
+}
+
+// obtain makes a Query or a Put, keeps its grant, and returns its refs.
+func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, error) {
+	u.gate.RLock()
+	reply, err := call(u.ctx, u, u.patient().Lane(lane).Harmless(), method, request)
+	if err != nil {
+		u.gate.RUnlock()
+		return nil, u.lost(err)
+	}
+	granted := any(reply).(granting)
+	u.mu.Lock()
+	if grant := granted.GetGrant(); len(grant) > 0 {
+		// A copy, or the grant would keep the whole reply in memory.
+		u.grants, u.grantBytes = append(u.grants, append([]byte(nil), grant...)), u.grantBytes+len(grant)
+	}
+	full := u.grantBytes > maxGrantBytes
+	u.mu.Unlock()
+	u.gate.RUnlock()
+	if full {
+		u.checkpoint()
+	}
+	refs, err := vault.ParseRefs(granted.GetRefs())
+	if err != nil {
+		return nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
+	}
+	return refs, nil
+}
+
+// renew is the heartbeat. Whether an outage is too long is for the other calls to say.
+func (u *upload) renew() {
+	u.mu.Lock()
+	ended := u.heartbeat == nil
+	if !ended {
+		u.heartbeat.Reset(u.renewEvery) // now, so that a slow answer delays no later beat
+	}
+	u.mu.Unlock()
+	if ended {
+		return
+	}
+	ctx, cancel := context.WithTimeout(u.ctx, leastPatience)
+	defer cancel()
+	reply, err := api.Renew.Call(ctx, u.route.Harmless(), &api.RenewRequest{Upload: u.id[:]})
+	switch kind := vault.KindOf(err); {
+	case kind == vault.NotFound || kind == vault.Denied:
+		u.fail(u.lost(err))
+	case err == nil && reply.CheckpointWanted:
+		u.checkpoint()
+	}
+}
+
+// checkpoint hands the grants back, once no other call is under way.
+func (u *upload) checkpoint() {
+	if u.checkpointing.Swap(true) {
+		return
+	}
+	defer u.checkpointing.Store(false)
+	u.gate.Lock()
+	defer u.gate.Unlock()
+	u.mu.Lock()
+	request, late := &api.RenewRequest{Upload: u.id[:], Checkpoint: true, Grants: u.grants}, u.committing
+	u.mu.Unlock()
+	if late {
+		return
+	}
+	_, err := call(u.ctx, u, u.patient().Harmless(), api.Renew, request)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err == nil {
+		u.grants, u.grantBytes = nil, 0
+	} else if !vault.Transient(err) || u.grantBytes > maxGrantBytes {
+		u.fail(u.lost(err))
+	}
+}
+
+// commit makes the backup. After an error that is not vault.Unknown, the upload has made none and never will.
+func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) error {
+	u.gate.RLock()
+	defer u.gate.RUnlock()
+	if err := context.Cause(u.ctx); err != nil {
+		u.abort(interrupt)
+		return err
+	}
+	u.mu.Lock()
+	request.Upload, request.Grants, u.committing = u.id[:], u.grants, true
+	u.mu.Unlock()
+
+	// The heartbeat's failures no longer count: a commit that succeeds ends the upload too.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupt))
+	defer cancel()
+	defer context.AfterFunc(interrupt, func() { time.AfterFunc(farewell, cancel) })()
+	tries, doubtful := 0, false
+	try := func(_ vault.Site, node wire.Caller) (err error) {
+		if tries++; tries > 1 {
+			u.retries.Add(1)
+		}
+		_, err = api.Commit.Call(ctx, node, request)
+		doubtful = doubtful || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
+		return err
+	}
+	err := u.patient().Do(ctx, try)
+	if err != nil && vault.KindOf(err) != vault.NotFound && u.abort(ctx) && doubtful {
+		// An earlier try may be on its way still. With the upload ended, asking again settles it.
+		if again := u.route.Do(ctx, try); again == nil || vault.KindOf(again) == vault.NotFound {
+			doubtful = false
+			if again == nil {
+				err = nil
+			}
+		}
+	}
+	switch kind := vault.KindOf(err); {
+	case err == nil:
+		return nil
+	case kind == vault.NotFound:
+		return u.lost(err)
+	case doubtful:
+		return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: look for it with lockvault list (%v)", u.id, err)
+	case kind == vault.Unknown || kind == vault.Busy:
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}
+
+// abort reports whether the upload has ended. One that it cannot reach times out.
+func (u *upload) abort(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	_, err := api.Abort.Call(ctx, u.route.Harmless(), &api.AbortRequest{Upload: u.id[:]})
+	return err == nil
+}
+
+// end stops the heartbeat.
+func (u *upload) end() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.heartbeat.Stop()
+	u.heartbeat = nil
+}

@@ -1,0 +1,67 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// stopGrace is how long a command has to clean up after itself.
+const stopGrace = 2 * time.Second
+
+// Command is a running command's standard output. It ends with io.EOF only if
+// the command has exited with status 0 (R17).
+type Command struct {
+	command *exec.Cmd
+	output  *os.File
+	exited  chan struct{}
+	err     error // set when exited is closed
+}
+
+// StartCommand starts a command whose Stdout is not set. Close the result.
+func StartCommand(command *exec.Cmd) (*Command, error) {
+	output, input, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	WidenPipe(output)
+	command.Stdout = input
+	err = command.Start()
+	_ = input.Close() // the command has its own
+	if err != nil {
+		_ = output.Close()
+		return nil, err
+	}
+	c := &Command{command: command, output: output, exited: make(chan struct{})}
+	go func() {
+		defer close(c.exited)
+		c.err = command.Wait()
+	}()
+	return c, nil
+}
+
+func (c *Command) Read(into []byte) (int, error) {
+	n, err := c.output.Read(into)
+	if errors.Is(err, io.EOF) {
+		if <-c.exited; c.err != nil {
+			err = fmt.Errorf("the command %s failed: %w", c.command.Args[0], c.err)
+		}
+	}
+	return n, err
+}
+
+// Close stops the command if it is still running.
+func (c *Command) Close() {
+	_ = c.output.Close()
+	if c.command.Process.Signal(syscall.SIGTERM) == nil {
+		select {
+		case <-c.exited:
+		case <-time.After(stopGrace):
+		}
+	}
+	_ = c.command.Process.Kill() // fails if it has exited
+}

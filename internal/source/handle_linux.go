@@ -1,0 +1,45 @@
+package source
+
+import (
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	noAccessTime = unix.O_NOATIME
+	errNoXattr   = unix.ENODATA
+	pipeBytes    = 1 << 20
+)
+
+// shortPath names something in h, however deep h lies.
+func (h handle) shortPath(name, _ string) string {
+	return "/proc/self/fd/" + strconv.Itoa(int(h)) + "/" + name
+}
+
+// madeByKernel reports whether a folder in h is a mount of /proc, /sys or their like.
+func (h handle) madeByKernel(name string) bool {
+	dir, err := h.openat(name, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	var fs unix.Statfs_t
+	if unix.Fstatfs(int(dir), &fs) != nil {
+		return false
+	}
+	switch uint32(fs.Type) {
+	case unix.PROC_SUPER_MAGIC, unix.SYSFS_MAGIC, unix.CGROUP_SUPER_MAGIC, unix.CGROUP2_SUPER_MAGIC,
+		unix.DEVPTS_SUPER_MAGIC, unix.DEBUGFS_MAGIC, unix.TRACEFS_MAGIC, unix.SECURITYFS_MAGIC:
+		return true
+	}
+	return false
+}
+
+// WidenPipe lets a pipe's writer run further ahead of its reader, where the system allows it.
+func WidenPipe(pipe *os.File) {
+	if raw, err := pipe.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, pipeBytes) })
+	}
+}
