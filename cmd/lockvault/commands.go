@@ -7,7 +7,8 @@ func (a *app) commands() []commandGroup {
 	return []commandGroup{
 		{"Backing up and restoring:", []*cobra.Command{
 			a.listCommand(),
-			// backup, list
+			// list
+			a.backupCommand(),
 			a.restoreCommand(),
 		}},
 		{"Looking inside backups:", []*cobra.Command{

@@ -40,8 +40,8 @@ func Virtual(files FS) Tree { return virtual{files} }
 type virtual struct{ files FS }
 
 func (virtual) Locate(path string) string { return "/" + path }
-func (virtual) Workers() int        { return 0 }
-func (virtual) Root() (Node, error) { return ImpliedFolder(""), nil }
+func (virtual) Workers() int              { return 0 }
+func (virtual) Root() (Node, error)       { return ImpliedFolder(""), nil }
 
 func (v virtual) List(dir *Node) (Listing, error) {
 	infos, err := v.files.ReadDir(dir.Path)
