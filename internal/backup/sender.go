@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/api"
@@ -64,7 +65,7 @@ func sealingRoom(largest, count int) int { return largest + count*chunk.Overhead
 type sender struct {
 	run                 *run
 	limit               *rate.Limiter
-	pacing              sync.Mutex // held while waiting for limit
+	pacing              *semaphore.Weighted // held while waiting for limit
 	newBytes, sentBytes atomic.Uint64
 
 	mu            sync.Mutex // guards the rest
@@ -75,6 +76,7 @@ type sender struct {
 
 func (s *sender) init(r *run) {
 	if s.run = r; r.BytesPerSecond > 0 {
+		s.pacing = semaphore.NewWeighted(1)
 		s.limit = rate.NewLimiter(rate.Limit(r.BytesPerSecond), int(max(1, min(r.BytesPerSecond/10, api.MaxBatchBytes))))
 	}
 }
@@ -205,8 +207,10 @@ func (s *sender) pace(bytes int) error {
 	if s.limit == nil {
 		return nil
 	}
-	s.pacing.Lock()
-	defer s.pacing.Unlock()
+	if err := s.pacing.Acquire(s.run.ctx, 1); err != nil {
+		return err
+	}
+	defer s.pacing.Release(1)
 	for ; bytes > 0; bytes -= s.limit.Burst() {
 		if err := s.limit.WaitN(s.run.ctx, min(bytes, s.limit.Burst())); err != nil {
 			return err

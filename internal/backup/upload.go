@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/remote"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -18,6 +20,7 @@ const (
 	mostPatience  = 5 * time.Minute
 	// Past this many bytes of grants, an upload takes a checkpoint by itself.
 	maxGrantBytes = 256 << 10
+	gateShares    = 1 << 10
 	minRenewal    = 10 * time.Millisecond
 	// An interrupted client waits this long to end its upload, or to hear of its commit.
 	farewell = 2 * time.Second
@@ -32,9 +35,8 @@ type upload struct {
 	began   time.Time
 	retries atomic.Uint64
 
-	// gate is held for reading during a Query, a Put or the Commit, and for
-	// writing during a checkpoint (R12).
-	gate          sync.RWMutex
+	// A Query, a Put or the Commit holds one share of gate, and a checkpoint all of them (R12).
+	gate          *semaphore.Weighted
 	checkpointing atomic.Bool
 
 	mu         sync.Mutex // guards the rest
@@ -50,7 +52,7 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 	for {
 		known := job.Cluster.Map()
 		cell := known.CellFor(job.Source)
-		u := &upload{ctx: ctx, fail: fail, began: time.Now()}
+		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
 		// A Begin whose answer is lost leaves an upload that times out unseen.
 		reply, err := call(ctx, u, job.Cluster.Anywhere(cell).Harmless(), api.Begin, request)
 		if err != nil {
@@ -112,10 +114,12 @@ type granting interface {
 
 // obtain makes a Query or a Put, keeps its grant, and returns its refs.
 func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, error) {
-	u.gate.RLock()
+	if err := u.gate.Acquire(u.ctx, 1); err != nil {
+		return nil, err
+	}
 	reply, err := call(u.ctx, u, u.patient().Lane(lane).Harmless(), method, request)
 	if err != nil {
-		u.gate.RUnlock()
+		u.gate.Release(1)
 		return nil, u.lost(err)
 	}
 	granted := any(reply).(granting)
@@ -126,7 +130,7 @@ func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request,
 	}
 	full := u.grantBytes > maxGrantBytes
 	u.mu.Unlock()
-	u.gate.RUnlock()
+	u.gate.Release(1)
 	if full {
 		u.checkpoint()
 	}
@@ -165,8 +169,10 @@ func (u *upload) checkpoint() {
 		return
 	}
 	defer u.checkpointing.Store(false)
-	u.gate.Lock()
-	defer u.gate.Unlock()
+	if u.gate.Acquire(u.ctx, gateShares) != nil {
+		return
+	}
+	defer u.gate.Release(gateShares)
 	u.mu.Lock()
 	request, late := &api.RenewRequest{Upload: u.id[:], Checkpoint: true, Grants: u.grants}, u.committing
 	u.mu.Unlock()
@@ -185,12 +191,11 @@ func (u *upload) checkpoint() {
 
 // commit makes the backup. After an error that is not vault.Unknown, the upload has made none and never will.
 func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) error {
-	u.gate.RLock()
-	defer u.gate.RUnlock()
-	if err := context.Cause(u.ctx); err != nil {
+	if u.gate.Acquire(u.ctx, 1) != nil {
 		u.abort(interrupt)
-		return err
+		return context.Cause(u.ctx)
 	}
+	defer u.gate.Release(1)
 	u.mu.Lock()
 	request.Upload, request.Grants, u.committing = u.id[:], u.grants, true
 	u.mu.Unlock()
