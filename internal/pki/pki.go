@@ -122,7 +122,7 @@ func (a *Authority) sign(template *x509.Certificate, key ed25519.PublicKey) ([]b
 func NewKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(random(ed25519.SeedSize)) }
 
 // PublicKey returns a key's public half.
-func PublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return PublicKey(key) }
+func PublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 // NewSerial makes the name of a new credential.
 func NewSerial() string { return hex.EncodeToString(random(serialBytes)) }
