@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/pack"
+	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/tree"
+	"github.com/lockvault/lockvault/internal/twin"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// maxManifestBytes bounds a backup's paths and labels, which go through the log.
+const maxManifestBytes = 64 << 10
+
+func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
+	u, err := g.upload(ctx, from, request.Upload)
+	if vault.KindOf(err) == vault.NotFound {
+		return g.commitAgain(ctx, from, vault.BackupID(request.Upload))
+	}
+	if err != nil {
+		return nil, err
+	}
+	commit, err := g.makeDurable(ctx, u, request)
+	if err != nil {
+		return nil, harmless(err)
+	}
+	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
+	if err != nil {
+		return nil, err
+	}
+	g.sessions.Remove(u.id)
+	return &api.CommitReply{Backup: backup}, nil
+}
+
+// commitAgain answers a commit whose upload has ended, perhaps by this very commit.
+func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vault.BackupID) (*api.CommitReply, error) {
+	backup, err := g.Twin.Committed(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if !from.Owns(backup.Source) {
+		return nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
+	}
+	return &api.CommitReply{Backup: backup}, nil
+}
+
+// makeDurable brings about all that a commit's record relies on: the root chunk,
+// the key's shards, and a hold at both sites on every ref that the tree reaches.
+func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.CommitRequest) (commit twin.Commit, err error) {
+	manifest := request.Manifest
+	if size := manifest.SizeVT(); size > maxManifestBytes {
+		return commit, vault.Errorf(vault.Invalid, "the backup's paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
+	}
+	root, err := g.takeRoot(u, request)
+	if err != nil {
+		return commit, err
+	}
+	joined, err := g.join(ctx, u)
+	if err != nil {
+		return commit, err
+	}
+	key := g.takeKey(u)
+	rights, err := g.rightsOf(u, request.Grants, joined)
+	if err != nil {
+		return commit, err
+	}
+	summary, err := g.survey(ctx, u, root, rights)
+	if err != nil {
+		return commit, err
+	}
+	unheld, err := rights.unheld(summary.Refs)
+	if err != nil {
+		return commit, err
+	}
+	if root.flush != nil {
+		liveAfter, err := root.flush.Wait(ctx)
+		if err != nil {
+			return commit, err
+		}
+		root.Ref = root.flush.Refs[0]
+		summary.Refs.Add(root.Ref)
+		if !liveAfter.AtLeast(joined.Epochs) {
+			unheld.Add(root.Ref)
+		}
+	}
+	if err := g.claimAll(ctx, u, unheld, joined.Epochs); err != nil {
+		return commit, err
+	}
+	wraps, err := key.writing.Wait(ctx)
+	if err != nil {
+		return commit, err
+	}
+	manifest.Root = root.Append(nil)
+	plain, err := manifest.MarshalVT()
+	return twin.Commit{
+		Refs: summary.Refs, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
+		Wraps: wraps, SealedManifest: keys.Seal(&key.key, u.id, plain),
+		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty,
+	}, err
+}
+
+// treeRoot is a tree's root. One that came with the commit has its bytes, and no ref until it is flushed.
+type treeRoot struct {
+	vault.Pointer
+	plain []byte
+	flush *packs.Pending
+}
+
+func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot, err error) {
+	if root.Pointer, err = vault.ParsePointer(request.Manifest.GetRoot()); err != nil {
+		return root, err
+	}
+	if root.Ref.IsZero() == (len(request.SealedRoot) == 0) {
+		return root, vault.Errorf(vault.Invalid, "a commit gives either its root's ref or its bytes")
+	}
+	if !root.Ref.IsZero() {
+		return root, nil
+	}
+	if root.plain, err = g.openSent(nil, &root.Key, request.SealedRoot); err != nil {
+		return root, err
+	}
+	root.flush, err = g.Packs.Append([]pack.Chunk{{Sealed: request.SealedRoot}}, u.class())
+	return root, err
+}
+
+// survey works out from the tree itself what the backup reaches (R2).
+func (g *Gateway) survey(ctx context.Context, u *upload, root treeRoot, rights *rights) (tree.Summary, error) {
+	if root.flush == nil && root.Pointer == u.parentRoot {
+		if parent, err := g.Twin.Backup(ctx, vault.BackupID(u.Parent)); err == nil {
+			return tree.Summary{Refs: rights.parent, Files: parent.Files, LogicalBytes: parent.LogicalBytes}, nil
+		}
+	}
+	return tree.Survey(ctx, root.Pointer, func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+		if len(pointers) == 1 && root.flush != nil && pointers[0] == root.Pointer {
+			return [][]byte{root.plain}, nil
+		}
+		for _, p := range pointers {
+			if !rights.allows(p.Ref) {
+				return nil, errForeignRefs
+			}
+		}
+		return g.TreeFetch(packs.Backup)(ctx, pointers)
+	})
+}

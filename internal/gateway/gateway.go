@@ -1,0 +1,86 @@
+// Package gateway serves clients' uploads and restores.
+//
+// A gateway trusts no client's account (R1, R2, R4) and holds nothing that
+// matters: what an upload may use travels with the client as signed grants, so
+// any node of the upload's cell can answer its next call.
+package gateway
+
+import (
+	"log/slog"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/chunk"
+	"github.com/lockvault/lockvault/internal/claim"
+	"github.com/lockvault/lockvault/internal/index"
+	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/twin"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// Cache sizes, in entries. A miss costs time only.
+const (
+	maxSessions = 1 << 16
+	maxRefsets  = 256
+)
+
+// Config is what a Gateway needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Logger *slog.Logger
+
+	Twin   *twin.Service
+	Keys   *keys.Service
+	Packs  *packs.Service
+	Claims *claim.Service
+	Index  *index.Service
+
+	DedupSecret [32]byte
+	GrantSecret [32]byte
+}
+
+// Gateway is one node's door for clients.
+type Gateway struct {
+	Config
+	codec    *chunk.Codec
+	grants   *grantSigner
+	sessions *lru.Cache[vault.BackupID, *session]
+	refsets  *lru.Cache[vault.BackupID, refset.Set]
+}
+
+// New registers the gateway's calls.
+func New(config Config) (g *Gateway, err error) {
+	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: newGrantSigner(config.GrantSecret)}
+	if g.sessions, err = lru.New[vault.BackupID, *session](maxSessions); err != nil {
+		return nil, err
+	}
+	if g.refsets, err = lru.New[vault.BackupID, refset.Set](maxRefsets); err != nil {
+		return nil, err
+	}
+	api.Begin.Handle(g.Server, g.begin)
+	api.Query.Handle(g.Server, g.query)
+	api.Put.Handle(g.Server, g.put)
+	api.Renew.Handle(g.Server, g.renew)
+	api.Commit.Handle(g.Server, g.commit)
+	api.Abort.Handle(g.Server, g.abort)
+	api.Open.Handle(g.Server, g.open)
+	api.Lease.Handle(g.Server, g.lease)
+	api.Read.Handle(g.Server, g.read)
+	return g, nil
+}
+
+// harmless is for steps that cannot make a backup: whatever became of them, nothing has changed.
+func harmless(err error) error {
+	if vault.KindOf(err) == vault.Unknown {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/tree"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// Manifest opens a backup's manifest with this site's shards of its key.
+func (g *Gateway) Manifest(ctx context.Context, id vault.BackupID, wraps []*catalog.Wrap, sealed []byte) (*api.Manifest, error) {
+	if len(wraps) != vault.Sites {
+		return nil, catalog.NoSuchBackup(id)
+	}
+	key, err := g.Keys.Read(ctx, id, wraps[g.Peers.Self().SiteID()])
+	if err != nil {
+		return nil, err
+	}
+	plain, err := keys.Unseal(&key, id, sealed)
+	if err != nil {
+		return nil, err
+	}
+	manifest := &api.Manifest{}
+	return manifest, manifest.UnmarshalVTUnsafe(plain)
+}
+
+// TreeFetch reads tree chunks from this site, whichever backup they belong to.
+func (g *Gateway) TreeFetch(priority packs.Priority) tree.Fetch {
+	return func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+		refs := make([]vault.Ref, len(pointers))
+		for i, p := range pointers {
+			refs[i] = p.Ref
+		}
+		chunks, err := g.Packs.Read(ctx, refs, priority)
+		if err != nil {
+			return nil, err
+		}
+		for i, sealed := range chunks {
+			if sealed == nil {
+				return nil, vault.Errorf(vault.Damaged, "a part of the backup's list of files is lost")
+			}
+			if chunks[i], err = g.codec.Open(nil, &pointers[i].Key, sealed); err != nil {
+				return nil, vault.Errorf(vault.Damaged, "a part of the backup's list of files cannot be read: %v", err)
+			}
+		}
+		return chunks, nil
+	}
+}

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// readable returns the backup's ID if the caller may read it.
+func (g *Gateway) readable(ctx context.Context, from *vault.Identity, rawID []byte) (vault.BackupID, error) {
+	id, err := vault.ID16[vault.BackupID](rawID)
+	if err != nil {
+		return id, err
+	}
+	if self := g.Peers.Self(); id.Cell() != self.CellID() {
+		return id, vault.Errorf(vault.Invalid, "backup %s is not in the cell of %s", id, self.Name)
+	}
+	backup, err := g.Twin.Backup(ctx, id)
+	if err != nil {
+		return id, harmless(err)
+	}
+	if !from.Has(vault.RoleRestore) && !from.Owns(backup.Source) {
+		return id, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
+	}
+	return id, nil
+}
+
+func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.OpenRequest) (*api.OpenReply, error) {
+	id, err := g.readable(ctx, from, request.Backup)
+	if err != nil {
+		return nil, err
+	}
+	backup, lease, leaseFor, err := g.Twin.Open(ctx, from, id)
+	if err != nil {
+		return nil, harmless(err)
+	}
+	manifest, err := g.Manifest(ctx, id, backup.Wraps, backup.SealedManifest)
+	if err != nil {
+		return nil, err
+	}
+	return &api.OpenReply{Backup: backup.Listing(), Manifest: manifest, Lease: lease, LeaseFor: int64(leaseFor)}, nil
+}
+
+func (g *Gateway) lease(ctx context.Context, from *vault.Identity, request *api.LeaseRequest) (*api.LeaseReply, error) {
+	id, err := g.readable(ctx, from, request.Backup)
+	// An erasure waits for the lease to be given back, and by then the backup is gone.
+	if err != nil && (!request.Release || vault.KindOf(err) != vault.NotFound) {
+		return nil, err
+	}
+	leaseFor, err := g.Twin.Lease(ctx, id, request.Lease, request.Release)
+	return &api.LeaseReply{LeaseFor: int64(leaseFor)}, harmless(err)
+}
+
+func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.ReadRequest) (*api.ReadReply, error) {
+	if len(request.Refs) > api.MaxBatchChunks*vault.RefSize {
+		return nil, vault.Errorf(vault.Invalid, "a read asks for up to %d chunks", api.MaxBatchChunks)
+	}
+	refs, err := vault.ParseRefs(request.Refs)
+	if err != nil {
+		return nil, err
+	}
+	allowed, priority, err := g.readRights(ctx, from, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, ref := range refs {
+		if !allowed.Has(ref) {
+			return nil, vault.Errorf(vault.Denied, "a read names a chunk that is not part of its backup")
+		}
+	}
+	// Chunks of the average size would fill the reply twice over.
+	refs = refs[:min(len(refs), 2*api.MaxBatchBytes/int(g.Peers.Map().Settings.ChunkSize))]
+	chunks, err := g.Packs.Read(ctx, refs, priority)
+	if err != nil {
+		return nil, harmless(err)
+	}
+	reply, total := &api.ReadReply{Lengths: make([]uint32, 0, len(chunks))}, 0
+	for _, sealed := range chunks {
+		if total > 0 && total+len(sealed) > api.MaxBatchBytes {
+			break
+		}
+		reply.Lengths, total = append(reply.Lengths, uint32(len(sealed))), total+len(sealed)
+	}
+	reply.Sealed = bytes.Join(chunks[:len(reply.Lengths)], nil)
+	return reply, nil
+}
+
+// readRights returns the only slots that a read may name (R15): those of a
+// backup, or of an open upload's parent.
+func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request *api.ReadRequest) (refset.Set, packs.Priority, error) {
+	id, err := vault.ID16[vault.BackupID](request.Backup)
+	if err != nil {
+		return nil, 0, err
+	}
+	open := g.isOpen(id)
+	if !open {
+		// Not finding the backup brings this replica up to date, and it may then show an upload.
+		_, err = g.readable(ctx, from, request.Backup)
+		open = vault.KindOf(err) == vault.NotFound && g.isOpen(id)
+	}
+	if open {
+		refs, err := g.parentRefs(ctx, from, id)
+		return refs, packs.Backup, err
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	refs, err := g.refset(id, func() (refset.Set, error) { return g.Twin.Refs(id) })
+	if request.Critical {
+		return refs, packs.Critical, err
+	}
+	return refs, packs.Restore, err
+}
+
+func (g *Gateway) isOpen(upload vault.BackupID) (open bool) {
+	g.Log.View(func(state kv.Reader) { open = catalog.GetUpload(state, upload) != nil })
+	return open
+}
+
+func (g *Gateway) parentRefs(ctx context.Context, from *vault.Identity, id vault.BackupID) (refset.Set, error) {
+	u, err := g.upload(ctx, from, id[:])
+	if err != nil || len(u.Parent) == 0 {
+		return nil, err
+	}
+	return g.refset(vault.BackupID(u.Parent), func() (refset.Set, error) {
+		parent, _, err := g.Twin.Pinned(id)
+		return parent, err
+	})
+}
+
+// refset returns a backup's refs, which never change. Callers must not change them either.
+func (g *Gateway) refset(id vault.BackupID, load func() (refset.Set, error)) (refset.Set, error) {
+	if refs, ok := g.refsets.Get(id); ok {
+		return refs, nil
+	}
+	refs, err := load()
+	if err == nil {
+		g.refsets.Add(id, refs)
+	}
+	return refs, err
+}

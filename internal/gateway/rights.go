@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/twin"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+var errForeignRefs = vault.Errorf(vault.Denied, "the backup's tree names chunks that its upload neither wrote, found nor inherited")
+
+// rights are the refs that an upload may use (R4).
+type rights struct {
+	held, stale  refset.Set // granted or checkpointed; stale ones predate the upload's epochs
+	parent       refset.Set
+	parentPinned bool // at the twin too
+}
+
+func (g *Gateway) rightsOf(u *upload, grants [][]byte, joined twin.Joined) (*rights, error) {
+	held, stale, err := g.grants.redeem(u.id, grants, joined.Epochs)
+	if err != nil {
+		return nil, err
+	}
+	parent, checkpoint, err := g.Twin.Pinned(u.id)
+	if vault.KindOf(err) == vault.NotFound {
+		// A repeat of this commit may have ended the upload just now; asking again will tell.
+		return nil, vault.Rekind(vault.Busy, err)
+	}
+	held.Merge(checkpoint)
+	return &rights{held: held, stale: stale, parent: parent, parentPinned: joined.ParentPinned}, err
+}
+
+func (r *rights) allows(ref vault.Ref) bool {
+	return r.held.Has(ref) || r.parent.Has(ref) || r.stale.Has(ref)
+}
+
+// unheld returns those of the refs that must still be claimed, or refuses them all.
+func (r *rights) unheld(refs refset.Set) (refset.Set, error) {
+	unheld := refs.Without(r.held)
+	if r.parentPinned {
+		unheld.Subtract(r.parent)
+	}
+	if len(unheld.Without(r.stale).Without(r.parent)) > 0 {
+		return nil, errForeignRefs
+	}
+	return unheld, nil
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/twin"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// joinTimeout bounds the twin's Begin, which no caller waits for at first.
+	joinTimeout = 10 * time.Second
+	// earlyKeyLife is how long key shards written at Begin are trusted to be still
+	// on live nodes. A longer upload writes its key again when it commits.
+	earlyKeyLife = 3 * time.Second
+)
+
+// upload is an open upload, as one call sees it.
+type upload struct {
+	*catalog.Upload
+	*session
+	id vault.BackupID
+}
+
+// session is what this gateway has worked out for an upload, to save doing it again.
+type session struct {
+	mu         sync.Mutex // held during a Join
+	joined     *twin.Joined
+	joinedAt   uint32 // the count of checkpoints that joined is for
+	key        *pendingKey
+	parentRoot vault.Pointer
+}
+
+type pendingKey struct {
+	key     vault.BackupKey
+	writing keys.Writing
+	began   time.Time
+}
+
+// upload finds an open upload, and checks that it is the caller's.
+func (g *Gateway) upload(ctx context.Context, from *vault.Identity, rawID []byte) (*upload, error) {
+	id, err := vault.ID16[vault.BackupID](rawID)
+	if err != nil {
+		return nil, err
+	}
+	if self := g.Peers.Self(); id.Cell() != self.CellID() || id.Home() != self.SiteID() {
+		return nil, vault.Errorf(vault.Invalid, "upload %s did not begin in the cell of %s", id, self.Name)
+	}
+	record, err := g.Twin.Upload(ctx, id)
+	if err != nil {
+		return nil, harmless(err)
+	}
+	if !from.Owns(record.Source) {
+		return nil, vault.Errorf(vault.Denied, "upload %s belongs to another source", id)
+	}
+	s, ok := g.sessions.Get(id)
+	if !ok {
+		s = &session{}
+		g.sessions.Add(id, s)
+	}
+	return &upload{record, s, id}, nil
+}
+
+// join returns the epochs that the upload holds, once the twin has it too.
+func (g *Gateway) join(ctx context.Context, u *upload) (twin.Joined, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return g.joinLocked(ctx, u)
+}
+
+func (g *Gateway) joinLocked(ctx context.Context, u *upload) (twin.Joined, error) {
+	if u.joined == nil || u.joinedAt != u.Checkpoints {
+		joined, err := g.Twin.Join(ctx, u.Upload)
+		if err != nil {
+			return joined, harmless(err)
+		}
+		u.joined, u.joinedAt = &joined, u.Checkpoints
+	}
+	return *u.joined, nil
+}
+
+// prepare does ahead of time what the commit needs and the client has no part in.
+// After a failure, the commit does it again.
+func (g *Gateway) prepare(u *upload) {
+	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
+	defer cancel()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if _, err := g.joinLocked(ctx, u); err == nil && u.key == nil {
+		u.key = g.writeKey(u.id)
+	}
+}
+
+// takeKey returns a backup key whose shards are on their way to both sites. Each
+// is handed out once. The upload must have joined.
+func (g *Gateway) takeKey(u *upload) *pendingKey {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	early := u.key
+	u.key = nil
+	if early != nil && time.Since(early.began) < earlyKeyLife {
+		return early
+	}
+	return g.writeKey(u.id)
+}
+
+func (g *Gateway) writeKey(id vault.BackupID) *pendingKey {
+	key := keys.NewKey()
+	return &pendingKey{key: key, writing: g.Keys.Write(id, &key), began: time.Now()}
+}
