@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// SiteCheck is what Check found at one site.
+type SiteCheck struct {
+	Site    string
+	Backups uint64
+	Damaged uint64
+	// Damage describes the damaged backups, up to 1,000 for each cell.
+	Damage []Damage
+	// Err says why the site could not be checked in full.
+	Err error
+}
+
+// Damage is what a site cannot restore of one backup.
+type Damage struct {
+	ID      BackupID
+	Source  string
+	Problem string
+	// Files counts the files hit. Paths names the first of them, if the credential may restore.
+	Files uint64
+	Paths []string
+}
+
+// Check checks that every backup is whole at each site that the client talks to.
+// With readData it reads every shard. Finding damage is no error, and nor is a
+// site that cannot be checked: see each SiteCheck.
+func (c *Client) Check(ctx context.Context, readData bool) ([]SiteCheck, error) {
+	current, err := c.cluster.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sites := slices.Sorted(slices.Values(c.cluster.Sites()))
+	checks := make([]SiteCheck, len(sites))
+	var group errgroup.Group
+	for i, s := range sites {
+		group.Go(func() error {
+			checks[i] = c.checkSite(ctx, s, len(current.Cells), readData)
+			checks[i].Site = current.Sites[s].Name
+			return ctx.Err()
+		})
+	}
+	return checks, group.Wait()
+}
+
+func (c *Client) checkSite(ctx context.Context, s vault.Site, cells int, readData bool) (found SiteCheck) {
+	replies := make([]*api.CheckReply, cells)
+	var group errgroup.Group
+	for cell := range replies {
+		group.Go(func() (err error) {
+			replies[cell], err = api.Check.Call(ctx, c.cluster.Cell(s, vault.CellID(cell)).Harmless(), &api.CheckRequest{ReadData: readData})
+			return err
+		})
+	}
+	found.Err = group.Wait()
+	for _, reply := range replies {
+		found.Backups += reply.GetBackups()
+		found.Damaged += reply.GetDamagedBackups()
+		for _, d := range reply.GetDamage() {
+			damage := Damage{Source: d.Source, Problem: d.Problem, Files: d.Files}
+			copy(damage.ID[:], d.Backup)
+			for _, path := range d.Paths {
+				damage.Paths = append(damage.Paths, string(path))
+			}
+			found.Damage = append(found.Damage, damage)
+		}
+	}
+	return found
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+type siteCheckJSON struct {
+	Name    string       `json:"name"`
+	Backups uint64       `json:"backups"`
+	Damaged uint64       `json:"damaged_backups"`
+	Damage  []damageJSON `json:"damage"`
+	Error   string       `json:"error,omitempty"`
+}
+
+type damageJSON struct {
+	ID      client.BackupID `json:"id"`
+	Source  string          `json:"source"`
+	Problem string          `json:"problem"`
+	Files   uint64          `json:"files"`
+	Paths   []string        `json:"paths"`
+}
+
+func (a *app) checkCommand() *cobra.Command {
+	var readData bool
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Check that every backup is whole",
+		Long: `Checks that each site can restore every backup: that its key opens it, that its tree
+is sound, and that all its chunks are stored. It names the backups and files that are hit.
+
+Exits 1 if it finds damage, and 5 if a site cannot be checked. Use --site to check only one.`,
+		Example: "  lockvault check\n  lockvault check --read-data --site west",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := a.connect()
+			if err != nil {
+				return err
+			}
+			checks, err := c.Check(cmd.Context(), readData)
+			if err != nil {
+				return err
+			}
+			sites := describeChecks(checks)
+			if err := a.print(map[string]any{"sites": sites}, func(w io.Writer) { printChecks(w, sites) }); err != nil {
+				return err
+			}
+			return checkOutcome(checks)
+		},
+	}
+	cmd.Flags().BoolVar(&readData, "read-data", false, "read every shard, too")
+	return cmd
+}
+
+func describeChecks(checks []client.SiteCheck) (sites []siteCheckJSON) {
+	for _, check := range checks {
+		site := siteCheckJSON{Name: check.Site, Backups: check.Backups, Damaged: check.Damaged, Damage: []damageJSON{}}
+		if check.Err != nil {
+			site.Error = check.Err.Error()
+		}
+		for _, d := range check.Damage {
+			damage := damageJSON{ID: d.ID, Source: d.Source, Problem: d.Problem, Files: d.Files, Paths: []string{}}
+			for _, path := range d.Paths {
+				damage.Paths = append(damage.Paths, show.Name(path))
+			}
+			site.Damage = append(site.Damage, damage)
+		}
+		sites = append(sites, site)
+	}
+	return sites
+}
+
+func printChecks(w io.Writer, sites []siteCheckJSON) {
+	for _, site := range sites {
+		if site.Error != "" {
+			show.Printf(w, "%s: not checked in full.\n", show.Name(site.Name))
+		} else {
+			show.Printf(w, "%s: %s checked, %d damaged.\n", show.Name(site.Name), show.Count(site.Backups, "backup"), site.Damaged)
+		}
+		for _, damage := range site.Damage {
+			show.Printf(w, "  %s of %s: %s\n", damage.ID, show.Name(damage.Source), show.Line(damage.Problem))
+			for _, path := range damage.Paths {
+				show.Printf(w, "    %s\n", path)
+			}
+			if unnamed := damage.Files - uint64(len(damage.Paths)); unnamed > 0 {
+				show.Printf(w, "    %s not named here\n", show.Count(unnamed, "file"))
+			}
+		}
+	}
+}
+
+// checkOutcome puts damage before a site that could not be checked.
+func checkOutcome(checks []client.SiteCheck) (err error) {
+	for _, check := range checks {
+		if check.Damaged > 0 {
+			return vault.Errorf(vault.Damaged, "damage found at %s in %s", check.Site, show.Count(check.Damaged, "backup"))
+		}
+		if check.Err != nil {
+			err = fmt.Errorf("check %s: %w", check.Site, check.Err)
+		}
+	}
+	return err
+}

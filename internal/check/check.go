@@ -1,0 +1,167 @@
+// Package check proves that backups can be restored: each one's key opens its
+// manifest, its tree reaches exactly its refset (R2), and all of that is stored.
+// A backup that fails is marked damaged, so that no later one inherits its loss.
+package check
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/packdir"
+	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/tree"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+const (
+	// backupsAtOnce lets the reads of many small backups share batches.
+	backupsAtOnce = 256
+	// routineAtOnce keeps the routine check out of the way of clients.
+	routineAtOnce = 4
+	routineEvery  = 24 * time.Hour
+	// lossCheck is how often a leader looks for packs that were newly lost.
+	lossCheck = 3 * time.Second
+	// maxDamage bounds the backups that one reply names.
+	maxDamage = 1000
+)
+
+// Opener reads backups on the servers' own behalf.
+type Opener interface {
+	Manifest(ctx context.Context, id vault.BackupID, wraps []*catalog.Wrap, sealed []byte) (*api.Manifest, error)
+	TreeFetch(priority packs.Priority) tree.Fetch
+}
+
+// Config is what the service needs.
+type Config struct {
+	Server wire.Registrar
+	Log    rsm.Log
+	Logger *slog.Logger
+	Packs  *packs.Service
+	Opener Opener
+}
+
+type service struct {
+	Config
+	turn *semaphore.Weighted // callers take turns, which bounds memory
+}
+
+// Register serves api.Check, and has the cell's leader check by itself each day
+// and whenever a pack is lost.
+func Register(config Config) {
+	s := &service{Config: config, turn: semaphore.NewWeighted(1)}
+	api.Check.Handle(s.Server, s.serve)
+	s.Log.Lead(s.routine)
+}
+
+func (s *service) serve(ctx context.Context, from *vault.Identity, request *api.CheckRequest) (*api.CheckReply, error) {
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.turn.Release(1)
+	reply, err := s.checkCell(ctx, request.ReadData, backupsAtOnce)
+	for _, damage := range reply.GetDamage() {
+		if !from.Has(vault.RoleRestore) {
+			damage.Paths = nil
+		}
+	}
+	return reply, err
+}
+
+func (s *service) routine(ctx context.Context, _ uint64) {
+	var seen uint64
+	for last := time.Now(); retry.Sleep(ctx, lossCheck); {
+		var lost uint64
+		s.Log.View(func(state kv.Reader) { lost = packdir.Sum(state).LostPacks })
+		if seen = min(seen, lost); lost == seen && time.Since(last) < routineEvery {
+			continue
+		}
+		reply, err := s.checkCell(ctx, false, routineAtOnce)
+		if err != nil {
+			s.Logger.Warn("the routine check did not finish", "error", err)
+			retry.Sleep(ctx, time.Minute)
+			continue
+		}
+		if seen, last = lost, time.Now(); reply.DamagedBackups > 0 {
+			s.Logger.Error("backups are damaged; run lockvault check", "backups", reply.DamagedBackups)
+		}
+	}
+}
+
+func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*api.CheckReply, error) {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	all := refset.Set{}
+	for b := range catalog.Backups(state) {
+		refs, _ := catalog.Union(b.EncodedRefs(state)) // an unreadable refset is reported below
+		all.Merge(refs)
+	}
+	lost, err := s.Packs.Verify(ctx, all, readData)
+	if err != nil {
+		return nil, err
+	}
+
+	var mu sync.Mutex
+	reply := &api.CheckReply{}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for b := range catalog.Backups(state) {
+		if groupCtx.Err() != nil {
+			break
+		}
+		reply.Backups++
+		refs, _ := catalog.Union(b.EncodedRefs(state))
+		group.Go(func() error {
+			damage, err := s.judge(groupCtx, b, refs, lost)
+			if damage != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				if reply.DamagedBackups++; len(reply.Damage) < maxDamage {
+					reply.Damage = append(reply.Damage, damage)
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return reply, ctx.Err()
+}
+
+// judge inspects a backup and logs any change in its state. A backup that was
+// erased, or whose key was rewritten, since the snapshot is not damaged by that.
+func (s *service) judge(ctx context.Context, b *catalog.Backup, refs, lost refset.Set) (*api.Damage, error) {
+	damage, err := s.inspect(ctx, b, refs, lost)
+	if damage == nil && err == nil && !b.Damaged {
+		return nil, nil
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	id := b.ID()
+	if s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) }); b == nil {
+		return nil, nil
+	}
+	if damage, err = s.inspect(ctx, b, refs, lost); err != nil {
+		return nil, err
+	}
+	if _, err = s.Log.Propose(ctx, rsm.Catalog, catalog.DamageCommand(b, damage != nil)); vault.KindOf(err) == vault.NotFound {
+		return nil, nil
+	}
+	return damage, err
+}
