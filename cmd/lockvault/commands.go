@@ -6,9 +6,8 @@ import "github.com/spf13/cobra"
 func (a *app) commands() []commandGroup {
 	return []commandGroup{
 		{"Backing up and restoring:", []*cobra.Command{
-			a.listCommand(),
-			// list
 			a.backupCommand(),
+			a.listCommand(),
 			a.restoreCommand(),
 		}},
 		{"Looking inside backups:", []*cobra.Command{
@@ -28,11 +27,11 @@ func (a *app) commands() []commandGroup {
 			a.gcCommand(),
 			a.statusCommand(),
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
-			// check, node
+			a.checkCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{
 			a.devCommand(),
-			// demo, bench
+			a.benchCommand(),
 		}},
 	}
 }

@@ -32,6 +32,7 @@ type Site struct {
 
 	NodesDown          []string     `json:"nodes_down"`
 	NodesCatchingUp    []string     `json:"nodes_catching_up"`
+	Leaders            []string     `json:"leaders"`
 	CellsWithoutLeader []int        `json:"cells_without_leader"`
 	WrongClocks        []WrongClock `json:"wrong_clocks"`
 	// FailuresTolerated is how many more nodes the weakest cell can lose with all

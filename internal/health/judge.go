@@ -63,11 +63,12 @@ func (j *judge) ahead(unixMilli int64) Seconds {
 func (j *judge) site(status *api.SiteStatus) Site {
 	s := Site{
 		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.ParityShards,
-		NodesDown: []string{}, NodesCatchingUp: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
+		NodesDown: []string{}, NodesCatchingUp: []string{}, Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
 	}
 	var cycles []uint64
 	for id, cell := range status.Cells {
 		var lead *api.CellReport
+		var leader string
 		ready := 0
 		for _, node := range cell.Nodes {
 			j.node(&s, node)
@@ -76,7 +77,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			}
 			// A deposed leader may not know it yet, and hears from fewer voters.
 			if own := node.Report.GetCell(); own != nil && (lead == nil || own.LiveVoters > lead.LiveVoters) {
-				lead = own
+				lead, leader = own, node.Name
 			}
 		}
 		j.cutOff = j.cutOff || !cell.TwinAnswers
@@ -86,6 +87,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		s.addCell(lead)
+		s.Leaders = append(s.Leaders, leader)
 		cycles = append(cycles, lead.Cycle)
 	}
 	if s.Reachable = s.NodesUp > 0; len(cycles) > 0 {

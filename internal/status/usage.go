@@ -50,6 +50,9 @@ func (d *diskMeter) walk(path string) (total uint64) {
 	return total
 }
 
+// ProcessUsage returns this process's CPU time and memory, as a node reports its own.
+func ProcessUsage() (cpu time.Duration, memory uint64) { return cpuTime(), memoryBytes() }
+
 // memoryBytes is what the process has taken from the system and not given back.
 func memoryBytes() uint64 {
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}

@@ -1,12 +1,13 @@
 package fleet
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 )
 
 // everywhere is how many of the library's files are on nearly every machine.
@@ -57,7 +58,7 @@ func (m *Machine) path(rng *rand.Rand, stem string, n int) string {
 
 func (m *Machine) add(file File) {
 	file.Inode = uint64(100 + len(m.Files))
-	at, _ := slices.BinarySearchFunc(m.Files, file.Path, func(f File, path string) int { return strings.Compare(f.Path, path) })
+	at, _ := m.find(file.Path)
 	m.Files = slices.Insert(m.Files, at, file)
 }
 
@@ -105,17 +106,19 @@ func (m *Machine) change(rng *rand.Rand, night int) {
 type Digest [sha256.Size]byte
 
 // Add takes in one file's path and bytes.
-func (d *Digest) Add(path string, data []byte) {
-	content := sha256.Sum256(data)
-	for i, b := range sha256.Sum256(append(content[:], path...)) {
+func (d *Digest) Add(path string, data io.Reader) (int64, error) {
+	content := sha256.New()
+	size, err := io.CopyBuffer(content, data, make([]byte, 4<<10))
+	for i, b := range sha256.Sum256(append(content.Sum(nil), path...)) {
 		d[i] += b
 	}
+	return size, err
 }
 
 // Digest sums up the machine's files as they are now.
 func (m *Machine) Digest() (d Digest) {
 	for _, file := range m.Files {
-		d.Add(file.Path, file.Data)
+		_, _ = d.Add(file.Path, bytes.NewReader(file.Data)) // memory does not fail
 	}
 	return d
 }

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/internal/bench/night"
+	"github.com/lockvault/lockvault/internal/bench/stage"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// maxScale keeps the generated machines within memory.
+const maxScale = 16
+
+func (a *app) benchNightCommand() *cobra.Command {
+	options := night.Options{Report: a.printNight}
+	var killLeader bool
+	var profileNight int
+	cmd := &cobra.Command{
+		Use:   "night",
+		Short: "Back up 52,000 machines for five nights, with cleanup in the last",
+		Long: `Plays five nights of 40,000 laptops, 9,000 servers and 3,000 databases, 3 GB in all. Each
+machine has its own credential and connection. Night 3 is a patch day. During night 5, a tenth as
+many old backups are erased and cleanup reclaims chunks; the window stays open until it has.
+
+It then compares both sites' listings and restores with what was acknowledged, and fails on any
+difference. The last line is night 5's window in seconds.
+
+Given a config it uses that cluster, and leaves backups there that are locked for seven years.`,
+		Example: "  lockvault bench night\n  lockvault bench night --scale 0.1 --seed 7 --nodes 64",
+		Args:    cobra.NoArgs,
+	}
+	target := newBenchTarget(cmd.Flags())
+	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the data and the schedule")
+	cmd.Flags().Float64Var(&options.Scale, "scale", 1, "multiplies the number of machines")
+	cmd.Flags().IntVar(&options.AtOnce, "at-once", 2048, "backups that run at the same time")
+	cmd.Flags().BoolVar(&options.NoCleanup, "no-cleanup", false, "leave erasure and cleanup out of night 5")
+	cmd.Flags().BoolVar(&killLeader, "kill-leader", false, "kill a cell's leader halfway through night 5")
+	cmd.Flags().IntVar(&profileNight, "profile", 0, "write CPU profiles of this night into the cluster's --dir")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !(options.Scale > 0 && options.Scale <= maxScale) || options.AtOnce < 1 {
+			return vault.Errorf(vault.Invalid, "--scale must be above 0 and at most %d, and --at-once at least 1", maxScale)
+		}
+		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
+			if cluster.Dev == nil && (killLeader || profileNight != 0) {
+				return errNeedsDev
+			}
+			if killLeader {
+				options.AtPeak = cluster.KillLeader
+			}
+			options.Around = func(ctx context.Context, number int, starting bool) error {
+				if number != profileNight {
+					return nil
+				}
+				return cluster.Profile(ctx, starting)
+			}
+			result, err := night.Run(cmd.Context(), cluster, options)
+			if err != nil {
+				return err
+			}
+			return a.print(result, func(w io.Writer) {
+				show.Printf(w, "Both listings match, and %s gave the right answer. After cleanup, %d of %s are duplicates.\n",
+					show.Count(result.Restored, "restore"), result.DuplicateChunks, show.Count(result.Chunks, "chunk"))
+				show.Printf(w, "%.2f\n", result.Nights[night.Nights-1].Window)
+			})
+		})
+	}
+	return cmd
+}
+
+func (a *app) printNight(f *night.Figures) {
+	w := a.stdout
+	if a.json {
+		w = a.stderr
+	}
+	show.Printf(w, "Night %d: window %.2f s for %s; p50 %.0f ms, p99 %.0f ms, slowest %.0f ms; %d retries\n",
+		f.Night, f.Window, show.Count(f.Backups, "backup"), 1000*f.P50, 1000*f.P99, 1000*f.Slowest, f.Retries)
+	show.Printf(w, "  %s logical, %s sent, %s between the sites; deduplication %.1fx; %d of %s are duplicates\n",
+		show.Bytes(f.LogicalBytes), show.Bytes(f.SentBytes), show.Bytes(f.LinkBytes), f.DedupRatio, f.DuplicateChunks, show.Count(f.Chunks, "chunk"))
+	show.Printf(w, "  nodes: %.1f CPU s, %s; load generator: %.1f CPU s, %s\n",
+		f.NodeCPU, show.Bytes(f.NodeMemory), f.GeneratorCPU, show.Bytes(f.GeneratorMemory))
+	if f.Erased > 0 {
+		show.Printf(w, "  inside the window: %s erased, %s reclaimed; the last backup waited %.2f s for that\n",
+			show.Count(f.Erased, "backup"), show.Count(f.Reclaimed, "chunk"), f.Held)
+	}
+}
