@@ -65,7 +65,7 @@ func newWorld(t *testing.T) *world {
 
 func (w *world) write(cell vault.CellID, number uint64) vault.Ref {
 	id := vault.NewPackID(cell, 1, number)
-	stripe := &packdir.Stripe{Id: id[:], Nodes: []uint32{1}, DataShards: 1}
+	stripe := &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1}
 	for _, log := range w.logs[cell] {
 		_, err := (&packdir.Command{Register: &packdir.Register{Pack: &packdir.Pack{Id: id[:], Slots: 1, Stripe: stripe}}}).Propose(w.Context(), log)
 		require.NoError(w, err)

@@ -130,7 +130,7 @@ func (w *world) write(cell vault.CellID, slots uint32) vault.Ref {
 	id := vault.NewPackID(cell, 1, w.ids.Add(1))
 	for _, cells := range w.cells {
 		log := cells[cell].Log
-		stripe := &packdir.Stripe{Id: id[:], Nodes: []uint32{1}, DataShards: 1}
+		stripe := &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1}
 		log.View(func(r kv.Reader) { stripe.Begun = uint64(packdir.Cycle(r)) })
 		_, err := (&packdir.Command{Register: &packdir.Register{Pack: &packdir.Pack{Id: id[:], Slots: slots, Stripe: stripe}}}).Propose(w.Context(), log)
 		require.NoError(w, err)

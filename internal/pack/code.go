@@ -80,49 +80,55 @@ func (s *Shards) Holding(slot uint16) (count int) {
 	return count
 }
 
-// Join yields, in order, each slot that at least four of the shards have. The shards come from
-// Parse; with idsOnly, ParseTable will do and no Sealed is filled in.
-func (s *Shards) Join(idsOnly bool, yield func(slot uint16, chunk Chunk)) {
+// Join yields, in order, each slot that at least four of the shards have. They come from Parse.
+func (s *Shards) Join(yield func(slot uint16, chunk Chunk)) {
+	largest := 0
+	for _, shard := range s {
+		if shard != nil {
+			largest = max(largest, len(shard.pieces))
+		}
+	}
+	out, pieces := make([]byte, 0, largest*vault.DataShards), make([][]byte, vault.TotalShards)
+	s.walk(pieces, func(slot uint16, id vault.ChunkID, length int) {
+		size := pieceBytes(length)
+		if cap(out) < size*vault.DataShards {
+			out = make([]byte, 0, size*vault.DataShards)
+		}
+		out = assemble(out, pieces, size)
+		yield(slot, Chunk{ID: id, Sealed: out[:length:length]})
+		out = out[len(out):]
+	})
+}
+
+// List is Join for IDs and lengths alone, for which ParseTable will do.
+func (s *Shards) List(yield func(slot uint16, id vault.ChunkID, length int)) { s.walk(nil, yield) }
+
+// walk sets pieces, unless it is nil, to each slot's pieces before it yields the slot.
+func (s *Shards) walk(pieces [][]byte, yield func(slot uint16, id vault.ChunkID, length int)) {
 	var (
 		all     refset.Slots
 		cursors [vault.TotalShards]Shard
-		largest int
 	)
 	for index, shard := range s {
 		if shard != nil {
-			all, cursors[index], largest = all.Or(shard.Slots), *shard, max(largest, len(shard.pieces))
+			all, cursors[index] = all.Or(shard.Slots), *shard
 		}
 	}
-	var out []byte
-	if !idsOnly {
-		out = make([]byte, 0, largest*vault.DataShards)
-	}
-	names, pieces := make([][]byte, vault.TotalShards), make([][]byte, vault.TotalShards)
-	name := make([]byte, 0, len(vault.ChunkID{}))
+	names, name := make([][]byte, vault.TotalShards), make([]byte, 0, len(vault.ChunkID{}))
 	for slot := range all.All() {
-		length, ok := advance(&cursors, slot, idsOnly, names, pieces)
-		if !ok {
-			continue
+		if length, ok := advance(&cursors, slot, names, pieces); ok {
+			yield(slot, vault.ChunkID(assemble(name, names, entryBytes-idPieceAt)), length)
 		}
-		chunk := Chunk{ID: vault.ChunkID(assemble(name, names, entryBytes-idPieceAt))}
-		if !idsOnly {
-			size := pieceBytes(length)
-			if cap(out) < size*vault.DataShards {
-				out = make([]byte, 0, size*vault.DataShards)
-			}
-			out = assemble(out, pieces, size)
-			chunk.Sealed, out = out[:length:length], out[len(out):]
-		}
-		yield(slot, chunk)
 	}
 }
 
 // advance takes the slot's pieces off the shards that have it, and reports whether they suffice.
-func advance(cursors *[vault.TotalShards]Shard, slot uint16, idsOnly bool, names, pieces [][]byte) (length int, ok bool) {
+func advance(cursors *[vault.TotalShards]Shard, slot uint16, names, pieces [][]byte) (length int, ok bool) {
 	found, agreed := 0, true
+	clear(pieces)
 	for index := range cursors {
 		c := &cursors[index]
-		names[index], pieces[index] = nil, nil
+		names[index] = nil
 		if !c.Slots.Has(slot) {
 			continue
 		}
@@ -130,7 +136,7 @@ func advance(cursors *[vault.TotalShards]Shard, slot uint16, idsOnly bool, names
 		agreed = agreed && (found == 0 || length == e.chunkBytes())
 		found, length = found+1, e.chunkBytes()
 		names[index], c.entries = e[idPieceAt:], c.entries[entryBytes:]
-		if !idsOnly {
+		if pieces != nil {
 			pieces[index], c.pieces = c.pieces[:e.pieceBytes()], c.pieces[e.pieceBytes():]
 		}
 	}

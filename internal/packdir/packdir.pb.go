@@ -477,7 +477,8 @@ func (x *Result) GetMissed() []byte {
 }
 
 // Register adds a pack whose shards are durable. If the
-// pack is already there nothing changes, even if the stripe differs.
+// pack is already there nothing changes, even if the stripe differs. A pack
+// copied from the twin names as trimmed the slots that it comes without.
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
@@ -755,7 +756,8 @@ func (x *Relocate) GetMoves() []*Move {
 	return nil
 }
 
-// Move is skipped unless the shard is still with from, and the new node has none of the pack.
+// Move is skipped unless the shard is still with from, the new node has none of
+// the pack, and the copy was begun after the pack was registered.
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`

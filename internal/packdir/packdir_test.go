@@ -14,17 +14,14 @@ import (
 )
 
 type fixture struct {
-	t      require.TestingT
-	store  kv.Mem
-	closed int
+	t     require.TestingT
+	store kv.Mem
+	index uint64
 }
 
 func (f *fixture) try(c *Command) (*Result, error) {
-	at := &rsm.Entry{Emit: func(event []byte) {
-		if event[0] == StripeClosed {
-			f.closed++
-		}
-	}}
+	f.index++
+	at := &rsm.Entry{Index: f.index, Emit: func([]byte) {}}
 	raw, err := Apply(&f.store, at, c.Encode())
 	result := new(Result)
 	require.NoError(f.t, result.UnmarshalVT(raw))
@@ -57,20 +54,15 @@ func slot(pack uint64, slot uint16) vault.Ref {
 	return vault.Ref{Pack: vault.NewPackID(0, 1, pack), Slot: slot}
 }
 
-func stripe(number uint64, begun vault.Cycle) *Stripe {
-	id := vault.NewPackID(0, 2, number)
-	return &Stripe{Id: id[:], Nodes: []uint32{1, 2, 3, 4, 5, 6}, DataShards: 4, ParityShards: 2, Begun: uint64(begun)}
+func register(pack uint64, slots uint32, begun uint64) *Command {
+	id := slot(pack, 0).Pack
+	stripe := &Stripe{Nodes: []uint32{1, 2, 3, 4, 5, 6}, DataShards: 4, ParityShards: 2, Begun: begun}
+	return &Command{Register: &Register{Pack: &Pack{Id: id[:], Slots: slots, Bytes: 100 * uint64(slots), Stripe: stripe}}}
 }
 
-func register(pack uint64, slots uint32, begun vault.Cycle) *Command {
+func trimAll(pack uint64, slots int) *Command {
 	id := slot(pack, 0).Pack
-	return &Command{Register: &Register{Pack: &Pack{Id: id[:], Slots: slots, Bytes: 100 * uint64(slots), Stripe: stripe(pack, begun)}}}
-}
-
-func trimAll(pack uint64) *Command {
-	id := slot(pack, 0).Pack
-	all := refset.Slots(nil).WithRange(0, vault.MaxSlots)
-	return &Command{Trim: &Trim{Packs: []*Trimmed{{Pack: id[:], Slots: EncodeSlots(all), Remove: true}}}}
+	return &Command{Trim: &Trim{Packs: []*Trimmed{{Pack: id[:], Slots: EncodeSlots(refset.Slots(nil).WithRange(0, slots))}}}}
 }
 
 func TestR10_TwoCyclesReclaimUnlessMarkedOrRescued(t *testing.T) {
@@ -146,21 +138,16 @@ func TestRepeatedRegisterVouchesForNoLaterCycle(t *testing.T) {
 
 func TestRemovedPackStaysGoneAndLeavesNothing(t *testing.T) {
 	f := &fixture{t: t}
-	f.do(register(1, 2, 0), trimAll(1))
+	f.do(register(1, 2, 0), trimAll(1, 2))
 	require.NotNil(t, Get(&f.store, slot(1, 0).Pack), "live slots cannot be trimmed")
 	f.cycle()
 	f.cycle()
 	require.Len(t, slices.Collect(Dead(&f.store)), 1)
-	f.do(trimAll(1))
-	require.Equal(t, 1, f.closed)
-	for range StripeCycles + 2 {
-		_, err := f.try(register(1, 2, 0))
-		require.ErrorIs(t, err, vault.Failed)
-		require.True(t, Closed(&f.store, stripe(1, 0).Id, 0))
-		f.cycle()
-	}
+	f.do(trimAll(1, 2))
+	_, err := f.try(register(1, 2, 0))
+	require.ErrorIs(t, err, vault.Busy)
 	for k := range f.store.Scan(nil, nil) {
-		require.Contains(t, []byte{cycleTable, totalsTable}, k[1])
+		require.Contains(t, []byte{cycleTable, totalsTable, fenceTable}, k[1])
 	}
 }
 
@@ -176,13 +163,13 @@ func TestTotalsMatchRecords(t *testing.T) {
 		history := []*Command{register(1, 3, 0)}
 		t.Repeat(map[string]func(*rapid.T){
 			"register": func(t *rapid.T) { history = append(history, register(packs.Draw(t, "pack"), 3, 0)) },
-			"trim":     func(t *rapid.T) { history = append(history, trimAll(packs.Draw(t, "pack"))) },
+			"trim":     func(t *rapid.T) { history = append(history, trimAll(packs.Draw(t, "pack"), 3)) },
 			"sweep":    func(t *rapid.T) { history = append(history, f.plan(refs.Draw(t, "marks")...)...) },
 			"rescue":   func(t *rapid.T) { f.rescue(refs.Draw(t, "refs")...) },
 			"repeat":   func(t *rapid.T) { history = append(history, rapid.SampledFrom(history).Draw(t, "old")) },
 			"": func(t *rapid.T) {
 				if _, err := f.try(history[len(history)-1]); err != nil {
-					require.ErrorIs(t, err, vault.Failed)
+					require.ErrorIs(t, err, vault.Busy)
 				}
 				var chunks, condemned, dead int
 				for p := range All(&f.store) {
@@ -202,7 +189,7 @@ func TestTotalsMatchRecords(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	f.Add(register(2, 5, 0).Encode())
-	f.Add(trimAll(1).Encode())
+	f.Add(trimAll(1, 4).Encode())
 	f.Add((&Command{Rescue: &Rescue{Refs: refset.Of(slot(1, 0)).Encode()}}).Encode())
 	f.Add((&Command{Sweep: &Sweep{Cycle: 2, Last: true, Packs: []*Unmarked{{Pack: register(1, 1, 0).Register.Pack.Id, Slots: []byte{1, 0, 0}}}}}).Encode())
 	f.Fuzz(func(t *testing.T, command []byte) {
@@ -214,4 +201,21 @@ func FuzzApply(f *testing.F) {
 			require.Equal(t, encode(before), encode(Get(&x.store, slot(1, 0).Pack)), "a refusal changes nothing")
 		}
 	})
+}
+
+func TestFenceRefusesShardsThatMayBeGone(t *testing.T) {
+	f := &fixture{t: t}
+	id := slot(1, 0).Pack
+	move := func(from, to uint32, begun uint64) *Command {
+		return &Command{Relocate: &Relocate{To: to, Begun: begun, Moves: []*Move{{Pack: id[:], Shard: 2, From: from}}}}
+	}
+	f.do(register(1, 1, 0), move(3, 9, 0), move(3, 1, 1), move(3, 7, 1), move(3, 8, 1))
+	require.Equal(t, []uint32{1, 2, 7, 4, 5, 6}, Get(&f.store, id).Stripe.Nodes, "begun too early, a node twice, good, stale")
+	f.do(&Command{Fence: &Fence{Before: 1000}}, &Command{Fence: &Fence{Before: 1}})
+	require.EqualValues(t, 6, FencedBefore(&f.store), "never past the log's end, and never back")
+	for _, late := range []*Command{move(7, 8, 5), register(2, 1, 5)} {
+		_, err := f.try(late)
+		require.ErrorIs(t, err, vault.Busy)
+	}
+	f.do(move(7, 8, 6), register(2, 1, 6))
 }

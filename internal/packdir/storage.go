@@ -40,6 +40,10 @@ func (d *directory) register(given *Pack) error {
 		stripe.DataShards == 0 || uint64(len(stripe.Nodes)) != uint64(stripe.DataShards)+uint64(stripe.ParityShards) {
 		return vault.Errorf(vault.Invalid, "register pack %x: malformed record", given.GetId())
 	}
+	absent, err := parseSlots(given.Trimmed)
+	if absent = absent.And(given.AllSlots()); err != nil || absent.Len() == int(given.Slots) {
+		return vault.Errorf(vault.Invalid, "register pack %x: malformed slots", given.Id)
+	}
 	if known := get(d.store, given.Id); known != nil {
 		// Cycles may have condemned its slots since, so a repeat vouches for no later one.
 		d.result.Cycle = known.Registered
@@ -50,6 +54,7 @@ func (d *directory) register(given *Pack) error {
 	}
 	stripe.Begun = d.at.Index
 	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle}
+	p.Reclaimed, p.Trimmed = EncodeSlots(absent), EncodeSlots(absent)
 	d.store.Set(key(packTable, p.Id), encode(p))
 	d.account(p, share{}, p.share())
 	d.totals.RegisteredPacks++
@@ -83,7 +88,8 @@ func (d *directory) relocate(c *Relocate) error {
 	for _, move := range c.Moves {
 		p := get(d.store, move.Pack)
 		nodes := p.GetStripe().GetNodes()
-		if uint64(move.Shard) < uint64(len(nodes)) && nodes[move.Shard] == move.From && !slices.Contains(nodes, c.To) {
+		if uint64(move.Shard) < uint64(len(nodes)) && nodes[move.Shard] == move.From &&
+			c.Begun >= p.Stripe.Begun && !slices.Contains(nodes, c.To) {
 			d.update(p, func() { nodes[move.Shard] = c.To })
 			d.emitPlaced(p)
 		}

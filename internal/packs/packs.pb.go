@@ -546,6 +546,51 @@ func (x *HealthReply) GetOldestDeadByteAge() int64 {
 	return 0
 }
 
+// DescribeRequest asks the twin for its record of a pack.
+type DescribeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeRequest) Reset() {
+	*x = DescribeRequest{}
+	mi := &file_internal_packs_packs_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeRequest) ProtoMessage() {}
+
+func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packs_packs_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
+func (*DescribeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DescribeRequest) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
 var File_internal_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_packs_packs_proto_rawDesc = "" +
@@ -581,7 +626,9 @@ const file_internal_packs_packs_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x01(\fR\amissing\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12\x18\n" +
 	"\aaudited\x18\x03 \x01(\bR\aaudited\x12/\n" +
-	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAgeB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
+	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\"%\n" +
+	"\x0fDescribeRequest\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04packB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
 
 var (
 	file_internal_packs_packs_proto_rawDescOnce sync.Once
@@ -595,18 +642,19 @@ func file_internal_packs_packs_proto_rawDescGZIP() []byte {
 	return file_internal_packs_packs_proto_rawDescData
 }
 
-var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_packs_packs_proto_goTypes = []any{
-	(*StoreRequest)(nil),   // 0: lockvault.packs.StoreRequest
-	(*StoreReply)(nil),     // 1: lockvault.packs.StoreReply
-	(*ReadRequest)(nil),    // 2: lockvault.packs.ReadRequest
-	(*ReadReply)(nil),      // 3: lockvault.packs.ReadReply
-	(*VerifyRequest)(nil),  // 4: lockvault.packs.VerifyRequest
-	(*VerifyReply)(nil),    // 5: lockvault.packs.VerifyReply
-	(*CompactRequest)(nil), // 6: lockvault.packs.CompactRequest
-	(*CompactReply)(nil),   // 7: lockvault.packs.CompactReply
-	(*HealthRequest)(nil),  // 8: lockvault.packs.HealthRequest
-	(*HealthReply)(nil),    // 9: lockvault.packs.HealthReply
+	(*StoreRequest)(nil),    // 0: lockvault.packs.StoreRequest
+	(*StoreReply)(nil),      // 1: lockvault.packs.StoreReply
+	(*ReadRequest)(nil),     // 2: lockvault.packs.ReadRequest
+	(*ReadReply)(nil),       // 3: lockvault.packs.ReadReply
+	(*VerifyRequest)(nil),   // 4: lockvault.packs.VerifyRequest
+	(*VerifyReply)(nil),     // 5: lockvault.packs.VerifyReply
+	(*CompactRequest)(nil),  // 6: lockvault.packs.CompactRequest
+	(*CompactReply)(nil),    // 7: lockvault.packs.CompactReply
+	(*HealthRequest)(nil),   // 8: lockvault.packs.HealthRequest
+	(*HealthReply)(nil),     // 9: lockvault.packs.HealthReply
+	(*DescribeRequest)(nil), // 10: lockvault.packs.DescribeRequest
 }
 var file_internal_packs_packs_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -627,7 +675,7 @@ func file_internal_packs_packs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_packs_packs_proto_rawDesc), len(file_internal_packs_packs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,6 +131,11 @@ func (s *Service) serveRead(ctx context.Context, _ *vault.Identity, request *Rea
 
 // readHere reads refs of this node's cell.
 func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+	leave, err := s.gate.enter(ctx, priority, len(refs))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	// Sorted, the refs come in the order in which packs yield their slots.
 	order := make([]int32, len(refs))
 	for i := range order {
@@ -150,7 +155,7 @@ func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Prior
 	}
 	chunks := make([]pack.Chunk, len(refs))
 	for _, w := range wants {
-		w.Shards.Join(false, func(slot uint16, chunk pack.Chunk) {
+		w.Shards.Join(func(slot uint16, chunk pack.Chunk) {
 			for ref := (vault.Ref{Pack: w.Pack, Slot: slot}); len(order) > 0 && refs[order[0]].Compare(ref) <= 0; order = order[1:] {
 				if refs[order[0]] == ref {
 					chunks[order[0]] = chunk
@@ -163,10 +168,7 @@ func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Prior
 
 // gather fetches the wants until each slot is either in hand or lost. Reclaimed slots are taken out.
 func (s *Service) gather(ctx context.Context, wants []*shard.Want, depth shard.Depth) error {
-	asked := make(map[*shard.Want]refset.Slots, len(wants))
-	for _, w := range wants {
-		asked[w] = w.Slots
-	}
+	asked := slotsAsked(wants)
 	// This replica may not know a new pack, or where a shard has moved. It is asked first all the same.
 	short, err := s.fetchOnce(ctx, wants, asked, depth)
 	if err != nil || len(short) == 0 {
@@ -188,6 +190,14 @@ func (s *Service) gather(ctx context.Context, wants []*shard.Want, depth shard.D
 		return vault.Rekind(vault.Unavailable, err)
 	}
 	return nil
+}
+
+func slotsAsked(wants []*shard.Want) map[*shard.Want]refset.Slots {
+	asked := make(map[*shard.Want]refset.Slots, len(wants))
+	for _, w := range wants {
+		asked[w] = w.Slots
+	}
+	return asked
 }
 
 // fetchOnce returns the wants that are not all in hand.

@@ -9,13 +9,14 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/clock"
-	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/shard"
 	"github.com/lockvault/lockvault/internal/site"
@@ -57,6 +58,12 @@ type Service struct {
 	groups             [classes]group
 	sending, receiving *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
+	gate               gate
+
+	doubted, swept, trimmed bell
+	placed                  atomic.Bool // a pack was registered or moved since the last audit
+	health                  health
+	dead                    deadClock
 }
 
 // New opens the node's shards and registers its methods.
@@ -64,10 +71,13 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
+		doubted: make(bell, 1), swept: make(bell, 1), trimmed: make(bell, 1),
 	}
+	s.doubtDisk()
+	s.dead.load(config)
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
-		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: func() {},
+		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.doubtDisk,
 	})
 	if err != nil {
 		return nil, err
@@ -76,22 +86,71 @@ func New(config Config) (*Service, error) {
 	s.store.Serve(config.Server)
 	storeMethod.Handle(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
+	verifyMethod.Handle(config.Server, s.serveVerify)
+	compactMethod.Handle(config.Server, s.serveCompact)
+	healthMethod.Handle(config.Server, s.serveHealth)
+	describeMethod.Handle(config.Server, s.serveDescribe)
+	config.Log.Watch(rsm.Packdir, s.see)
+	config.Log.Lead(s.keepTrimmed)
 	return s, nil
 }
 
-// Run does the upkeep until ctx ends. Call it once the node has caught up.
-func (s *Service) Run(ctx context.Context) error { <-ctx.Done(); return nil }
-
-// Compact is not built yet.
-func (s *Service) Compact(context.Context) error { return nil }
-
-// Verify is not built yet.
-func (s *Service) Verify(context.Context, refset.Set, bool) (refset.Set, error) {
-	return nil, vault.Errorf(vault.Failed, "verifying packs is not built yet")
+// Run repairs, compacts and scrubs until ctx ends. Call it once the node has caught up.
+func (s *Service) Run(ctx context.Context) error {
+	var jobs sync.WaitGroup
+	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed} {
+		jobs.Go(func() { job(ctx) })
+	}
+	jobs.Wait()
+	return nil
 }
 
-// Report fills in the disk's figures.
-func (s *Service) Report(report *api.NodeReport) { report.DiskBytes += uint64(s.store.Space().Used) }
+// see runs inside the log, so it only passes events on.
+func (s *Service) see(event []byte) {
+	switch {
+	case len(event) == 0:
+		s.doubtDisk()
+		s.swept.ring()
+		s.trimmed.ring()
+	case event[0] == packdir.CycleApplied:
+		s.swept.ring()
+	case event[0] == packdir.SlotsTrimmed:
+		s.trimmed.ring()
+	case event[0] == packdir.ShardsPlaced:
+		s.placed.Store(true)
+		// The disk may have been swapped between the shard's write and its registration.
+		if id, index, mine := packdir.PlacedOn(event, s.self.NodeID()); mine && !s.store.Has(shard.Key{Pack: id, Index: uint8(index)}) {
+			s.doubtDisk()
+		}
+	}
+}
+
+// bell wakes one loop. Rings that it has not heard yet count as one.
+type bell chan struct{}
+
+func (b bell) ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns at a ring or after longest, and reports whether ctx is still live.
+func (b bell) wait(ctx context.Context, longest time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-b:
+	case <-time.After(longest):
+	}
+	return ctx.Err() == nil
+}
+
+// warn logs a failure of background work, which is tried again later.
+func (s *Service) warn(ctx context.Context, what string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn(what, "error", err)
+	}
+}
 
 // Close fails the writes under way and closes the files.
 func (s *Service) Close() error {

@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packdir"
-	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
@@ -129,23 +128,23 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *St
 
 // storeHere codes a pack over this cell and registers it. It may be repeated.
 func (s *Service) storeHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk) (*StoreReply, error) {
-	return s.place(ctx, id, len(chunks), refset.Slots(nil).WithRange(0, len(chunks)), chunks)
+	return s.place(ctx, &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}, chunks)
 }
 
-func (s *Service) place(ctx context.Context, id vault.PackID, count int, slots refset.Slots, chunks []pack.Chunk) (*StoreReply, error) {
+// place stores the chunks of the record's slots that are not trimmed.
+func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk) (*StoreReply, error) {
+	id := record.PackID()
 	// Read in this order, begun is before any registration of the pack, so removing it fences this write.
 	begun := s.config.Log.Applied()
 	if known := s.record(id); known != nil {
 		return &StoreReply{Cycle: known.Registered, FreeBytes: s.cell.Free()}, nil
 	}
-	shards := pack.Split(id, slots, chunks)
+	shards := pack.Split(id, record.AllSlots().AndNot(record.TrimmedSlots()), chunks)
 	nodes, err := s.cell.Write(ctx, &shards, begun)
 	if err != nil {
 		return nil, err
 	}
-	record := &packdir.Pack{Id: id[:], Slots: uint32(count), Stripe: &packdir.Stripe{
-		Nodes: nodes, DataShards: vault.DataShards, ParityShards: vault.ParityShards, Begun: begun,
-	}}
+	record.Stripe = &packdir.Stripe{Nodes: nodes, DataShards: vault.DataShards, ParityShards: vault.ParityShards, Begun: begun}
 	for i := range chunks {
 		record.Bytes += uint64(len(chunks[i].Sealed))
 	}

@@ -181,7 +181,10 @@ func (f *fetch) take(a answer) (settled int) {
 		}
 		w.waiting--
 		if a.err != nil {
-			w.Silent++
+			// A node that has left the cluster will never answer.
+			if f.cell.peers.Map().Node(a.node) != nil {
+				w.Silent++
+			}
 		} else if w.Shards[q.index] = a.shards[i]; a.shards[i] != nil && a.shards[i].Slots.Len() == w.Slots.Len() {
 			w.whole++
 		}

@@ -98,3 +98,22 @@ func (s *Store) markDamaged(key Key, p place) bool {
 	}
 	return current
 }
+
+// Check reads a whole shard, and notes it as damaged unless it is sound and has the slots that need returns.
+// need is called afterwards, since a rewrite may drop slots meanwhile.
+func (r *Reader) Check(key Key, need func() refset.Slots) error {
+	r.store.mu.RLock()
+	p, ok := r.store.shards[key]
+	r.store.mu.RUnlock()
+	if !ok {
+		return nil
+	}
+	raw, sound, err := r.readAt(key, p, everySlot, false)
+	if err != nil {
+		return err
+	}
+	if found, err := pack.ParseTable(raw); err != nil || !sound || !need().AndNot(found.Slots).Empty() {
+		r.store.markDamaged(key, p)
+	}
+	return nil
+}

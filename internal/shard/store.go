@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,10 +34,11 @@ type StoreConfig struct {
 // Store is one node's shards, in append-only segment files.
 type Store struct {
 	StoreConfig
-	small, bulk *lane
-	opened      time.Time
-	rewriting   sync.Mutex   // one rewrite at a time
-	writing     sync.RWMutex // shared by writers, so that Close can wait for them
+	small, bulk, moved *lane
+	hurried            atomic.Int32 // thorough rewrites waiting for their turn
+	opened             time.Time
+	rewriting          sync.Mutex   // one rewrite at a time
+	writing            sync.RWMutex // shared by writers, so that Close can wait for them
 
 	mu       sync.RWMutex
 	shards   map[Key]place
@@ -59,18 +62,18 @@ type place struct {
 	segment        *segment
 	begun          uint64
 	offset, length uint32
-	stored         uint32 // seconds after the store was opened
+	stored         int32 // seconds after the store was opened
 	slots          uint16
 }
 
 func (s *Store) placeOf(seg *segment, r record) place {
-	return place{seg, r.begun, r.offset, r.length, uint32(time.Since(s.opened) / time.Second), r.slots}
+	return place{seg, r.begun, r.offset, r.length, int32(time.Since(s.opened) / time.Second), r.slots}
 }
 
 // OpenStore finds the shards in the folder, which it makes if need be.
 func OpenStore(config StoreConfig) (*Store, error) {
 	s := &Store{StoreConfig: config, opened: time.Now(), shards: map[Key]place{}, damaged: map[Key]struct{}{}, segments: map[uint64]*segment{}}
-	s.small, s.bulk = newLane(s, smallLane), newLane(s, bulkLane)
+	s.small, s.bulk, s.moved = newLane(s, smallLane), newLane(s, bulkLane), &lane{store: s}
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("opening the shards in %s: %w", s.Dir, err)
 	}
@@ -163,6 +166,7 @@ func readFooter(file io.ReaderAt, size int64) []record {
 // which has every live slot; the one that passes its checks stays.
 func (s *Store) adopt(seg *segment, r record, whole bool) {
 	found := s.placeOf(seg, r)
+	found.stored = math.MinInt32
 	if old, twice := s.shards[r.key]; twice {
 		old.begun = max(old.begun, r.begun)
 		s.shards[r.key] = old
@@ -218,8 +222,9 @@ type Held struct {
 	Key
 	Begun        uint64
 	Bytes, Slots int
-	// Age is how long, at least, it has been here since the store was opened.
-	Age time.Duration
+	// Age is how long, at least, it has been here. One found at the start counts as very old.
+	Age     time.Duration
+	Damaged bool
 }
 
 // List returns every shard, in no order.
@@ -228,7 +233,8 @@ func (s *Store) List() []Held {
 	defer s.mu.RUnlock()
 	held, open := make([]Held, 0, len(s.shards)), time.Since(s.opened)
 	for key, p := range s.shards {
-		held = append(held, Held{key, p.begun, int(p.length), int(p.slots), open - time.Duration(p.stored+1)*time.Second})
+		_, damaged := s.damaged[key]
+		held = append(held, Held{key, p.begun, int(p.length), int(p.slots), open - time.Duration(p.stored+1)*time.Second, damaged})
 	}
 	return held
 }
@@ -240,7 +246,12 @@ func (s *Store) Close() error {
 	s.mu.Unlock()
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	s.small.retire(nil)
-	s.bulk.retire(nil)
+	s.retire(nil)
 	return nil
+}
+
+func (s *Store) retire(set map[*segment]bool) {
+	for _, l := range []*lane{s.small, s.bulk, s.moved} {
+		l.retire(set)
+	}
 }

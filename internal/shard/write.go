@@ -33,6 +33,8 @@ type put struct {
 	begun uint64
 	slots uint16
 	raw   []byte
+	// from is set when a rewrite moves the shard: a copy that was put since stays.
+	from *place
 }
 
 // lane commits puts in groups. Each group under way has an open segment to itself.
@@ -69,7 +71,7 @@ func (s *Store) Put(ctx context.Context, raw []byte, begun uint64, repair bool) 
 	if len(raw) >= bulkShardBytes {
 		to = s.bulk
 	}
-	_, err = to.batcher.Do(ctx, put{key, begun, uint16(parsed.Slots.Len()), raw}, len(raw)+headerBytes)
+	_, err = to.batcher.Do(ctx, put{key, begun, uint16(parsed.Slots.Len()), raw, nil}, len(raw)+headerBytes)
 	return err
 }
 
@@ -92,8 +94,16 @@ func (l *lane) commit(puts []put) ([]struct{}, error) {
 		return nil, diskError(err)
 	}
 	s.mu.Lock()
-	for _, r := range w.records[first:] {
-		s.index(r.key, s.placeOf(w.segment, r))
+	for i, r := range w.records[first:] {
+		switch from, to := puts[i].from, s.placeOf(w.segment, r); {
+		case from == nil:
+			s.index(r.key, to)
+		case s.shards[r.key] == *from:
+			to.stored = from.stored
+			s.shards[r.key] = to
+		default:
+			w.segment.garbage = true
+		}
 	}
 	s.mu.Unlock()
 	if w.end >= segmentBytes {
@@ -204,7 +214,11 @@ func (s *Store) grow(seg *segment, bytes int64) {
 }
 
 func (w *writer) sync() error {
-	if err := w.file.SyncData(); err != nil || w.named {
+	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	// Writes to a file that someone removed succeed, and are lost.
+	if _, err := w.store.FS.Stat(w.store.path(w.segment.number)); err != nil || w.named {
 		return err
 	}
 	w.named = true

@@ -1,0 +1,161 @@
+package packs
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/packdir"
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/shard"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// auditTick is how often a node looks at who is alive, and tries failed repairs again.
+	auditTick = 2 * time.Second
+	// auditIdle is the longest time between audits. Lost packs are tried again only this often.
+	auditIdle = 10 * time.Minute
+	// deadGrace is how long a node may be silent before its shards are rebuilt elsewhere.
+	deadGrace = 10 * time.Second
+	// stallGrace is how long others wait for a pack's chosen heir, which may be full, before they step in.
+	stallGrace = 30 * time.Second
+	// maxJobs bounds the repairs that one audit lists.
+	maxJobs = 1 << 16
+)
+
+// roster is a node's view of who in its cell can keep shards.
+type roster struct {
+	silentSince map[uint32]time.Time
+	// keeping holds the members whose shards stay where they are; true if they may take more.
+	keeping map[uint32]bool
+}
+
+// refresh reports whether anything changed.
+func (r *roster) refresh(peers site.Peers) bool {
+	keeping, silentSince := map[uint32]bool{}, map[uint32]time.Time{}
+	for _, node := range peers.Members() {
+		alive := peers.Alive(node.NodeID())
+		if !alive {
+			silentSince[node.Id] = cmp.Or(r.silentSince[node.Id], time.Now())
+		}
+		if !node.Leaving && (alive || time.Since(silentSince[node.Id]) < deadGrace) {
+			keeping[node.Id] = alive
+		}
+	}
+	changed := !maps.Equal(keeping, r.keeping)
+	r.keeping, r.silentSince = keeping, silentSince
+	return changed
+}
+
+// heirs orders the nodes that could take one of the pack's shards. Every node finds the same order.
+func (r *roster) heirs(p *packdir.Pack) (heirs []uint32) {
+	for node, alive := range r.keeping {
+		if alive && !slices.Contains(p.Stripe.Nodes, node) {
+			heirs = append(heirs, node)
+		}
+	}
+	key := binary.BigEndian.Uint64(p.Id[8:])
+	slices.SortFunc(heirs, func(a, b uint32) int {
+		return cmp.Compare(site.Rendezvous(key, uint64(a)), site.Rendezvous(key, uint64(b)))
+	})
+	return heirs
+}
+
+// job is a shard that this node should rebuild: its own, or one that it takes over.
+type job struct {
+	pack  *packdir.Pack
+	index int
+	gone  int // the pack's shards known to need repair
+}
+
+// findings is what an audit found.
+type findings struct {
+	jobs    []job
+	missing map[vault.PackID]struct{} // this node's own shards
+	// stranded counts the shards on nodes that are dead, leaving or no longer members.
+	stranded int
+}
+
+// audit compares the directory with this disk and with the roster.
+func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	// Listed after the snapshot, so a shard that is being written is never taken for missing.
+	held, found := s.held(), findings{missing: map[vault.PackID]struct{}{}}
+	for p := range packdir.All(state) {
+		kept := p.KeptSlots().Len()
+		if kept == 0 {
+			continue
+		}
+		var stranded []int
+		own := slices.Index(p.Stripe.Nodes, s.self.Id)
+		for index, node := range p.Stripe.Nodes {
+			if _, ok := r.keeping[node]; !ok {
+				stranded = append(stranded, index)
+			}
+		}
+		found.stranded += len(stranded)
+		todo := job{pack: p, index: -1, gone: len(stranded)}
+		if own >= 0 {
+			if h := held[shard.Key{Pack: p.PackID(), Index: uint8(own)}]; h.Damaged || h.Slots < kept {
+				found.missing[p.PackID()] = struct{}{}
+				todo.index, todo.gone = own, todo.gone+1
+			}
+		} else if len(stranded) > 0 {
+			if rank := slices.Index(r.heirs(p), s.self.Id); rank >= 0 && (rank < len(stranded) || stepIn) {
+				todo.index = stranded[rank%len(stranded)]
+			}
+		}
+		if todo.index >= 0 && len(found.jobs) < maxJobs && (retryLost || !p.Lost) {
+			found.jobs = append(found.jobs, todo)
+		}
+	}
+	slices.SortStableFunc(found.jobs, func(a, b job) int { return cmp.Compare(b.gone, a.gone) })
+	return found
+}
+
+// keepRepaired audits whenever something may have changed, and repairs what it finds.
+func (s *Service) keepRepaired(ctx context.Context) {
+	for s.config.Log.Barrier(ctx) != nil {
+		if !retry.Sleep(ctx, trimPause) {
+			return
+		}
+	}
+	var (
+		members               roster
+		last                  findings
+		lastFull, lastHeadway time.Time
+	)
+	for live := true; live; live = s.doubted.wait(ctx, auditTick) {
+		doubts, version := s.health.doubts.Load(), s.config.Peers.Map().Version
+		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= auditIdle
+		anyGone := len(members.keeping) < len(s.config.Peers.Members())
+		if placed := s.placed.Swap(false); !changed && !full && s.health.current(doubts, version) &&
+			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone) {
+			continue
+		}
+		start := time.Now()
+		found := s.audit(&members, !changed && last.stranded > 0 && time.Since(lastHeadway) > stallGrace, full)
+		scan := time.Since(start)
+		s.health.set(found, doubts, version)
+		if changed || found.stranded != last.stranded {
+			lastHeadway = start
+		}
+		if last = found; full {
+			lastFull = start
+		}
+		if len(found.jobs) > 0 {
+			err := s.repair(ctx, found.jobs)
+			if s.warn(ctx, "repairing shards failed", err); err == nil {
+				s.doubted.ring()
+				continue
+			}
+		}
+		retry.Sleep(ctx, restFactor*scan)
+	}
+}

@@ -1,0 +1,177 @@
+package packs
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/pack"
+	"github.com/lockvault/lockvault/internal/packdir"
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/shard"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// rebuilders bounds the packs of one batch that are being coded or written at once.
+const rebuilders = 64
+
+var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.describe", vault.RoleNode)
+
+// repair rebuilds the jobs' shards on this node.
+func (s *Service) repair(ctx context.Context, jobs []job) error {
+	packs, indexes := make([]*packdir.Pack, len(jobs)), make(map[*packdir.Pack]int, len(jobs))
+	for i, j := range jobs {
+		packs[i], indexes[j.pack] = j.pack, j.index
+	}
+	return inBatches(ctx, slices.Values(packs), true, func(batch []*packdir.Pack) error {
+		// A node that came back during a long repair keeps the shards that have not moved yet.
+		batch = slices.DeleteFunc(batch, func(p *packdir.Pack) bool { return s.isBack(p.Stripe.Nodes[indexes[p]]) })
+		return s.repairBatch(ctx, batch, indexes)
+	})
+}
+
+func (s *Service) isBack(id uint32) bool {
+	return id != s.self.Id && s.config.Peers.Alive(vault.NodeID(id)) &&
+		slices.ContainsFunc(s.config.Peers.Members(), func(n *site.Node) bool { return n.Id == id && !n.Leaving })
+}
+
+func (s *Service) repairBatch(ctx context.Context, packs []*packdir.Pack, indexes map[*packdir.Pack]int) error {
+	wants := wantsOf(packs, (*packdir.Pack).KeptSlots)
+	leave, err := s.gate.enter(ctx, Background, mostCost)
+	if err != nil {
+		return err
+	}
+	_, err = s.fetchOnce(ctx, wants, slotsAsked(wants), shard.Enough)
+	if leave(); err != nil {
+		return err
+	}
+	relocate := &packdir.Relocate{To: s.self.Id, Begun: s.config.Log.Applied()}
+	var all errgroup.Group
+	all.SetLimit(rebuilders)
+	rebuilt := make([]bool, len(packs))
+	for i, p := range packs {
+		all.Go(func() (err error) {
+			rebuilt[i], err = s.rebuild(ctx, p, wants[i], indexes[p], relocate.Begun)
+			return err
+		})
+	}
+	err = all.Wait()
+	for i, p := range packs {
+		if from := p.Stripe.Nodes[indexes[p]]; rebuilt[i] && from != s.self.Id {
+			relocate.Moves = append(relocate.Moves, &packdir.Move{Pack: p.Id, Shard: uint32(indexes[p]), From: from})
+		}
+	}
+	if len(relocate.Moves) > 0 {
+		_, logErr := (&packdir.Command{Relocate: relocate}).Propose(ctx, s.config.Log)
+		err = errors.Join(err, logErr)
+	}
+	return err
+}
+
+// rebuild stores one shard with every slot that either site can give, and reports whether it did.
+func (s *Service) rebuild(ctx context.Context, p *packdir.Pack, w *shard.Want, index int, begun uint64) (bool, error) {
+	if w.Nodes == nil || w.Slots.Empty() {
+		return false, nil // it was reclaimed meanwhile
+	}
+	slots, chunks, err := s.recoverChunks(ctx, w)
+	if err != nil {
+		return false, err
+	}
+	lost := slots.Len() < w.Slots.Len()
+	if lost {
+		// The slots may have been reclaimed, or the shards moved, without this replica knowing.
+		if err := s.config.Log.Barrier(ctx); err != nil {
+			return false, err
+		}
+		if now := s.record(w.Pack); now == nil || now.KeptSlots().Len() != w.Slots.Len() || !s.beyondHope(w) {
+			return false, vault.Errorf(vault.Unavailable, "repairing pack %s: too few of its nodes answer", w.Pack)
+		}
+	}
+	if lost != p.Lost {
+		s.config.Logger.Warn("recording whether a pack has chunks that neither site can read", "pack", w.Pack.String(), "lost", w.Slots.Len()-slots.Len())
+		if _, err := (&packdir.Command{MarkLost: &packdir.MarkLost{Pack: p.Id, Found: !lost}}).Propose(ctx, s.config.Log); err != nil {
+			return false, err
+		}
+	}
+	if len(chunks) == 0 {
+		return false, nil
+	}
+	if err := s.store.Put(ctx, pack.Split(w.Pack, slots, chunks)[index], begun, true); err != nil {
+		return false, err
+	}
+	if !lost {
+		s.health.repaired(w.Pack)
+	}
+	return true, nil
+}
+
+// recoverChunks joins what was fetched, and asks the twin for the rest.
+func (s *Service) recoverChunks(ctx context.Context, w *shard.Want) (slots refset.Slots, chunks []pack.Chunk, err error) {
+	found := make(map[uint16]pack.Chunk, w.Slots.Len())
+	w.Shards.Join(func(slot uint16, chunk pack.Chunk) { found[slot] = chunk })
+	var lacking []vault.Ref
+	for slot := range w.Slots.All() {
+		if found[slot].Sealed == nil {
+			lacking = append(lacking, vault.Ref{Pack: w.Pack, Slot: slot})
+		}
+	}
+	fromTwin, err := s.readCell(ctx, s.self.SiteID().Other(), s.self.CellID(), lacking, Background)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, chunk := range fromTwin {
+		found[lacking[i].Slot] = chunk
+	}
+	for slot := range w.Slots.All() {
+		if found[slot].Sealed != nil {
+			slots, chunks = slots.With(slot), append(chunks, found[slot])
+		}
+	}
+	return slots, chunks, nil
+}
+
+// Pull copies from the twin one of this cell's packs that this site lacks, without its reclaimed
+// slots. It gives NotFound if the twin lacks it too, and Damaged if chunks are lost there; the rest
+// is then copied all the same.
+func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
+	if s.record(id) != nil {
+		return nil
+	}
+	theirs, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: id[:]})
+	if err != nil {
+		return err
+	}
+	w := &shard.Want{Pack: id, Slots: theirs.KeptSlots()}
+	slots, chunks, err := s.recoverChunks(ctx, w)
+	if err != nil {
+		return err
+	}
+	if len(chunks) > 0 {
+		record := &packdir.Pack{Id: id[:], Slots: theirs.Slots, Trimmed: packdir.EncodeSlots(theirs.AllSlots().AndNot(slots))}
+		if _, err := s.place(ctx, record, chunks); err != nil {
+			return err
+		}
+	}
+	if lost := w.Slots.Len() - len(chunks); lost > 0 {
+		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, lost)
+	}
+	return nil
+}
+
+func (s *Service) serveDescribe(ctx context.Context, _ *vault.Identity, request *DescribeRequest) (*packdir.Pack, error) {
+	id, err := vault.ID16[vault.PackID](request.Pack)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	if p := s.record(id); p != nil {
+		return p, nil
+	}
+	return nil, vault.Errorf(vault.NotFound, "pack %s is not at this site", id)
+}

@@ -1,0 +1,137 @@
+package packs
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lockvault/lockvault/internal/packdir"
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/shard"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+const (
+	verifyPartBytes = 64 << 10
+	verifyParts     = 8 // at once
+
+	// A node reads all of its shards when it starts and after each scrubRest, at scrubRate bytes a second.
+	scrubRest = 7 * 24 * time.Hour
+	scrubRate = 32 << 20
+	// scrubSeek is what a shard costs beside its bytes.
+	scrubSeek = 4 << 10
+)
+
+var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("packs.verify", vault.RoleNode)
+
+// Verify returns the refs that this site cannot give back. It reads the packs' tables, and with
+// readData every piece of the refs on all six shards; nodes repair the damage that this finds.
+func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (refset.Set, error) {
+	byCell, lost := map[vault.CellID]refset.Set{}, refset.Set{}
+	for id, slots := range refs {
+		if int(id.Cell()) >= len(s.config.Peers.Map().Cells) {
+			lost[id] = slices.Clone(slots)
+			continue
+		}
+		if byCell[id.Cell()] == nil {
+			byCell[id.Cell()] = refset.Set{}
+		}
+		byCell[id.Cell()][id] = slots
+	}
+	var mu sync.Mutex
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(verifyParts)
+	for cell, set := range byCell {
+		for _, part := range set.EncodeParts(verifyPartBytes) {
+			all.Go(func() error {
+				reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), &VerifyRequest{Refs: part, ReadData: readData})
+				if err != nil {
+					return vault.Errorf(vault.Unavailable, "checking cell %d: %v", cell, err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				return lost.MergeEncoded(reply.Lost)
+			})
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
+	}
+	return lost, nil
+}
+
+func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *VerifyRequest) (*VerifyReply, error) {
+	refs, err := refset.Decode(request.Refs)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	depth, lost := shard.IDsOnly, refs.Clone()
+	if request.ReadData {
+		depth = shard.Everything
+	}
+	var known []*packdir.Pack
+	for _, id := range refs.Packs() {
+		if p := s.record(id); p != nil {
+			known = append(known, p)
+		}
+	}
+	var mu sync.Mutex
+	err = inBatches(ctx, slices.Values(known), request.ReadData, func(packs []*packdir.Pack) error {
+		leave, err := s.gate.enter(ctx, Background, mostCost)
+		if err != nil {
+			return err
+		}
+		defer leave()
+		wants := wantsOf(packs, func(p *packdir.Pack) refset.Slots { return p.KeptSlots().And(refs[p.PackID()]) })
+		if err := s.gather(ctx, wants, depth); err != nil {
+			return err
+		}
+		sound := refset.Set{}
+		for _, w := range wants {
+			w.Shards.List(func(slot uint16, _ vault.ChunkID, _ int) { sound.Add(vault.Ref{Pack: w.Pack, Slot: slot}) })
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		lost.Subtract(sound)
+		return nil
+	})
+	return &VerifyReply{Lost: lost.Encode()}, err
+}
+
+// keepScrubbed starts each pass at a random place, so that a node that restarts often still covers its disk.
+func (s *Service) keepScrubbed(ctx context.Context) {
+	pace := rate.NewLimiter(scrubRate, scrubRate)
+	for live := true; live; live = retry.Sleep(ctx, scrubRest) {
+		held := s.store.List()
+		slices.SortFunc(held, func(a, b shard.Held) int { return a.Pack.Compare(b.Pack) })
+		first := rand.N(len(held) + 1)
+		for i := range held {
+			h := held[(first+i)%len(held)]
+			if pace.WaitN(ctx, min(h.Bytes+scrubSeek, scrubRate)) != nil {
+				return
+			}
+			s.warn(ctx, "scrubbing failed", s.scrub(h.Key))
+		}
+	}
+}
+
+func (s *Service) scrub(key shard.Key) error {
+	reader := s.store.NewReader()
+	defer reader.Close()
+	return reader.Check(key, func() refset.Slots {
+		if p := s.record(key.Pack); p != nil {
+			return p.KeptSlots()
+		}
+		return nil
+	})
+}
