@@ -30,7 +30,7 @@ func (a *app) commands() []commandGroup {
 			a.checkCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{
-			a.devCommand(),
+			a.demoCommand(), a.devCommand(),
 			a.benchCommand(),
 		}},
 	}

@@ -122,8 +122,8 @@ func (p *parser) readSites(sites *yaml.Node) error {
 }
 
 var (
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
-	hostPattern = regexp.MustCompile(`^([a-z0-9][a-z0-9_-]{0,62}\.){0,20}[a-z][a-z0-9_-]{0,62}$`)
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]*$`)
+	hostPattern = regexp.MustCompile(`^([a-z0-9][a-z0-9_-]*\.)*[a-z][a-z0-9_-]*$`)
 )
 
 func (p *parser) readSite(name, hosts *yaml.Node) error {
