@@ -13,6 +13,7 @@ func (a *app) commands() []commandGroup {
 		{"Looking inside backups:", []*cobra.Command{
 			a.catCommand(),
 			a.diffCommand(),
+			a.findCommand(),
 			a.lsCommand(),
 		}},
 		{"Keeping and erasing:", []*cobra.Command{

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/snapshot"
@@ -30,7 +31,20 @@ type destination struct {
 	owner    status // new entries get its owner and group
 }
 
-func stagingPrefix(id vault.BackupID) string { return ".lockvault-restore-" + id.String() }
+// A staging's name is stagingMark, its backup's ID, "-" and a hash of the chosen paths.
+const stagingMark = ".lockvault-restore-"
+
+func stagingPrefix(id vault.BackupID) string { return stagingMark + id.String() }
+
+func isStaging(name string) bool {
+	rest, marked := strings.CutPrefix(name, stagingMark)
+	if !marked {
+		return false
+	}
+	id, _, hashed := strings.Cut(rest, "-")
+	_, err := vault.ParseBackupID(id)
+	return hashed && err == nil
+}
 
 // prepare opens the destination and its staging, and makes them if need be.
 func prepare(path string, id vault.BackupID, selection snapshot.Selection, overwrite bool) (*destination, error) {
@@ -60,17 +74,20 @@ func prepare(path string, id vault.BackupID, selection snapshot.Selection, overw
 
 func (d *destination) inspect(overwrite bool) error {
 	names, err := d.root.names()
+	if err != nil {
+		return err
+	}
+	d.merging = slices.ContainsFunc(names, func(name string) bool { return !isStaging(name) })
 	for _, name := range names {
-		if name != d.name && strings.HasPrefix(name, d.prefix) {
-			// What is left of a restore of other paths will not be wanted again.
-			_ = removeStaging(d.root, name)
+		// Another restore's staging goes, unless that is running. Its backup may be erased by now.
+		if name != d.name && isStaging(name) && (overwrite || !d.merging) && removeStaging(d.root, name) != nil {
+			d.merging = true
 		}
-		d.merging = d.merging || !strings.HasPrefix(name, d.prefix)
 	}
 	if d.merging && !overwrite {
 		return errors.New("the destination is not empty: use --overwrite to restore over what is there")
 	}
-	return err
+	return nil
 }
 
 func (d *destination) openStaging() (err error) {

@@ -53,6 +53,9 @@ type node struct {
 	making  sync.Once
 	handle  handle
 	failure atomic.Pointer[error]
+	// changing is held to write to a file or add to a folder. The kernel allows one at a
+	// time too, but those who wait for its lock spin, and waste a core each.
+	changing sync.Mutex
 }
 
 type inodeKey struct {
@@ -229,6 +232,13 @@ func (s *stager) make(n *node) error {
 }
 
 func (s *stager) create(n *node) (err error) {
+	if n.later {
+		if err := s.await(n.inode); err != nil {
+			return err
+		}
+	}
+	n.parent.changing.Lock()
+	defer n.parent.changing.Unlock()
 	in := n.parent.handle
 	switch {
 	case n.entry.Kind == tree.Dir:
@@ -240,7 +250,7 @@ func (s *stager) create(n *node) (err error) {
 			_ = in.unlink(n.name)
 		}
 		if n.later {
-			return s.link(n)
+			return n.volume.links.handle.link(n.inode.name, in, n.name)
 		}
 		return in.createSpecial(n.name, n.entry)
 	}
@@ -269,17 +279,14 @@ func (s *stager) createFolder(in handle, name string) (handle, error) {
 	return folder, err
 }
 
-// link gives an inode a further name. Its first one is in an earlier batch, or earlier in this one.
-func (s *stager) link(n *node) error {
+// await waits for an inode's first name, which is in an earlier batch, or earlier in this one.
+func (s *stager) await(i *inode) error {
 	select {
-	case <-n.inode.made:
+	case <-i.made:
+		return i.failure
 	case <-s.ctx.Done():
 		return context.Cause(s.ctx)
 	}
-	if n.inode.failure != nil {
-		return n.inode.failure
-	}
-	return n.volume.links.handle.link(n.inode.name, n.parent.handle, n.name)
 }
 
 // share makes a finished entry's inode available to its other names.

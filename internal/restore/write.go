@@ -67,7 +67,9 @@ func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err er
 			return err
 		}
 		if len(pending) >= writeBytes || i+1 == len(p.Extents) || p.Extents[i+1].IsHole() {
-			if err := file.writeAt(pending, offset-int64(len(pending))); err != nil {
+			p.Item.changing.Lock()
+			err := file.writeAt(pending, offset-int64(len(pending)))
+			if p.Item.changing.Unlock(); err != nil {
 				return err
 			}
 			pending = pending[:0]

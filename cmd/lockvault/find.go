@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/show"
+)
+
+func (a *app) findCommand() *cobra.Command {
+	var options client.FindOptions
+	command := &cobra.Command{
+		Use:   "find PATTERN",
+		Short: "Find files by name across backups",
+		Long: `Lists what matches PATTERN in every backup, the oldest first. A pattern may use *, ?,
+[...], {a,b} and **. With a "/" it must match the whole path, and otherwise the name.`,
+		Example: `  lockvault find 'thesis*.tex' --source laptop-ana
+  lockvault find 'etc/**/*.conf' --json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			c, err := a.connect()
+			if err != nil {
+				return err
+			}
+			out := a.rows()
+			return out.end(c.Find(command.Context(), args[0], options, func(backup *client.Listing, e *client.Entry) error {
+				return out.add(matchRow{backup.ID, show.Name(backup.Source), backup.Created, newEntryRow(e)})
+			}))
+		},
+	}
+	command.Flags().StringVar(&options.Source, "source", "", "search only the backups of the source with this `NAME`")
+	command.Flags().BoolVarP(&options.IgnoreCase, "ignore-case", "i", false, "take capital and small letters as the same")
+	return command
+}
+
+type matchRow struct {
+	ID      client.BackupID `json:"id"`
+	Source  string          `json:"source"`
+	Created time.Time       `json:"created"`
+	entryRow
+}
+
+func (r matchRow) String() string { return fmt.Sprintf("%s %s %s", r.ID, r.Source, r.entryRow) }
