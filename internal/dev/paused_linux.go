@@ -1,12 +1,12 @@
 package dev
 
-import "github.com/prometheus/procfs"
+import (
+	"bytes"
+	"fmt"
+	"os"
+)
 
 func isPaused(pid int) bool {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return false
-	}
-	stat, err := process.Stat()
-	return err == nil && stat.State == "T"
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return err == nil && bytes.Contains(status, []byte("\nState:\tT"))
 }

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net/netip"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -121,13 +120,21 @@ func (p *parser) readSites(sites *yaml.Node) error {
 	return nil
 }
 
-var (
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]*$`)
-	hostPattern = regexp.MustCompile(`^([a-z0-9][a-z0-9_-]*\.)*[a-z][a-z0-9_-]*$`)
-)
+func isName(text string) bool {
+	return text != "" && text[0] != '-' && strings.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_") == ""
+}
+
+func isHost(text string) bool {
+	if ip, err := netip.ParseAddr(text); err == nil {
+		return !ip.IsUnspecified() && ip.Zone() == ""
+	}
+	labels := strings.Split(text, ".")
+	mistypedAddress := strings.Trim(labels[len(labels)-1], "0123456789") == ""
+	return !mistypedAddress && !slices.ContainsFunc(labels, func(label string) bool { return !isName(label) })
+}
 
 func (p *parser) readSite(name, hosts *yaml.Node) error {
-	if !namePattern.MatchString(name.Value) {
+	if !isName(name.Value) {
 		return wrong(name, "a site's name is letters, digits, - and _, not %q", name.Value)
 	}
 	if len(p.sites) == vault.Sites {
@@ -158,14 +165,14 @@ func (p *parser) readHost(s *sitePlan, entry *yaml.Node) error {
 	err := readFields(entry, map[string]func(*yaml.Node) error{
 		"disks": func(n *yaml.Node) error { dirs = n; return nil },
 		"rack": func(n *yaml.Node) error {
-			if d.rack = n.Value; !namePattern.MatchString(d.rack) {
+			if d.rack = n.Value; !isName(d.rack) {
 				return wrong(n, "a rack's name is letters, digits, - and _, not %q", n.Value)
 			}
 			return nil
 		},
 		"host": func(n *yaml.Node) error {
 			d.host = strings.ToLower(n.Value)
-			if ip, err := netip.ParseAddr(d.host); !hostPattern.MatchString(d.host) && (err != nil || ip.IsUnspecified() || ip.Zone() != "") {
+			if !isHost(d.host) {
 				return wrong(n, "%q is not a host name or an IP address that others can reach (leave out any port)", n.Value)
 			}
 			return nil
