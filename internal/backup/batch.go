@@ -76,7 +76,9 @@ func (p *pipeline) process(b *batch) {
 		if p.ctx.Err() == nil {
 			length = s.file.read(p.run, s, b.bytes[at:at+s.length])
 		}
-		s.file.release(s.node)
+		if s.file.release(s.node) && s.last && s.offset == 0 && p.again(s.node, s.file) {
+			length = 0 // it may not even be the file that was listed
+		}
 		if p.ctx.Err() == nil {
 			ends = p.cut(b, s, at, at+length, ends[:0])
 		}
@@ -198,12 +200,20 @@ func (f *file) read(r *run, s *step, into []byte) int {
 	return length
 }
 
-// release ends one step's use of the file. The last checks that it has not changed since it was listed.
-func (f *file) release(n *source.Node) {
-	if f.streamed || f.readers.Add(-1) > 0 || f.handle == nil {
-		return
+// release ends one step's use of the file, and reports whether it was the last.
+func (f *file) release(n *source.Node) bool {
+	if f.streamed || f.readers.Add(-1) > 0 {
+		return false
 	}
-	defer f.handle.Close()
+	if f.handle != nil {
+		f.compare(n)
+		f.handle.Close()
+	}
+	return true
+}
+
+// compare checks that the open file is still what was listed, and takes its extended attributes.
+func (f *file) compare(n *source.Node) {
 	now := *n
 	if err := f.handle.Stat(&now); err != nil {
 		f.note(err)

@@ -70,7 +70,9 @@ func (p *pipeline) hasStretches(f *file, size int64) bool {
 
 // addStretches adds steps for each stretch of data in an open file.
 func (p *pipeline) addStretches(n *source.Node, f *file, before *earlier) {
-	p.open.openFiles++
+	if p.open.openFiles++; p.readings == 0 {
+		f.compare(n)
+	}
 	offset, size, hole := int64(0), n.Size, int64(0)
 	for offset < size && p.ctx.Err() == nil && !f.hopeless() {
 		start, end, err := f.handle.Data(offset, size)
@@ -130,8 +132,9 @@ func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
 	go func() {
 		var o outcome
 		// Not io.ReadFull, which could not tell the reader's own "unexpected EOF" from the end.
-		for n := 0; o.length < len(into) && o.err == nil && p.ctx.Err() == nil; o.length += n {
-			n, o.err = reader.Read(into[o.length:])
+		for o.length < len(into) && o.err == nil && p.ctx.Err() == nil {
+			n, err := reader.Read(into[o.length:])
+			o = outcome{o.length + n, err}
 		}
 		read <- o
 	}()

@@ -191,9 +191,17 @@ const (
 	largeFileBytes = 256 << 20
 )
 
+// again reports whether a finished reading is to be thrown away for a new one.
+// Any failure earns one more, which takes the careful way to the file.
+func (p *pipeline) again(n *source.Node, f *file) bool {
+	if p.readings == 0 {
+		return f.err != nil || f.changed
+	}
+	return f.err == nil && f.changed && p.readings+1 < maxReadings && n.Size < largeFileBytes
+}
+
 func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
-	again := p.readings == 0 || f.err == nil && p.readings+1 < maxReadings && n.Size < largeFileBytes
-	if (f.err != nil || f.changed) && again {
+	if p.again(n, f) {
 		p.content.Reset()
 		return p.reread(n, f.old)
 	}

@@ -39,12 +39,27 @@ func worthCompressing(plain []byte) bool {
 	return equalPairs > byChance+byChance/8 || equalPairs < byChance-byChance/8
 }
 
+// madeApart runs build on a goroutine that belongs to no caller. zstd's coders hold
+// channels, and one made inside a testing/synctest bubble is fatal to use after it.
+func madeApart(build func() any) func() any {
+	wanted, made := make(chan struct{}), make(chan any)
+	go func() {
+		for range wanted {
+			made <- build()
+		}
+	}()
+	return func() any {
+		wanted <- struct{}{}
+		return <-made
+	}
+}
+
 type compressor struct {
 	encoder *zstd.Encoder
 	packed  []byte
 }
 
-var compressors = sync.Pool{New: func() any {
+var compressors = sync.Pool{New: madeApart(func() any {
 	encoder, err := zstd.NewWriter(nil,
 		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize),
 		zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true),
@@ -52,8 +67,8 @@ var compressors = sync.Pool{New: func() any {
 	if err != nil {
 		panic(err) // the options are constant
 	}
-	return &compressor{encoder: encoder}
-}}
+	return &compressor{encoder: encoder, packed: encoder.EncodeAll([]byte{0}, nil)} // its first use makes its channel
+})}
 
 // compress returns a frame that is valid until the next call.
 func (z *compressor) compress(plain []byte) []byte {
@@ -66,14 +81,14 @@ type decompressor struct {
 	packed  []byte
 }
 
-var decompressors = sync.Pool{New: func() any {
+var decompressors = sync.Pool{New: madeApart(func() any {
 	decoder, err := zstd.NewReader(nil,
 		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true))
 	if err != nil {
 		panic(err) // the options are constant
 	}
 	return &decompressor{decoder: decoder}
-}}
+})}
 
 // decompress appends the contents of z.packed to dst.
 func (z *decompressor) decompress(dst []byte) ([]byte, error) {
