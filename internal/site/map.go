@@ -16,7 +16,7 @@ const Year = 8766 * time.Hour
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() *Settings {
 	return &Settings{
-		ChunkSize:          32 << 10,
+		ChunkSize:          64 << 10,
 		MaxSkew:            int64(15 * time.Minute),
 		UploadTimeout:      int64(5 * time.Minute),
 		MaxLock:            int64(30 * Year),
