@@ -172,7 +172,7 @@ func (j *judge) explain(now time.Time) {
 func (j *judge) explainSite(s *Site) {
 	before := len(j.Problems)
 	if s.LostPacks > 0 {
-		j.problem("%s cannot read %s: only the other site has a copy", s.Name, show.Count(s.LostPacks, "pack"))
+		j.problem("%s has %s with chunks that neither site can read: run lockvault check", s.Name, show.Count(s.LostPacks, "pack"))
 	}
 	if len(s.CellsWithoutLeader) > 0 {
 		j.problem("%s has %s without a leader: %s", s.Name, show.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))

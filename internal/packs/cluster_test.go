@@ -67,29 +67,13 @@ func (n *testNode) hang() (resume func()) {
 	return sync.OnceFunc(func() { close(n.hung) })
 }
 
-type fakeIndex struct {
-	mu                sync.Mutex
-	dropped, restored map[vault.ChunkID]vault.Ref
-}
-
-func (f *fakeIndex) note(in *map[vault.ChunkID]vault.Ref, ids []vault.ChunkID, refs []vault.Ref) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if *in == nil {
-		*in = map[vault.ChunkID]vault.Ref{}
-	}
-	for i, id := range ids {
-		(*in)[id] = refs[i]
-	}
-	return nil
-}
+type fakeIndex struct{ dropped sync.Map }
 
 func (f *fakeIndex) Drop(_ context.Context, ids []vault.ChunkID, refs []vault.Ref) error {
-	return f.note(&f.dropped, ids, refs)
-}
-
-func (f *fakeIndex) Restore(_ context.Context, ids []vault.ChunkID, refs []vault.Ref) error {
-	return f.note(&f.restored, ids, refs)
+	for i, id := range ids {
+		f.dropped.Store(id, refs[i])
+	}
+	return nil
 }
 
 func newCluster(tb testing.TB, cells int, options ...func(*testNode)) *cluster {

@@ -27,7 +27,6 @@ import (
 // Index is this site's copy of the chunk index.
 type Index interface {
 	Drop(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
-	Restore(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
 }
 
 // Config is what a Service needs.

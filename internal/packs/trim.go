@@ -87,58 +87,41 @@ func (s *Service) trimBatch(ctx context.Context, packs []*packdir.Pack) error {
 	if err := s.gather(ctx, wants, shard.IDsOnly); err != nil {
 		return err
 	}
-	var gone entries
+	var (
+		ids  []vault.ChunkID
+		refs []vault.Ref
+	)
 	command := &packdir.Trim{}
 	for i, p := range packs {
 		reclaimed, trimmed := p.ReclaimedSlots(), &packdir.Trimmed{Pack: p.Id, Slots: p.Reclaimed}
 		wants[i].Shards.List(func(slot uint16, id vault.ChunkID, length int) {
-			if reclaimed.Has(slot) {
-				gone.add(id, vault.Ref{Pack: p.PackID(), Slot: slot})
-			} else {
+			if !reclaimed.Has(slot) {
 				trimmed.Bytes += uint64(length)
+			} else if id != (vault.ChunkID{}) {
+				ids, refs = append(ids, id), append(refs, vault.Ref{Pack: p.PackID(), Slot: slot})
 			}
 		})
 		command.Packs = append(command.Packs, trimmed)
 	}
-	if len(gone.ids) > 0 {
-		if err := retry.For(ctx, readPatience, func() error { return s.config.Index.Drop(ctx, gone.ids, gone.refs) }); err != nil {
-			return err
-		}
+	if err := s.config.Index.Drop(ctx, ids, refs); err != nil {
+		return err
 	}
 	_, err := (&packdir.Command{Trim: command}).Propose(ctx, s.config.Log)
 	return err
 }
 
-// entries are index entries.
-type entries struct {
-	ids  []vault.ChunkID
-	refs []vault.Ref
-}
-
-func (e *entries) add(id vault.ChunkID, ref vault.Ref) {
-	if id != (vault.ChunkID{}) {
-		e.ids, e.refs = append(e.ids, id), append(e.refs, ref)
+// Table returns, by slot, the chunk IDs of one of this cell's packs, for rebuilding the index.
+// A slot that is reclaimed or lost has a zero ID.
+func (s *Service) Table(ctx context.Context, p *packdir.Pack) ([]vault.ChunkID, error) {
+	w := &shard.Want{Pack: p.PackID(), Slots: p.KeptSlots()}
+	if err := s.gather(ctx, []*shard.Want{w}, shard.IDsOnly); err != nil {
+		return nil, err
 	}
-}
-
-// Reindex gives the index an entry for every chunk of this cell that is not reclaimed.
-func (s *Service) Reindex(ctx context.Context) error {
-	if err := s.config.Log.Barrier(ctx); err != nil {
-		return err
-	}
-	state, release := s.config.Log.Snapshot()
-	defer release()
-	return inBatches(ctx, packdir.All(state), false, func(packs []*packdir.Pack) error {
-		wants := wantsOf(packs, (*packdir.Pack).KeptSlots)
-		if err := s.gather(ctx, wants, shard.IDsOnly); err != nil {
-			return err
+	ids := make([]vault.ChunkID, p.Slots)
+	w.Shards.List(func(slot uint16, id vault.ChunkID, _ int) {
+		if int(slot) < len(ids) {
+			ids[slot] = id
 		}
-		var found entries
-		for i, w := range wants {
-			if !packs[i].Lost {
-				w.Shards.List(func(slot uint16, id vault.ChunkID, _ int) { found.add(id, vault.Ref{Pack: w.Pack, Slot: slot}) })
-			}
-		}
-		return s.config.Index.Restore(ctx, found.ids, found.refs)
 	})
+	return ids, nil
 }
