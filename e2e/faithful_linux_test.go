@@ -190,7 +190,7 @@ func TestRestoreBringsBackExactlyWhatWasThere(t *testing.T) {
 		}
 		dest := newDestination(t)
 		require.NoError(t, os.Mkdir(dest, 0o700))
-		tar := exec.Command("tar", "-xpf", "-", "--xattrs", "--xattrs-include=*", "--numeric-owner", "-C", dest)
+		tar := exec.Command("tar", "-xpf", "-", "--acls", "--xattrs", "--xattrs-include=user.*", "--xattrs-include=trusted.*", "--numeric-owner", "-C", dest)
 		tar.Stdin = strings.NewReader(c.in(t).ok("restore", id, "--tar"))
 		output, err := tar.CombinedOutput()
 		require.NoError(t, err, "%s", output)

@@ -3,15 +3,19 @@
 package e2e
 
 import (
+	"context"
 	"io"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/show"
@@ -163,4 +167,36 @@ func TestLookingInsideBackups(t *testing.T) {
 	c.fails(4, "restore", strings.Repeat("f", 32), t.TempDir())
 	c.fails(4, "restore", "nonsense", t.TempDir())
 	c.fails(1, "restore", first, source+"/z", "--overwrite")
+}
+
+func TestRestoresUnderLoadSurviveDyingNodesAndSites(t *testing.T) {
+	t.Parallel()
+	const restorers = 6
+	c := startCluster(t)
+	source := makeTree(t, 16, 60, 100<<10)
+	id, want := c.backup(source, "server", "--site", "east").ID, describeTree(t, source)
+
+	var done atomic.Int64
+	var group sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer group.Wait()
+	defer stop()
+	for range restorers {
+		u, dest := newUser(t, c.config), filepath.Join(t.TempDir(), "restored")
+		group.Go(func() {
+			for ; ctx.Err() == nil; done.Add(1) {
+				if r := u.run("restore", id, dest); assert.Zero(t, r.code, r.stderr) {
+					assert.Equal(t, want, describeTree(t, dest))
+				}
+				assert.NoError(t, os.RemoveAll(dest))
+			}
+		})
+	}
+	for _, fault := range [][2]string{
+		{"kill", "east-0"}, {"pause", "east-1"}, {"pause", "east"}, {"kill", "west-0"}, {"kill", "east"}, {"kill", "west-1"},
+	} {
+		c.dev(fault[0], fault[1])
+		goal := done.Load() + 2*restorers
+		eventually(t, "restores after "+fault[0]+" "+fault[1], func() bool { return done.Load() >= goal })
+	}
 }

@@ -25,7 +25,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 		Example: `  lockvault restore 3fa9 /srv/restored
   lockvault restore latest /home/ana --source laptop-ana --path Documents/thesis.tex --overwrite
   lockvault restore 3fa9 /var/lib/records --site west --critical
-  lockvault restore 3fa9 --tar | ssh spare tar -xpf - --xattrs --xattrs-include='*' -C /srv`,
+  lockvault restore 3fa9 --tar | ssh spare tar -xpf - --acls --xattrs -C /srv`,
 		Args: func(command *cobra.Command, args []string) error {
 			if !asTar {
 				return cobra.ExactArgs(2)(command, args)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
 )
 
@@ -190,7 +191,7 @@ func (h handle) lock() error {
 
 // disinherit keeps a folder from passing its ACL on to new entries.
 func (h handle) disinherit() error {
-	return h.removeXattrs(func(name string) bool { return name == defaultACL || name == accessACL })
+	return h.removeXattrs(func(name string) bool { return name == snapshot.DefaultACL || name == snapshot.AccessACL })
 }
 
 // removeXattrs leaves the labels that the system itself puts on everything.

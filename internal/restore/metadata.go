@@ -3,14 +3,11 @@ package restore
 import (
 	"slices"
 
+	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
 )
 
-const (
-	setIDBits  = 0o6000
-	accessACL  = "system.posix_acl_access"
-	defaultACL = "system.posix_acl_default"
-)
+const setIDBits = 0o6000
 
 // target is an entry on disk. Files and folders are open as self.
 type target struct {
@@ -46,11 +43,11 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	}
 	keep(t.setModTime(e.ModTime))
 	for _, xattr := range e.Xattrs {
-		if xattr.Name != accessACL {
+		if xattr.Name != snapshot.AccessACL {
 			keep(t.setXattr(xattr))
 		}
 	}
-	if at := xattrIndex(e, accessACL); at >= 0 {
+	if at := xattrIndex(e, snapshot.AccessACL); at >= 0 {
 		keep(t.setXattr(e.Xattrs[at]))
 	}
 	if e.Kind != tree.Symlink {

@@ -99,6 +99,11 @@ func tarHeader(e *tree.Entry) *tar.Header {
 	}
 	for _, xattr := range e.Xattrs {
 		header.PAXRecords["SCHILY.xattr."+tarKeyEscapes.Replace(xattr.Name)] = xattr.Value
+		if key := tarACLKeys[xattr.Name]; key != "" {
+			if text, ok := aclText(xattr.Value); ok {
+				header.PAXRecords[key] = text
+			}
+		}
 	}
 	return header
 }

@@ -1,0 +1,46 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+)
+
+// The extended attributes that Linux keeps ACLs in.
+const (
+	AccessACL  = "system.posix_acl_access"
+	DefaultACL = "system.posix_acl_default"
+)
+
+// tarACLKeys names the pax records that GNU tar's --acls reads.
+var tarACLKeys = map[string]string{AccessACL: "SCHILY.acl.access", DefaultACL: "SCHILY.acl.default"}
+
+// Linux's form of an ACL is a version, then for each entry a tag (2 bytes), permissions (2) and an ID (4).
+const (
+	aclVersion    = "\x02\x00\x00\x00"
+	aclEntryBytes = 8
+	aclNamedUser  = 0x02
+	aclNamedGroup = 0x08
+)
+
+var aclTags = map[uint16]string{0x01: "user", aclNamedUser: "user", 0x04: "group", aclNamedGroup: "group", 0x10: "mask", 0x20: "other"}
+
+// aclText turns an ACL into lines such as "user:77:r--", and reports whether it was well formed.
+func aclText(value string) (text string, ok bool) {
+	if len(value)%aclEntryBytes != len(aclVersion) || value[:len(aclVersion)] != aclVersion {
+		return "", false
+	}
+	var lines []byte
+	for entry := range slices.Chunk([]byte(value[len(aclVersion):]), aclEntryBytes) {
+		tag := binary.LittleEndian.Uint16(entry)
+		if aclTags[tag] == "" {
+			return "", false
+		}
+		lines = append(append(lines, aclTags[tag]...), ':')
+		if tag == aclNamedUser || tag == aclNamedGroup {
+			lines = strconv.AppendUint(lines, uint64(binary.LittleEndian.Uint32(entry[4:])), 10)
+		}
+		lines = append(lines, ':', "-r"[entry[2]>>2&1], "-w"[entry[2]>>1&1], "-x"[entry[2]&1], '\n')
+	}
+	return string(lines), true
+}
