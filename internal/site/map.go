@@ -20,7 +20,7 @@ func DefaultSettings() *Settings {
 		MaxSkew:            int64(15 * time.Minute),
 		UploadTimeout:      int64(5 * time.Minute),
 		MaxLock:            int64(30 * Year),
-		MaxSourceLock:      int64(Year),
+		MaxSourceLock:      int64(7 * Year),
 		CompactionDeadline: int64(7 * 24 * time.Hour),
 		CleanupInterval:    int64(10 * time.Minute),
 	}

@@ -23,7 +23,7 @@ func (s *Stage) Usage(ctx context.Context) (u Usage, err error) {
 		return u, err
 	}
 	for _, at := range u.Sites {
-		u.NodeCPU += time.Duration(at.CPU)
+		u.NodeCPU += at.CPU.Duration()
 		u.NodeMemory += at.MemoryBytes
 		u.LinkBytes += at.BytesToOtherSite
 	}
