@@ -29,6 +29,7 @@ this machine and removes it again.`,
 	cmd.AddCommand(
 		a.benchNightCommand(),
 		a.benchCycleCommand(),
+		a.benchSweepCommand(),
 	)
 	return cmd
 }

@@ -17,7 +17,7 @@ func (a *app) benchCycleCommand() *cobra.Command {
 		Short: "Time a cleanup cycle over billions of generated slots",
 		Long: `Generates one site's pack directories and refsets in memory, with no chunk bytes behind
 them, and runs two cycles through the real mark, exchange and sweep code. It then checks
-that exactly the unreachable slots were reclaimed. It needs no cluster, and about 4 GB of
+that exactly the unreachable slots were reclaimed. It needs no cluster, and about 3 GB of
 memory for each billion slots.`,
 		Example: "  lockvault bench cycle --slots 200000000",
 		Args:    cobra.NoArgs,
