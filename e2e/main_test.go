@@ -100,7 +100,7 @@ func (u *user) command(args ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(u.t.Context(), patience)
 	u.t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, binary(u.t), args...)
-	command.Env = append(os.Environ(), "LOCKVAULT_CONFIG="+u.config, "XDG_CACHE_HOME="+u.cache)
+	command.Env = append(os.Environ(), "LOCKVAULT_CONFIG="+u.config, "XDG_CACHE_HOME="+u.cache, "XDG_STATE_HOME="+u.cache)
 	command.WaitDelay = time.Second
 	return command
 }

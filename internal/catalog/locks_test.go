@@ -184,10 +184,10 @@ func TestR15_NoAnswerComesBeforeAnErasureIsFinished(t *testing.T) {
 func TestAuditTrailIsChainedAndCopiedToTheTwin(t *testing.T) {
 	w := newWorld(t)
 	id := w.backup(east, lockedFor(time.Second), refsOf(1))
-	w.erase(id)
+	require.Equal(t, vault.Locked, w.erase(id))
 	w.doRaw(east, NoteCommand(1, &Event{Action: "restore"}))
 	w.pass(time.Minute)
-	w.erase(id)
+	require.Zero(t, w.erase(id))
 	require.Zero(t, Mirrored(w.do(west, ToMirror(w.at(east), east, 2))), "a gap is not taken")
 	require.EqualValues(t, 4, Mirrored(w.do(west, ToMirror(w.at(east), east, 0))))
 	w.replay()

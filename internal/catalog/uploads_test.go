@@ -225,10 +225,10 @@ func TestNamesAreBoundedTextWithoutControlCharacters(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	w := newWorld(f)
 	locked := w.backup(east, &Upload{Source: "db", Lock: span(year)}, refsOf(1, 2, 3, 4, 5))
-	w.change(locked, w.hold(Action_HOLD, "case"))
-	w.change(locked, w.hold(Action_RELEASE, "case"))
-	w.erase(locked)
-	w.erase(w.backup(west, laptop(), refsOf(6)))
+	require.Zero(f, w.change(locked, w.hold(Action_HOLD, "case")))
+	require.Zero(f, w.change(locked, w.hold(Action_RELEASE, "case")))
+	require.Equal(f, vault.Locked, w.erase(locked))
+	require.Zero(f, w.erase(w.backup(west, laptop(), refsOf(6))))
 	w.begin(east, laptop())
 	w.pass(time.Second)
 	for _, raw := range slices.Concat(w.logged[:]...) {

@@ -14,14 +14,14 @@ const maxYears = 200
 
 // spanLength counts mean years, so that a limit of 30 years admits "30y" whatever the leap days.
 func spanLength(what string, span *api.Span) (time.Duration, error) {
-	years, rest := time.Duration(span.GetYears()), time.Duration(span.GetNanos())
+	years, rest := int64(span.GetYears()), span.GetNanos()
 	if rest < 0 {
 		return 0, vault.Errorf(vault.Invalid, "a %s cannot be negative", what)
 	}
-	if years > maxYears || rest > (maxYears-years)*site.Year {
+	if years > maxYears || rest > (maxYears-years)*int64(site.Year) {
 		return 0, vault.Errorf(vault.Invalid, "a %s cannot be longer than %d years", what, maxYears)
 	}
-	return years*site.Year + rest, nil
+	return time.Duration(years*int64(site.Year) + rest), nil
 }
 
 func (s *Service) checkLock(span *api.Span) (time.Duration, error) {

@@ -1,0 +1,42 @@
+# Two-site changes that survive late and repeated messages
+
+## Refusals are logged too
+The intent and decision of R5 protect against a late message between the sites. They do not protect against a late *request*:
+node A takes an erasure and freezes, the client asks node B and is told "locked", and A wakes after the lock has ended and starts afresh.
+So each request carries a random ID, and its verdict is logged at the home before any client hears it, "the other site is down" included.
+The same record lets a repeat of a request that did take effect report success, with its receipt. A final refusal travels in the reply and
+not as an error, so that the client can tell it from one node's failure.
+
+A cancelled intent gets no verdict. If it had one, a leader that tidied up just before the client's retry would turn a node's death into an error.
+
+## Removal has a third step
+After both sites have logged an erasure, keys and leases remain (R15). If the intent were dropped at that point, a second `erase` would find
+no backup and answer "not found" while a restore could still succeed. The intent stays, marked as decided, and any request that meets it helps to finish it.
+An ID prefix had the same hole, since a listing no longer shows the backup, so prefixes also resolve to erased backups.
+
+## Tombstones are kept
+A late Begin or Join followed by a late commit would bring an erased backup back. A watermark of ended uploads would let tombstones go,
+at the price of a second protocol between the sites. A tombstone is an 18-byte key and a few bytes of value (more for an erasure, which keeps its receipt's
+facts), so they are kept. They also make "this key shard is closed" a fact that a lagging replica can read.
+
+## Cost
+A backup is five commands: Begin, Join, commit, decide, settle. The twin's and the last are batched, and a batch reads and writes the cell's counters once.
+`BenchmarkBackup` applies all five once, unbatched, on an in-memory store of up to 100,000 backups: 17 µs, 18 reads and 18 writes for both sites together
+(AMD EPYC, shared machine). A removed parent's refset is set aside and dropped at the next epoch, because searching the open uploads at each removal
+is quadratic when a night's expiries meet a night's uploads.
+
+## Each guard, taken out once
+| Removed | First test that fails |
+| --- | --- |
+| The countdown; the date; the second site's date; the twin's own check | `TestR13_ALockEndsOnlyWhenDateAndCountdownHaveRunOutAtBothSites` |
+| A majority of voters (the fastest decides) | `TestR13_ADateNeedsMostVotersAtBothSites` |
+| A tick applies once | `TestR13_ATickAppliesOnceInItsOwnTermAndIsCapped` |
+| The cell's own calendar | `TestR13_WildClocksAddNoYears` |
+| The twin repeats its decision; it ignores older intents; an intent respects a logged refusal | `TestPromisesHoldWhenCommandsAreLostRepeatedOrLate` |
+| Tombstones stop a late Begin | `TestR7_OnlyTheHomeTimesAnUploadOutAndThenRefusesItsCommit`, and six more |
+| No answer before a removal is finished | `TestR15_NoAnswerComesBeforeAnErasureIsFinished` |
+| Waiting for leases; a new leader's wait | `TestR15_AnErasureWaitsForLeasesAndOnlyForLeases` |
+| Pinning an erased parent | `TestR3_AnErasedParentStaysPinnedForTheUploadsLife` |
+
+Three of these were caught only by the seeded run, in which every command is logged at any time, never or repeatedly.
+The scenario tests, written with those very faults in mind, passed without them.
