@@ -105,7 +105,7 @@ func (d *devApp) up() *cobra.Command {
 	}
 	flags, settings := command.Flags(), &options.Settings
 	flags.IntVar(&options.Nodes, "nodes", 0, "the `NUMBER` of nodes in both sites together (default 16)")
-	flags.Var(&chunkSize, "chunk-size", "the average chunk `SIZE`: a power of two from 1KiB to 1MiB (default 32KiB)")
+	flags.Var(&chunkSize, "chunk-size", "the average chunk `SIZE`: a power of two from 1KiB to 1MiB (default 64KiB)")
 	flags.Var((*units.Duration)(&settings.MaxSkew), "max-skew", "how wrong a clock may be before it could end a lock early (default 15m)")
 	flags.Var((*units.Duration)(&settings.UploadTimeout), "upload-timeout", "end an upload that is silent for this long (default 5m)")
 	flags.Var((*units.Duration)(&settings.MaxLock), "max-lock", "the longest lock to accept (default 30y)")
