@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/shard"
@@ -105,6 +106,8 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 			if h := held[shard.Key{Pack: p.PackID(), Index: uint8(own)}]; h.Damaged || h.Slots < kept {
 				found.missing[p.PackID()] = struct{}{}
 				todo.index, todo.gone = own, todo.gone+1
+			} else if p.Lost && own < vault.DataShards-1 {
+				todo.index = own // to see whether it is still lost; one of any three nodes is alive
 			}
 		} else if len(stranded) > 0 {
 			if rank := slices.Index(r.heirs(p), s.self.Id); rank >= 0 && (rank < len(stranded) || stepIn) {
@@ -133,7 +136,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 	)
 	for live := true; live; live = s.doubted.wait(ctx, auditTick) {
 		doubts, version := s.health.doubts.Load(), s.config.Peers.Map().Version
-		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= auditIdle
+		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= auditIdle || s.lostMayBeTrimmed()
 		anyGone := len(members.keeping) < len(s.config.Peers.Members())
 		if placed := s.placed.Swap(false); !changed && !full && s.health.current(doubts, version) &&
 			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone) {
@@ -158,4 +161,12 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		}
 		retry.Sleep(ctx, restFactor*scan)
 	}
+}
+
+// lostMayBeTrimmed reports whether the chunks that made a pack lost may have gone since the last call.
+func (s *Service) lostMayBeTrimmed() (may bool) {
+	if s.shrunk.Swap(false) {
+		s.config.Log.View(func(r kv.Reader) { may = packdir.Sum(r).LostPacks > 0 })
+	}
+	return may
 }

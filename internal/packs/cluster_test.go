@@ -79,12 +79,14 @@ func (f *fakeIndex) Drop(_ context.Context, ids []vault.ChunkID, refs []vault.Re
 func newCluster(tb testing.TB, cells int, options ...func(*testNode)) *cluster {
 	tb.Helper()
 	c := &cluster{TB: tb, net: testnet.New(tb.Context(), cells, cellNodes, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
-	for i, peer := range c.net.Nodes {
+	for _, peer := range c.net.Nodes {
 		n := &testNode{peer: peer, disk: vfs.NewCrashableMem(), dir: "/data/shards"}
 		for _, option := range options {
 			option(n)
 		}
 		c.nodes = append(c.nodes, n)
+	}
+	for i := range c.nodes {
 		c.start(i)
 	}
 	tb.Cleanup(func() {

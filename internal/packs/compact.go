@@ -63,16 +63,17 @@ func (s *Service) serveCompact(ctx context.Context, _ *vault.Identity, request *
 }
 
 // keepCompact is thorough at the start, for what was erased while the node was away, when the
-// disk is full, and half way to the deadline.
+// disk is full, and well before the deadline.
 func (s *Service) keepCompact(ctx context.Context) {
-	for thorough := s.dead.age() == 0; ; {
-		scan, err := s.compactDisk(ctx, thorough)
+	for first := true; ; first = false {
+		// Cleanup's cycles may have used half of the deadline already.
+		due := time.Duration(s.config.Peers.Map().Settings.GetCompactionDeadline()) / 4
+		age := s.dead.age()
+		scan, err := s.compactDisk(ctx, first && age == 0 || age > due || s.store.Space().Free <= 0)
 		s.warn(ctx, "compaction failed", err)
-		due := time.Duration(s.config.Peers.Map().Settings.GetCompactionDeadline()) / 2
-		if !s.trimmed.wait(ctx, min(compactIdle, due/2)) || !retry.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
+		if !s.trimmed.wait(ctx, min(compactIdle, due/4)) || !retry.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
 			return
 		}
-		thorough = s.dead.age() > due/2 || s.store.Space().Free <= 0
 	}
 }
 

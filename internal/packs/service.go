@@ -61,6 +61,7 @@ type Service struct {
 
 	doubted, swept, trimmed bell
 	placed                  atomic.Bool // a pack was registered or moved since the last audit
+	shrunk                  atomic.Bool // or trimmed
 	health                  health
 	dead                    deadClock
 }
@@ -114,6 +115,7 @@ func (s *Service) see(event []byte) {
 	case event[0] == packdir.CycleApplied:
 		s.swept.ring()
 	case event[0] == packdir.SlotsTrimmed:
+		s.shrunk.Store(true)
 		s.trimmed.ring()
 	case event[0] == packdir.ShardsPlaced:
 		s.placed.Store(true)

@@ -4,8 +4,14 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/vault"
 )
 
 func TestChunksReadBackFromEitherSiteAndAnyCell(t *testing.T) {
@@ -35,5 +41,133 @@ func TestTwoNodesDownStopNeitherWritesNorReads(t *testing.T) {
 			c.mustRead(1, s)
 		}
 		c.mustRead(2, before)
+	})
+}
+
+func TestSmallAppendsSharePacksByClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		resume := c.nodes[cellNodes].hang()
+		var all []*Pending
+		packs := map[vault.PackID]Class{}
+		for i := range 200 {
+			pending, err := c.nodes[0].Append(randomChunks(2, 100), Class(i%2))
+			require.NoError(t, err)
+			if class, known := packs[pending.Refs[0].Pack]; known {
+				require.Equal(t, class, Class(i%2))
+			}
+			all, packs[pending.Refs[0].Pack] = append(all, pending), Class(i%2)
+			synctest.Wait()
+		}
+		require.Len(t, packs, 4, "the first of each class leaves at once, and the rest join the second")
+		resume()
+		for _, pending := range all {
+			_, err := pending.Wait(t.Context())
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestNothingIsSavedWithoutBothSites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		before := c.store(0, 5, 100)
+		c.net.Cut.Store(true)
+		start := time.Now()
+		_, err := c.tryStore(0, randomChunks(5, 100))
+		require.Equal(t, vault.Unavailable, vault.KindOf(err))
+		require.Less(t, time.Since(start), 2*time.Second)
+		c.mustRead(0, before)
+		c.mustRead(cellNodes, before)
+	})
+}
+
+func TestAnOutageIsNeverTakenForLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		s := c.store(0, 5, 100)
+		for _, i := range c.holders(0, s)[:3] {
+			c.nodes[i].halt()
+		}
+		via := c.holders(0, s)[5]
+		_, err := c.nodes[via].Read(t.Context(), s.refs, Restore)
+		require.Equal(t, vault.Unavailable, vault.KindOf(err))
+		_, err = c.nodes[via].Verify(t.Context(), refset.Of(s.refs...), true)
+		require.Equal(t, vault.Unavailable, vault.KindOf(err))
+		_, err = c.tryStore(via, s.chunks)
+		require.Equal(t, vault.Unavailable, vault.KindOf(err), "five nodes cannot give full redundancy")
+	})
+}
+
+func TestPowerLossEverywhereKeepsWhatWasSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		small, large := c.store(0, 5, 100), c.store(9, 40, 32<<10)
+		c.net.Cut.Store(true)
+		for _, n := range c.nodes {
+			disk := n.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+			n.halt()
+			n.disk = disk
+		}
+		for i := range c.nodes {
+			c.start(i)
+		}
+		c.mustBeWhole(0, small, large)
+		c.mustBeWhole(cellNodes, small, large)
+	})
+}
+
+func TestShardsSpreadOverRacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, func(n *testNode) { n.peer.Self().Rack = string("aaaabbcc"[(n.peer.Self().Id-1)%cellNodes]) })
+		for range 20 {
+			require.Subset(t, c.holders(0, c.store(0, 1, 10)), []int{4, 5, 6, 7})
+		}
+	})
+}
+
+func TestTooMuchAtOnceIsPushedBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		require.True(t, c.nodes[0].sending.TryAcquire(maxFlushBytes-100))
+		_, err := c.tryStore(0, randomChunks(1, 1000))
+		require.ErrorIs(t, err, vault.Busy)
+		c.nodes[0].sending.Release(maxFlushBytes - 100)
+		c.store(0, 1, 1000)
+		require.True(t, c.nodes[0].sending.TryAcquire(maxFlushBytes), "a finished append gives all its room back")
+	})
+}
+
+func TestReadsGoInOrderOfPriority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g gate
+		admitted := make(chan Priority, 100)
+		hold := map[Priority]chan struct{}{}
+		for _, priority := range []Priority{Background, Backup, Restore, Critical} {
+			release := make(chan struct{})
+			hold[priority] = release
+			for range 20 {
+				go func() {
+					leave, err := g.enter(t.Context(), priority, mostCost)
+					assert.NoError(t, err)
+					admitted <- priority
+					<-release
+					leave()
+				}()
+			}
+			synctest.Wait()
+			require.Equal(t, gateRoom, g.running[priority], "lower priorities do not hold it up")
+		}
+		close(hold[Restore])
+		close(hold[Backup])
+		for range 10 {
+			hold[Background] <- struct{}{}
+			synctest.Wait()
+		}
+		require.Equal(t, mostCost, g.running[Background], "one at a time while critical reads go on")
+		close(hold[Critical])
+		close(hold[Background])
+		synctest.Wait()
+		require.Len(t, admitted, 80)
 	})
 }
