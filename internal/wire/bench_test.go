@@ -13,12 +13,9 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// transport starts a server, and returns a way to open connections to it.
-type transport func(*cluster) (connect func() (to wire.Caller, hangUp func()))
-
-var transports = map[string]transport{"own": ownTransport}
-
-func ownTransport(c *cluster) func() (wire.Caller, func()) {
+// connector starts a server, and returns a way to open connections to it.
+func connector(b *testing.B) (connect func() (to wire.Caller, hangUp func())) {
+	c := newCluster(b, wire.TCP{})
 	s, config := c.serve("127.0.0.1:0", 1), c.poolConfig(source)
 	config.Patience = time.Minute
 	return func() (wire.Caller, func()) {
@@ -47,39 +44,31 @@ func measure(b *testing.B, parallelism int, operation func()) {
 	b.ReportMetric(float64((cpuTime()-began).Nanoseconds())/1e3/float64(b.N), "cpu-µs/op")
 }
 
-func eachTransport(b *testing.B, run func(b *testing.B, connect func() (wire.Caller, func()))) {
-	for name, start := range transports {
-		b.Run(name, func(b *testing.B) { run(b, start(newCluster(b, wire.TCP{}))) })
-	}
-}
-
 func benchCall(b *testing.B, method wire.Method[blob, blob], to wire.Caller, in *blob) {
 	_, err := method.Call(b.Context(), to, in)
 	assert.NoError(b, err)
 }
 
 func BenchmarkConnectAndFiveCalls(b *testing.B) {
-	eachTransport(b, func(b *testing.B, connect func() (wire.Caller, func())) {
-		in := &blob{make([]byte, 200)}
-		measure(b, 8, func() {
-			to, hangUp := connect()
-			defer hangUp()
-			for range 5 {
-				benchCall(b, echo, to, in)
-			}
-		})
+	connect := connector(b)
+	in := &blob{make([]byte, 200)}
+	measure(b, 8, func() {
+		to, hangUp := connect()
+		defer hangUp()
+		for range 5 {
+			benchCall(b, echo, to, in)
+		}
 	})
 }
 
 func benchWarm(b *testing.B, method wire.Method[blob, blob], size, parallelism int) {
-	eachTransport(b, func(b *testing.B, connect func() (wire.Caller, func())) {
-		to, hangUp := connect()
-		defer hangUp()
-		in := &blob{make([]byte, size)}
-		benchCall(b, method, to, in)
-		b.SetBytes(int64(size))
-		measure(b, parallelism, func() { benchCall(b, method, to, in) })
-	})
+	connect := connector(b)
+	to, hangUp := connect()
+	defer hangUp()
+	in := &blob{make([]byte, size)}
+	benchCall(b, method, to, in)
+	b.SetBytes(int64(size))
+	measure(b, parallelism, func() { benchCall(b, method, to, in) })
 }
 
 func BenchmarkSmallCalls(b *testing.B) { benchWarm(b, echo, 200, 16) }
@@ -93,15 +82,14 @@ func BenchmarkIdleConnection(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		return float64(stats.HeapAlloc + stats.StackInuse)
 	}
-	eachTransport(b, func(b *testing.B, connect func() (wire.Caller, func())) {
-		const connections = 1000
-		before := held()
-		for range connections {
-			to, hangUp := connect()
-			defer hangUp()
-			benchCall(b, echo, to, &blob{make([]byte, 200)})
-		}
-		time.Sleep(3 * time.Second)
-		b.ReportMetric((held()-before)/connections/1024, "KiB/connection")
-	})
+	connect := connector(b)
+	const connections = 1000
+	before := held()
+	for range connections {
+		to, hangUp := connect()
+		defer hangUp()
+		benchCall(b, echo, to, &blob{make([]byte, 200)})
+	}
+	time.Sleep(3 * time.Second)
+	b.ReportMetric((held()-before)/connections/1024, "KiB/connection")
 }

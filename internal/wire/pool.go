@@ -63,7 +63,7 @@ func (p *Pool) At(address string, node vault.NodeID) *Remote {
 
 // Connect returns once the node is connected, or cannot be. If ctx ends first, the dial goes on.
 func (p *Pool) Connect(ctx context.Context, address string, node vault.NodeID) error {
-	c, err := p.At(address, node).connection(false)
+	c, err := p.At(address, node).connection(0, false)
 	if err != nil {
 		return err
 	}

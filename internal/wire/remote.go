@@ -80,7 +80,7 @@ func (r *Remote) send(ctx context.Context, method string, request Message) ([]by
 		return nil, err
 	}
 	_, bulk := r.pool.bulkReplies.Load(method)
-	c, err := r.connection(bulk || len(f.bytes) >= bulkBytes)
+	c, err := r.connection(len(f.bytes), bulk)
 	if err != nil {
 		f.release()
 		return nil, unanswered{err}
@@ -88,7 +88,8 @@ func (r *Remote) send(ctx context.Context, method string, request Message) ([]by
 	return c.call(ctx, f)
 }
 
-func (r *Remote) connection(bulk bool) (*outbound, error) {
+// connection picks the lane for a request of a size, whose reply may be large.
+func (r *Remote) connection(size int, bulkReply bool) (*outbound, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.pool.closed.Load() {
@@ -100,7 +101,8 @@ func (r *Remote) connection(bulk bool) (*outbound, error) {
 		}
 	}
 	lane := 0
-	if bulk {
+	crowding := size >= bulkBytes/8 && r.lanes[0] != nil && r.lanes[0].queuedBytes() >= bulkBytes
+	if size >= bulkBytes || bulkReply || crowding {
 		lane = 1
 		for next := 2; next < lanes; next++ {
 			if r.loadOf(next) < r.loadOf(lane) {

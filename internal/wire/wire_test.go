@@ -247,9 +247,9 @@ func TestAPausedNodeFailsCallsSoonAndIsFoundAgain(t *testing.T) {
 func TestASlowNodeEarnsPatience(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
 		done := start(t, block, c.pool(source).At("a", 1))
-		for _, stall := range []time.Duration{900, 1500, 3000} {
+		for _, stall := range []time.Duration{900 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second} {
 			resume := network.Pause("a")
-			time.Sleep(stall * time.Millisecond)
+			time.Sleep(stall)
 			resume()
 			time.Sleep(time.Second)
 		}
