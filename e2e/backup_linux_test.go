@@ -1,0 +1,101 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestR17_ABadBackupIsNeverCalledGood(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--upload-timeout", "5s")
+
+	t.Run("a command that fails", func(t *testing.T) {
+		c, flags := c.in(t), []string{"backup", "--stdin-name", "dump", "--source", "failing", "--"}
+		require.Contains(t, c.fails(1, append(flags, "sh", "-c", "echo half; exit 1")...), "exit status 1")
+		require.Contains(t, c.fails(1, append(flags, "sh", "-c", "echo half; kill -9 $$")...), "killed")
+		require.Contains(t, c.fails(1, append(flags, "no-such-program")...), "no-such-program")
+		require.Empty(t, c.list("--source", "failing"))
+	})
+	t.Run("a command that is silent for longer than the timeout", func(t *testing.T) {
+		c := c.in(t)
+		c.ok("backup", "--stdin-name", "dump", "--source", "slow", "--", "sh", "-c", "echo first; sleep 7; echo last")
+		require.Equal(t, "first\nlast\n", c.ok("cat", c.list("--source", "slow")[0].ID, "dump"))
+	})
+	t.Run("a source that has turned empty", func(t *testing.T) {
+		c := c.in(t)
+		c.backup(makeTree(t, 1, 3, 100), "mounted")
+		require.Contains(t, c.fails(1, "backup", t.TempDir(), "--source", "mounted"), "--allow-empty")
+		require.Len(t, c.list("--source", "mounted"), 1)
+		c.backup(t.TempDir(), "mounted", "--allow-empty")
+	})
+	t.Run("unreadable files", func(t *testing.T) { backUpUnreadableFiles(t, c.in(t)) })
+	t.Run("an interruption", func(t *testing.T) { interruptABackup(t, c.in(t)) })
+	t.Run("wrong usage", func(t *testing.T) {
+		c, dir := c.in(t), t.TempDir()
+		c.fails(1, "backup", dir+"/missing", "--source", "wrong")
+		c.fails(2, "backup", dir)
+		for _, args := range [][]string{
+			{}, {dir, "--stdin-name", "x"}, {"--stdin-name", "../x"}, {"--stdin-name", "x", "--exclude", "y"}, {dir, "--exclude", "["},
+			{dir, "--exclude-file", dir}, {dir, "--label", "=x"}, {dir, "--keep", "soon"}, {dir, "--limit-rate", "fast"},
+		} {
+			c.fails(2, append([]string{"backup", "--source", "wrong"}, args...)...)
+		}
+		require.Empty(t, c.list("--source", "wrong"))
+	})
+}
+
+func backUpUnreadableFiles(t *testing.T, c *cluster) {
+	home, source := openToAll(t), openToAll(t)
+	for from, name := range map[string]string{binary(t): "lockvault", c.config: "client.json"} {
+		require.NoError(t, exec.Command("install", "-m", "755", from, filepath.Join(home, name)).Run())
+	}
+	backUp := func(wantCode int) (stdout []byte, stderr string) {
+		command := unprivileged(exec.Command(home+"/lockvault", "backup", source, "--source", "guarded", "--json", "--config", home+"/client.json"))
+		var notes strings.Builder
+		command.Env, command.Stderr = []string{"XDG_CACHE_HOME=" + home}, &notes
+		stdout, _ = command.Output()
+		require.Equal(t, wantCode, command.ProcessState.ExitCode(), notes.String())
+		return stdout, notes.String()
+	}
+	writeFile(t, source+"/secret\n", []byte("secret"))
+	require.NoError(t, os.Chmod(source+"/secret\n", 0))
+	backUp(1)
+	require.Empty(t, c.list("--source", "guarded"))
+
+	writeFile(t, source+"/open", []byte("open"))
+	require.NoError(t, os.Mkdir(source+"/shut", 0))
+	stdout, stderr := backUp(7)
+	require.Contains(t, stderr, source+`/secret\x0a: permission denied`)
+	require.Contains(t, stderr, source+"/shut: permission denied")
+	var result saved
+	require.NoError(t, json.Unmarshal(stdout, &result))
+	require.Equal(t, "open", c.ok("cat", result.ID, "open"))
+}
+
+func interruptABackup(t *testing.T, c *cluster) {
+	const size = 16 << 20
+	data, args := randomBytes(7, size), []string{"backup", "--stdin-name", "image", "--source", "interrupted", "--json"}
+	before := c.status().Sites[0].ChunkBytes
+	command := c.command(args...)
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = input.Write(data)
+	require.NoError(t, err)
+	eventually(t, "most of it to be stored", func() bool { return c.status().Sites[0].ChunkBytes > before+size*7/8 })
+	require.NoError(t, command.Process.Signal(syscall.SIGINT))
+	require.Error(t, command.Wait())
+	require.Equal(t, 1, command.ProcessState.ExitCode())
+	require.Empty(t, c.list("--source", "interrupted"))
+
+	var again saved
+	require.NoError(t, json.Unmarshal([]byte(c.pipe(data, args...).stdout), &again))
+	require.Less(t, again.NewBytes, int64(size/2))
+}
