@@ -1,0 +1,193 @@
+package cell
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lockvault/lockvault/internal/cell/state"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// entryOverhead is about what an entry costs in memory besides its data.
+	entryOverhead = 256
+	// defaultTailBytes of applied entries stay in memory, for followers a little behind.
+	// A leader keeps up to lagTails times as much while a member needs it.
+	defaultTailBytes = 4 << 20
+	lagTails         = 32
+)
+
+type event struct {
+	machine rsm.Machine
+	data    []byte
+}
+
+// applier applies one run of entries, and gathers what follows once they can be seen.
+type applier struct {
+	*replica
+	writer   *state.Writer
+	at       rsm.Entry
+	machine  rsm.Machine
+	events   []event
+	outcomes map[uint64][]outcome // by batch, for this node's own
+	changes  []*raftpb.Entry
+	bytes    int
+}
+
+func (r *replica) applyLoop() {
+	for items := r.applies.take(r.life); items != nil; items = r.applies.take(r.life) {
+		for _, item := range items {
+			var err error
+			if item.snapshot != nil {
+				err = r.applySnapshot(item.snapshot)
+			} else {
+				err = r.apply(item.message)
+			}
+			if err != nil {
+				r.stop(err)
+				return
+			}
+		}
+	}
+}
+
+func (r *replica) apply(m *raftpb.Message) error {
+	a := &applier{replica: r, writer: r.disk.state.Begin(), outcomes: map[uint64][]outcome{}}
+	a.at = rsm.Entry{Site: r.self.SiteID(), Cell: r.self.CellID(), Emit: func(data []byte) {
+		a.events = append(a.events, event{a.machine, data})
+	}}
+	for _, entry := range m.GetEntries() {
+		if err := a.applyEntry(entry); err != nil {
+			a.writer.Release()
+			return vault.Errorf(vault.Failed, "apply entry %d of the cell's log: %w", entry.GetIndex(), err)
+		}
+	}
+	a.writer.Commit(a.bytes)
+	r.announce(a.events)
+	r.do(func() {
+		a.finish()
+		r.respond(m)
+		if len(a.changes) > 0 && r.leading() {
+			r.tend()
+		}
+	})
+	return nil
+}
+
+func (a *applier) applyEntry(entry *raftpb.Entry) error {
+	a.writer.Index, a.writer.Term = entry.GetIndex(), entry.GetTerm()
+	a.at.Index, a.at.Term = entry.GetIndex(), entry.GetTerm()
+	a.bytes += len(entry.GetData()) + entryOverhead
+	if entry.GetType() == raftpb.EntryConfChange {
+		_, roster, err := rosterChange(entry)
+		charter := charterOf(a.writer.Point)
+		charter.Roster = roster
+		a.writer.Note, a.changes = encode(charter), append(a.changes, entry)
+		return err
+	}
+	var b Batch
+	if err := b.UnmarshalVTUnsafe(entry.GetData()); err != nil {
+		return err
+	}
+	if len(b.Machines) != len(b.Commands) {
+		return fmt.Errorf("it has %d commands for %d machines", len(b.Commands), len(b.Machines))
+	}
+	var outcomes []outcome
+	if a.nextID.Load()-b.Id < 1<<32 { // this node numbered it, most likely
+		outcomes = make([]outcome, len(b.Commands))
+		a.outcomes[b.Id] = outcomes
+	}
+	for i, command := range b.Commands {
+		a.machine = rsm.Machine(b.Machines[i])
+		apply := a.config.Machines[a.machine]
+		if apply == nil {
+			return fmt.Errorf("this program has no state machine %q: run a newer Lockvault", a.machine)
+		}
+		result, err := apply(a.writer, &a.at, command[:len(command):len(command)])
+		if outcomes != nil {
+			outcomes[i] = outcome{result, err}
+		}
+	}
+	return nil
+}
+
+// announce tells watchers and waiters of a change that can now be seen.
+func (c *Cell) announce(events []event) {
+	close(*c.advanced.Swap(new(make(chan struct{}))))
+	if len(events) == 0 {
+		return
+	}
+	c.mu.Lock()
+	watchers := c.watchers
+	c.mu.Unlock()
+	for _, e := range events {
+		for _, see := range watchers[e.machine] {
+			see(e.data)
+		}
+	}
+}
+
+// finish runs under the replica's lock.
+func (a *applier) finish() {
+	for id, outcomes := range a.outcomes {
+		if p := a.proposals[id]; p != nil {
+			delete(a.proposals, id)
+			p.done <- outcomes
+		}
+	}
+	for _, entry := range a.changes {
+		if entry.GetIndex() > a.rosterIndex { // or else a snapshot has overtaken it
+			change, roster, _ := rosterChange(entry) // applyEntry has decoded it once
+			a.raft.ApplyConfChange(change)
+			a.roster, a.rosterIndex = roster, entry.GetIndex()
+		}
+	}
+	a.reachTerm(a.at.Term)
+	a.trimTail(a.at.Index, a.bytes)
+}
+
+func (r *replica) reachTerm(term uint64) {
+	if term <= r.appliedTerm {
+		return
+	}
+	r.appliedTerm = term
+	r.resend(false)
+	if r.leading() && term == r.term {
+		r.setReign(term)
+		r.tend()
+	}
+}
+
+// tail accounts for the applied entries that are still in memory.
+type tail struct {
+	steps []tailStep // oldest first
+	bytes int
+}
+
+type tailStep struct {
+	end   uint64
+	bytes int
+}
+
+// trimTail drops old entries from memory, a step of a quarter of the tail at a time.
+func (r *replica) trimTail(applied uint64, bytes int) {
+	t, keep := &r.tail, r.config.tailBytes
+	t.bytes += bytes
+	if n := len(t.steps); n > 0 && t.steps[n-1].bytes < keep/4 {
+		t.steps[n-1] = tailStep{applied, t.steps[n-1].bytes + bytes}
+		return
+	}
+	t.steps = append(t.steps, tailStep{applied, bytes})
+	needed := applied
+	if r.leading() {
+		for _, p := range r.progress() {
+			needed = min(needed, max(p.Match, p.PendingSnapshot))
+		}
+	}
+	for len(t.steps) > 1 && t.bytes > keep && (t.steps[0].end <= needed || t.bytes > lagTails*keep) {
+		_ = r.disk.Compact(t.steps[0].end) // it fails only if a snapshot has dropped them already
+		t.bytes, t.steps = t.bytes-t.steps[0].bytes, t.steps[1:]
+	}
+}

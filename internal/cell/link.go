@@ -1,0 +1,207 @@
+package cell
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	exchangeTimeout = 10 * time.Second
+	// maxReplyDelay bounds how long a reply waits for the disk, so that a slow one is not
+	// taken for a dead node.
+	maxReplyDelay = 200 * time.Millisecond
+	// maxStartDelay is how long a message waits for a replica that is about to start.
+	maxStartDelay = 250 * time.Millisecond
+	// An outbox drops what is past these. Raft and the proposers send it again.
+	maxOutboxMessages = 4096
+	maxOutboxBytes    = 10 << 20
+)
+
+// link is the way to one other node. One call is in flight on it, which keeps appends in
+// order and batches them, and a follower's acknowledgement rides in the reply.
+// The replica's lock guards it.
+type link struct {
+	node    vault.NodeID
+	outbox  *Envelope
+	bytes   int
+	calling bool
+	held    chan struct{} // set while a call from the node waits for its reply
+
+	raftID      uint64    // the last one heard from it
+	silentSince time.Time // when a heartbeat first went unanswered
+	refused     bool      // the last call never reached it
+	sending     bool      // a snapshot is on its way
+}
+
+func (r *replica) linkTo(node vault.NodeID) *link {
+	l := r.links[node]
+	if l == nil {
+		l = &link{node: node}
+		r.links[node] = l
+	}
+	return l
+}
+
+func (l *link) heardFrom(id uint64) { l.raftID, l.silentSince, l.refused = id, time.Time{}, false }
+
+func (l *link) open() *Envelope {
+	if l.outbox == nil {
+		l.outbox = new(Envelope)
+	}
+	return l.outbox
+}
+
+// reserve makes room in the outbox, if there is any.
+func (l *link) reserve(bytes int) bool {
+	out := l.open()
+	if l.bytes+bytes > maxOutboxBytes || len(out.Messages)+len(out.Proposals) >= maxOutboxMessages {
+		return false
+	}
+	l.bytes += bytes
+	return true
+}
+
+func (l *link) post(m *Message) {
+	if !l.reserve(m.SizeVT()) {
+		return
+	}
+	if n := len(l.outbox.Messages); n == 0 || !l.outbox.Messages[n-1].absorb(m) {
+		l.outbox.Messages = append(l.outbox.Messages, m)
+	}
+	if m.kind() == raftpb.MsgAppResp && l.held != nil {
+		nudge(l.held)
+	}
+}
+
+// absorb merges into m an append that continues it.
+func (m *Message) absorb(next *Message) bool {
+	if m.kind() != raftpb.MsgApp || next.Type != m.Type || next.To != m.To || next.Term != m.Term ||
+		next.Index != m.Index+uint64(len(m.Entries)) {
+		return false
+	}
+	m.Entries, m.Commit = append(m.Entries, next.Entries...), next.Commit
+	return true
+}
+
+func (r *replica) send(m *raftpb.Message) {
+	l := r.linkTo(nodeOf(m.GetTo()))
+	out := fromRaft(m)
+	switch kind := m.GetType(); {
+	case kind == raftpb.MsgSnap:
+		r.sendSnapshot(l, m.GetTo())
+		return
+	case kind == raftpb.MsgHeartbeat && !r.beating && !r.roster.votes(out.To):
+		return // it confirms a read, in which a learner has no say
+	case kind == raftpb.MsgHeartbeat:
+		acknowledged := r.disk.position(out.Commit)
+		if p, ok := r.beatProgress[out.To]; ok && r.beating {
+			acknowledged = r.disk.position(p.Match)
+		}
+		out.Index, out.LogTerm = acknowledged.Index, acknowledged.Term
+		if l.silentSince.IsZero() {
+			l.silentSince = time.Now()
+		}
+	}
+	l.post(out)
+}
+
+func (r *replica) take(l *link) *Envelope {
+	out := l.open()
+	out.Lineage, out.From = r.lineage, r.id
+	l.outbox, l.bytes = nil, 0
+	return out
+}
+
+// flushLinks starts a call wherever there is something to say. News of a commit waits
+// for a round that is about to start, and then shares its call.
+func (r *replica) flushLinks() {
+	for _, l := range r.links {
+		if l.outbox != nil && !l.calling && l.held == nil && (!r.roundTimerSet || l.urgent()) {
+			l.calling = true
+			go r.call(l, r.take(l))
+		}
+	}
+}
+
+func (l *link) urgent() bool {
+	messages := l.outbox.Messages
+	return len(messages) != 1 || messages[0].kind() != raftpb.MsgApp || len(messages[0].Entries) > 0
+}
+
+func (r *replica) call(l *link, out *Envelope) {
+	ctx, cancel := context.WithTimeout(r.life, exchangeTimeout)
+	defer cancel()
+	reply, err := exchangeMethod.Call(ctx, r.config.Peers.Node(l.node), out)
+	r.do(func() {
+		l.calling = false
+		if err == nil && nodeOf(reply.From) == l.node {
+			r.receive(reply)
+			return
+		}
+		l.outbox, l.bytes, l.refused = nil, 0, vault.KindOf(err) == vault.Unavailable
+		for _, id := range r.roster.all() {
+			if nodeOf(id) == l.node {
+				r.raft.ReportUnreachable(id)
+			}
+		}
+	})
+}
+
+func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Envelope) (*Envelope, error) {
+	if err := c.admit(from, in.From); err != nil {
+		return nil, err
+	}
+	r := c.running()
+	if r == nil {
+		nudge(c.news)
+		if await(ctx, c.started, maxStartDelay); c.running() == nil {
+			return nil, errStopped
+		}
+		r = c.replica
+	}
+	var l *link
+	var held chan struct{}
+	answers, appends := in.fromLeader()
+	ok := r.do(func() {
+		if l = r.linkTo(from.Node); answers && l.held == nil {
+			held = make(chan struct{}, 1)
+			l.held = held
+		}
+		r.receive(in)
+	})
+	reply := &Envelope{Lineage: r.lineage, From: r.id}
+	if held != nil {
+		if appends {
+			await(ctx, held, maxReplyDelay)
+		}
+		ok = r.do(func() { l.held, reply = nil, r.take(l) })
+	}
+	if !ok {
+		return nil, errStopped
+	}
+	return reply, nil
+}
+
+// fromLeader reports whether the envelope calls for an answer, and whether that has to
+// wait for the disk.
+func (e *Envelope) fromLeader() (answers, appends bool) {
+	for _, m := range e.Messages {
+		appends = appends || m.kind() == raftpb.MsgApp
+		answers = answers || appends || m.kind() == raftpb.MsgHeartbeat
+	}
+	return answers, appends
+}
+
+func await(ctx context.Context, event <-chan struct{}, longest time.Duration) {
+	timer := time.NewTimer(longest)
+	defer timer.Stop()
+	select {
+	case <-event:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}

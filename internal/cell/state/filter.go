@@ -1,0 +1,62 @@
+package state
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+)
+
+const (
+	firstFilterWords = 1 << 11
+	filterGrowth     = 8
+	keysPerWord      = 3
+)
+
+// filter is a Bloom filter over the keys on disk, so that looking up a new key
+// costs no disk read. It only gains keys. One goroutine adds while any may ask.
+type filter struct {
+	seed   maphash.Seed
+	levels atomic.Pointer[[][]atomic.Uint64]
+	room   int // keys that the last level still takes
+}
+
+func newFilter() *filter {
+	f := &filter{seed: maphash.MakeSeed()}
+	f.levels.Store(new([][]atomic.Uint64))
+	return f
+}
+
+// probe returns the hash that picks a key's word, and its five bits there.
+func (f *filter) probe(key []byte) (word, bits uint64) {
+	h := maphash.Bytes(f.seed, key)
+	return h >> 30, 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
+}
+
+func (f *filter) mayHold(key []byte) bool {
+	word, bits := f.probe(key)
+	for _, level := range *f.levels.Load() {
+		if level[word&uint64(len(level)-1)].Load()&bits == bits {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *filter) add(key []byte) {
+	if f.mayHold(key) {
+		return
+	}
+	levels := *f.levels.Load()
+	if f.room == 0 {
+		words := firstFilterWords
+		if len(levels) > 0 {
+			words = filterGrowth * len(levels[len(levels)-1])
+		}
+		grown := append(levels[:len(levels):len(levels)], make([]atomic.Uint64, words))
+		f.levels.Store(&grown)
+		levels, f.room = grown, words*keysPerWord
+	}
+	f.room--
+	word, bits := f.probe(key)
+	last := levels[len(levels)-1]
+	last[word&uint64(len(last)-1)].Or(bits)
+}

@@ -1,0 +1,57 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Stage is a whole new state, built beside the present one in the other half of the
+// key space. A store has one at a time: making another abandons the last.
+type Stage struct {
+	store  *Store
+	half   byte
+	filter *filter
+}
+
+// Stage starts an empty state.
+func (s *Store) Stage() (*Stage, error) {
+	half := otherHalf(s.current.Load().base.half)
+	if err := s.db.DeleteRange([]byte{half}, []byte{half + 1}, pebble.NoSync); err != nil {
+		return nil, fmt.Errorf("clear room for a snapshot: %w", err)
+	}
+	return &Stage{store: s, half: half, filter: newFilter()}, nil
+}
+
+// Put adds keys, and as many values.
+func (st *Stage) Put(keys, values [][]byte) error {
+	batch := st.store.db.NewBatch()
+	for i, key := range keys {
+		st.filter.add(key)
+		if err := batch.Set(diskKey(st.half, key), values[i], nil); err != nil {
+			return fmt.Errorf("store a snapshot: %w", err)
+		}
+	}
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+}
+
+// Install durably replaces the state with the stage. Versions in use stay as they were.
+func (st *Stage) Install(at Point) error {
+	s, old := st.store, otherHalf(st.half)
+	if !s.lockDisk() {
+		return s.Err()
+	}
+	batch := s.db.NewBatch()
+	if err := errors.Join(batch.DeleteRange([]byte{old}, []byte{old + 1}, nil), s.save(batch, st.half, at)); err != nil {
+		s.fail(err)
+		return s.Err()
+	}
+	s.recent, s.recentBytes, s.logBytes = newOverlay(), 0, 0
+	s.rebase(st.half, st.filter, func(v *Version) { v.Point, v.recent = at, newOverlay() })
+	s.durable.Store(at.Index)
+	<-s.disk
+	return nil
+}
+
+func otherHalf(half byte) byte { return firstHalf + secondHalf - half }

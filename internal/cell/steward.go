@@ -1,0 +1,86 @@
+package cell
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// deadAfter is how long a member leaves heartbeats unanswered before it is replaced.
+	deadAfter = 1500 * time.Millisecond
+	// maxLagEntries is how far behind a member may be and still count as current.
+	maxLagEntries = 2048
+)
+
+// steward is a leader's work on the roster, during one term.
+type steward struct {
+	changeIndex uint64 // of the last change that it proposed
+}
+
+func (r *replica) healthOf(id uint64, p tracker.Progress) health {
+	if id == r.id {
+		return current
+	}
+	l := r.linkTo(nodeOf(id))
+	switch {
+	case l.raftID != 0 && l.raftID != id, !l.silentSince.IsZero() && r.lastBeat.Sub(l.silentSince) > deadAfter:
+		return dead
+	case p.State != tracker.StateReplicate || p.Match+maxLagEntries < r.commit:
+		return lagging
+	}
+	return current
+}
+
+// welcome notes the Raft ID of a node that polls, which is how a new one asks for a seat.
+func (r *replica) welcome(asker *Standing) {
+	if asker.Charter != nil && asker.Charter.Lineage != r.lineage {
+		return
+	}
+	r.linkTo(nodeOf(asker.RaftId)).raftID = asker.RaftId
+	if r.leading() {
+		r.tend()
+	}
+}
+
+// tend proposes the next change to the roster, if one is due and none is under way.
+func (r *replica) tend() {
+	status := r.raft.BasicStatus()
+	if r.appliedTerm != status.GetTerm() || status.Lead != r.id || status.Applied < r.changeIndex || status.LeadTransferee != 0 {
+		return
+	}
+	plan := planner{
+		self: r.id, voters: r.config.Voters, nodes: r.config.Peers.Members(),
+		health: map[uint64]health{}, latest: map[vault.NodeID]uint64{},
+	}
+	progress := r.progress()
+	for id, p := range progress {
+		plan.health[id] = r.healthOf(id, p)
+	}
+	for node, l := range r.links {
+		plan.latest[node] = l.raftID
+	}
+	id, seat := plan.next(r.roster)
+	switch id {
+	case 0:
+	case r.id:
+		for _, heir := range r.roster.Voters {
+			if heir != r.id && plan.health[heir] == current && plan.node(heir) != nil {
+				r.raft.TransferLeader(heir)
+				return
+			}
+		}
+	default:
+		kinds := [...]raftpb.ConfChangeType{
+			outside: raftpb.ConfChangeRemoveNode, learner: raftpb.ConfChangeAddLearnerNode, voter: raftpb.ConfChangeAddNode,
+		}
+		change := &raftpb.ConfChange{Type: kinds[seat].Enum(), NodeId: &id, Context: encode(r.roster.with(id, seat))}
+		if r.raft.ProposeConfChange(change) == nil {
+			r.changeIndex = r.lastIndex + 1
+			r.config.Logger.Info("changing the cell's members", "member", nodeOf(id), "change", kinds[seat])
+		}
+	}
+}

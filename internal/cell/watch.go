@@ -1,0 +1,170 @@
+package cell
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Ticks are fast only while something waits. Silence is counted in ticks, not in time, so
+// a node that gets no CPU does not blame its leader.
+const (
+	busyTick = 100 * time.Millisecond
+	idleTick = 2 * time.Second
+	// idleSilence is how long a follower that needs nothing goes without its leader.
+	idleSilence = 5 * time.Second
+
+	// A follower that needs its leader asks after it at doubtTicks of silence, and gives
+	// up on it at giveUpTicks, or at once if its calls are then refused.
+	doubtTicks  = 2
+	giveUpTicks = 9
+	// quorumTicks is how long a leader goes without a majority before it steps down.
+	quorumTicks = 20
+	// The pause between campaigns grows up to maxCampaignTicks, for slow disks.
+	maxCampaignTicks = 20
+	// lostTicks without a leader start a poll.
+	lostTicks = 10
+)
+
+// watch notices a missing leader, and paces a present one's heartbeats.
+type watch struct {
+	tickTimer *time.Timer
+	ticking   bool // the timer is set for busyTick
+
+	lastHeard   time.Time
+	silentTicks int
+	doubted     bool // another node misses the leader
+
+	campaigns     int
+	campaignTicks int // until the next
+
+	lastBeat     time.Time
+	beating      bool // the next heartbeats are for everyone
+	beatProgress map[uint64]tracker.Progress
+}
+
+// begin starts the timers. With no leader about, a voter with the best log stands at once.
+func (r *replica) begin(leader uint64) {
+	r.do(func() {
+		r.lastHeard, r.campaignTicks = time.Now(), 2
+		if leader != 0 {
+			r.linkTo(nodeOf(leader)).open().Doubt = true
+		} else if voters := r.roster.GetVoters(); len(voters) > 0 && voters[0] == r.id {
+			r.campaign()
+		}
+	})
+}
+
+func (r *replica) heardLeader() {
+	r.lastHeard, r.silentTicks, r.doubted = time.Now(), 0, false
+	r.campaigns, r.campaignTicks = 0, 0
+}
+
+// schedule speeds the ticks up when something starts to wait.
+func (r *replica) schedule() {
+	if !r.ticking && r.waits() {
+		r.ticking = true
+		r.tickTimer.Reset(busyTick*4/5 + rand.N(busyTick*2/5)) // jitter keeps candidates apart
+	}
+}
+
+func (r *replica) waits() bool {
+	return r.lead == 0 || r.doubted || r.silentTicks > 0 || len(r.proposals)+len(r.reads) > 0 || r.leading() && r.commit < r.lastIndex
+}
+
+func (r *replica) tick() {
+	r.ticking = false
+	r.tickTimer.Reset(idleTick)
+	r.resend(true)
+	switch {
+	case r.leading():
+		r.tickLeader()
+	case r.waits() || time.Since(r.lastHeard) > idleSilence:
+		r.tickFollower()
+	}
+}
+
+func (r *replica) tickLeader() {
+	r.beatProgress = r.progress()
+	behind, answering := false, 0
+	for id, p := range r.beatProgress {
+		alive := r.healthOf(id, p) != dead
+		behind = behind || alive && (p.Match < r.lastIndex || p.State != tracker.StateReplicate)
+		if alive && !p.IsLearner {
+			answering++
+		}
+	}
+	needed := r.doubted || r.commit < r.lastIndex || len(r.reads) > 0
+	r.doubted = behind || answering < r.roster.quorum()
+	if needed || r.doubted || time.Since(r.lastBeat) > idleTick*3/4 {
+		r.lastBeat, r.beating = time.Now(), true
+		r.raft.Tick()
+		r.tend()
+	}
+}
+
+func (r *replica) tickFollower() {
+	r.silentTicks++
+	if r.lead != 0 {
+		if r.silentTicks < giveUpTicks && (r.silentTicks <= doubtTicks || !r.linkTo(nodeOf(r.lead)).refused) {
+			r.askAfterLeader()
+			return
+		}
+		_ = r.raft.ForgetLeader() // it cannot fail on a follower
+	}
+	if r.silentTicks%lostTicks == 0 {
+		nudge(r.lost)
+	}
+	if r.campaignTicks--; r.campaignTicks <= 0 {
+		r.campaign()
+	}
+}
+
+// askAfterLeader also tells the voters, so that they give up on it at about the same time.
+func (r *replica) askAfterLeader() {
+	if r.silentTicks < doubtTicks && !r.doubted {
+		return
+	}
+	r.linkTo(nodeOf(r.lead)).open().Doubt = true
+	if r.silentTicks != doubtTicks {
+		return
+	}
+	for _, id := range r.roster.GetVoters() {
+		if id != r.id {
+			r.linkTo(nodeOf(id)).open().Doubt = true
+		}
+	}
+}
+
+func (r *replica) shareDoubt() {
+	r.doubted = true
+	if r.leading() && time.Since(r.lastBeat) > busyTick/2 {
+		r.tickLeader()
+	}
+}
+
+func (r *replica) campaign() {
+	r.campaigns++
+	r.campaignTicks = 1 + rand.N(min(r.campaigns+1, maxCampaignTicks))
+	if r.role == raft.StateCandidate && r.campaigns%giveUpTicks != 0 && r.appends.busy() {
+		return // its own vote is not on disk yet, so the others' may not be either
+	}
+	if r.floor == nil && r.roster.votes(r.id) {
+		_ = r.raft.Campaign() // it cannot fail on a follower or a candidate
+	}
+}
+
+// screenCandidate reports whether Raft may consider a request for a vote (R16).
+func (r *replica) screenCandidate(m *Message) bool {
+	if (&Position{Term: m.LogTerm, Index: m.Index}).compare(r.floor) < 0 {
+		return false
+	}
+	if m.kind() == raftpb.MsgVote && m.Term > r.term {
+		r.campaignTicks = max(r.campaignTicks, doubtTicks+r.campaigns) // leave it time to win
+	}
+	r.shareDoubt()
+	return true
+}
