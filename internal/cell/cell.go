@@ -23,8 +23,9 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// DefaultVoters is how many of a cell's nodes vote unless Config says otherwise.
-const DefaultVoters = 5
+// maxVoters of a cell's nodes vote. With seven, a whole cell restarts safely with two
+// nodes dead and a third rolled back (R16).
+const maxVoters = 7
 
 var (
 	exchangeMethod = wire.NewMethod[Envelope, Envelope]("cell.Exchange", vault.RoleNode)
@@ -43,9 +44,6 @@ type Config struct {
 	Logger   *slog.Logger
 	Machines map[rsm.Machine]rsm.Apply
 
-	// Voters is how many nodes vote; zero means DefaultVoters. A whole cell restarts
-	// with one of five voters dead, or two of seven.
-	Voters int
 	// MayFound, if set, is asked before an empty cell is founded, which happens only
 	// when every member says that it has no history. After an error it is asked again.
 	MayFound func(ctx context.Context) error
@@ -105,7 +103,6 @@ type reign struct {
 // aside, and the node then rejoins as a new one.
 func Open(config Config) (*Cell, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.Voters = cmp.Or(config.Voters, DefaultVoters)
 	config.tailBytes = cmp.Or(config.tailBytes, defaultTailBytes)
 	c := &Cell{
 		config: config, self: config.Peers.Self(), waiting: "it is starting",
@@ -209,6 +206,14 @@ func (c *Cell) WaitApplied(ctx context.Context, index uint64) error {
 func (c *Cell) Leader() (vault.NodeID, uint64) {
 	l := c.leader.Load()
 	return l.node, l.term
+}
+
+// Voters implements rsm.Log.
+func (c *Cell) Voters() (nodes []vault.NodeID) {
+	for _, id := range charterOf(c.disk.state.Point()).GetRoster().GetVoters() {
+		nodes = append(nodes, nodeOf(id))
+	}
+	return nodes
 }
 
 // Lead implements rsm.Log. Run waits for running jobs before it returns.

@@ -43,7 +43,6 @@ const (
 // planner picks a leader's next change to the roster. It does no I/O.
 type planner struct {
 	self   uint64
-	voters int
 	nodes  []*site.Node
 	health map[uint64]health
 	// latest holds the Raft ID that each node was last heard to use.
@@ -67,8 +66,8 @@ func (p *planner) next(roster *Roster) (uint64, seat) {
 		}
 	}
 	worst, best := p.worstVoter(roster), p.bestLearner(roster)
-	surplus := len(roster.Voters) > p.voters
-	if !surplus && best != 0 && (len(roster.Voters) < p.voters || p.improves(roster, best, worst)) {
+	surplus := len(roster.Voters) > maxVoters
+	if !surplus && best != 0 && (len(roster.Voters) < maxVoters || p.improves(roster, best, worst)) {
 		return best, voter
 	}
 	if (surplus || p.node(worst) == nil) && p.viable(roster.with(worst, learner)) {

@@ -75,13 +75,13 @@ func (c *Cell) found(answers []*Standing) (why string, err error) {
 			return fmt.Sprint("the cell is empty and may not be founded: ", refusal), nil
 		}
 	}
-	plan := planner{self: c.disk.id, voters: c.config.Voters, nodes: c.config.Peers.Members(), health: map[uint64]health{}}
+	plan := planner{self: c.disk.id, nodes: c.config.Peers.Members(), health: map[uint64]health{}}
 	roster := &Roster{Voters: []uint64{c.disk.id}}
 	for _, a := range answers[1:] {
 		roster.Learners = append(roster.Learners, a.RaftId)
 		plan.health[a.RaftId] = current
 	}
-	for id := plan.bestLearner(roster); id != 0 && len(roster.Voters) < plan.voters; id = plan.bestLearner(roster) {
+	for id := plan.bestLearner(roster); id != 0 && len(roster.Voters) < maxVoters; id = plan.bestLearner(roster) {
 		roster = roster.with(id, voter)
 	}
 	c.config.Logger.Info("founding the cell", "nodes", len(answers), "voters", len(roster.Voters))

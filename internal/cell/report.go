@@ -50,7 +50,7 @@ func (r *replica) report(report *api.NodeReport) {
 		}
 	}
 	report.Cell.LiveVoters = uint32(live)
-	if want := min(r.config.Voters, len(r.config.Peers.Members())); live < want {
+	if want := min(maxVoters, len(r.config.Peers.Members())); live < want {
 		problem("Its cell has %d live voters, and should have %d.", live, want)
 	}
 }

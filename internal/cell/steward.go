@@ -53,7 +53,7 @@ func (r *replica) tend() {
 		return
 	}
 	plan := planner{
-		self: r.id, voters: r.config.Voters, nodes: r.config.Peers.Members(),
+		self: r.id, nodes: r.config.Peers.Members(),
 		health: map[uint64]health{}, latest: map[vault.NodeID]uint64{},
 	}
 	progress := r.progress()
