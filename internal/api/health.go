@@ -1,6 +1,7 @@
 package api
 
 import (
+	"iter"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/vault"
@@ -16,6 +17,21 @@ func (c *CellStatus) Age(arrived time.Time) {
 	for _, node := range c.Nodes {
 		if node.Report != nil {
 			node.Report.Clock += waited
+		}
+	}
+}
+
+// Reports yields the report of every node that answered.
+func (r *StatusReply) Reports() iter.Seq[*NodeReport] {
+	return func(yield func(*NodeReport) bool) {
+		for _, site := range r.GetSites() {
+			for _, cell := range site.Cells {
+				for _, node := range cell.Nodes {
+					if node.Report != nil && !yield(node.Report) {
+						return
+					}
+				}
+			}
 		}
 	}
 }

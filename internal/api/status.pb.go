@@ -44,6 +44,7 @@ type NodeReport struct {
 	Problems []string `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Only from a cell's leader.
 	Cell          *CellReport `protobuf:"bytes,16,opt,name=cell,proto3" json:"cell,omitempty"`
+	MapVersion    uint64      `protobuf:"varint,30,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +189,13 @@ func (x *NodeReport) GetCell() *CellReport {
 		return x.Cell
 	}
 	return nil
+}
+
+func (x *NodeReport) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 // CellReport is a leader's account of its cell.
@@ -365,7 +373,7 @@ var File_internal_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/api/status.proto\x12\rlockvault.api\"\x8b\x04\n" +
+	"\x19internal/api/status.proto\x12\rlockvault.api\"\xac\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -386,7 +394,9 @@ const file_internal_api_status_proto_rawDesc = "" +
 	"\tcpu_nanos\x18\r \x01(\x03R\bcpuNanos\x12!\n" +
 	"\fmemory_bytes\x18\x0e \x01(\x04R\vmemoryBytes\x12\x1a\n" +
 	"\bproblems\x18\x0f \x03(\tR\bproblems\x12-\n" +
-	"\x04cell\x18\x10 \x01(\v2\x19.lockvault.api.CellReportR\x04cell\"\xb5\x04\n" +
+	"\x04cell\x18\x10 \x01(\v2\x19.lockvault.api.CellReportR\x04cell\x12\x1f\n" +
+	"\vmap_version\x18\x1e \x01(\x04R\n" +
+	"mapVersion\"\xb5\x04\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -17,7 +17,8 @@ const (
 	// dateStep is how often the cluster's date moves. Each move is a new map for every client.
 	dateStep = 24 * time.Hour
 	// dateCatchUp is how many steps it may move at once, to make up for downtime.
-	dateCatchUp = 2
+	dateCatchUp    = 2
+	spreadPatience = 10 * time.Second
 	// maxRevoked bounds the map, which must fit in one command of the log.
 	maxRevoked = 20_000
 	// revocationMargin covers a renewal by a node that had not yet heard of the revocation.
@@ -61,9 +62,11 @@ func (s *Service) revoke(ctx context.Context, from *vault.Identity, request *api
 		}
 		record.Revoked, record.PublicKey = true, nil
 	}
-	if _, err = s.config.UpdateMap(ctx, func(m *site.Map) error { return addRevocations(m, records) }); err != nil {
+	changed, err := s.config.UpdateMap(ctx, func(m *site.Map) error { return addRevocations(m, records) })
+	if err != nil {
 		return nil, err
 	}
+	s.awaitSpread(ctx, changed.Version)
 	for batch := range slices.Chunk(records, api.MaxCredentialBatch) {
 		if err == nil {
 			err = s.log(ctx, batch...)
@@ -76,6 +79,20 @@ func (s *Service) revoke(ctx context.Context, from *vault.Identity, request *api
 		return nil, vault.Errorf(vault.Unknown, "the revocation is in force, and not yet recorded: %v", err)
 	}
 	return &api.CredentialList{Credentials: records}, nil
+}
+
+// awaitSpread gives every node that answers time to take up a map. The rest do so as they catch up.
+func (s *Service) awaitSpread(ctx context.Context, version uint64) {
+	self := s.config.Peers.Node(s.config.Peers.Self().NodeID())
+	_ = retry.For(ctx, spreadPatience, func() error {
+		reply, _ := api.Status.Call(ctx, self, &api.StatusRequest{Quick: true})
+		for report := range reply.Reports() {
+			if report.CaughtUp && report.MapVersion < version {
+				return vault.Busy
+			}
+		}
+		return nil
+	})
 }
 
 // matching asks both sites, since a site that was replaced has no older records.

@@ -38,14 +38,8 @@ func clockSlack(maxSkew time.Duration) time.Duration {
 // medianClock counts this machine's clock too, which settles it when the sites disagree.
 func medianClock(reply *api.StatusReply, now time.Time) int64 {
 	clocks := []int64{now.UnixMilli()}
-	for _, site := range reply.Sites {
-		for _, cell := range site.Cells {
-			for _, node := range cell.Nodes {
-				if node.Report != nil {
-					clocks = append(clocks, node.Report.Clock)
-				}
-			}
-		}
+	for report := range reply.Reports() {
+		clocks = append(clocks, report.Clock)
 	}
 	slices.Sort(clocks)
 	return clocks[len(clocks)/2]

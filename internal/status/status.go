@@ -66,7 +66,7 @@ func New(config Config) (*Service, error) {
 
 // Node returns this node's own report.
 func (s *Service) Node(ctx context.Context, request *api.StatusRequest) *api.NodeReport {
-	report := &api.NodeReport{Node: s.config.Peers.Self().Id}
+	report := &api.NodeReport{Node: s.config.Peers.Self().Id, MapVersion: s.config.Peers.Map().Version}
 	if usage, err := s.config.FS.GetDiskUsage(s.config.Dir); err == nil {
 		report.FreeBytes = usage.AvailBytes
 	}
