@@ -23,10 +23,6 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// maxVoters of a cell's nodes vote. With seven, a whole cell restarts safely with two
-// nodes dead and a third rolled back (R16).
-const maxVoters = 7
-
 var (
 	exchangeMethod = wire.NewMethod[Envelope, Envelope]("cell.Exchange", vault.RoleNode)
 	pollMethod     = wire.NewMethod[Standing, Standing]("cell.Poll", vault.RoleNode)

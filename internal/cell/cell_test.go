@@ -44,7 +44,7 @@ func (c *cluster) requireStalled() {
 func TestCellsOfEverySizeSurvivePowerLoss(t *testing.T) {
 	for _, nodes := range []int{1, 2, 3, 6, 8} {
 		scenario(t, nodes, nil, func(t *testing.T, c *cluster) {
-			require.Len(t, c.voters(), min(nodes, maxVoters))
+			require.Len(t, c.voters(), min(nodes, vault.Voters))
 			c.crash(c.hosts...)
 			began := time.Now()
 			c.start(c.hosts...)
@@ -86,7 +86,7 @@ func TestDeadVotersAreReplaced(t *testing.T) {
 	scenario(t, 10, nil, func(t *testing.T, c *cluster) {
 		c.crash(c.voters()[:3]...)
 		began := time.Now()
-		c.until("seven vote again", func() bool { return len(c.voters()) == maxVoters })
+		c.until("seven vote again", func() bool { return len(c.voters()) == vault.Voters })
 		require.Less(t, time.Since(began), 12*time.Second)
 		c.settle()
 		time.Sleep(time.Second)
@@ -179,7 +179,7 @@ func TestR16_OldAndEmptyDisksRejoinARunningCell(t *testing.T) {
 			c.until("it has caught up", func() bool { return isClosed(h.cell().CaughtUp()) })
 			c.requireHolds(h.cell(), c.ackedSoFar())
 			c.verify()
-			require.Len(t, c.voters(), maxVoters)
+			require.Len(t, c.voters(), vault.Voters)
 		}
 	})
 }

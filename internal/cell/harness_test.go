@@ -63,6 +63,7 @@ type process struct {
 	routes  map[string]wire.Route
 	stop    context.CancelFunc
 	ended   chan error
+	open    sync.RWMutex // keeps Close from a reader, which would never return
 }
 
 func newCluster(t testing.TB, nodes int, tune func(*Config)) *cluster {
@@ -117,7 +118,15 @@ func (c *cluster) crash(hosts ...*host) {
 	for _, p := range dead {
 		p.stop()
 		require.NoError(c.t, <-p.ended)
+		p.open.Lock()
 		require.NoError(c.t, p.cell.Close())
+	}
+}
+
+func (p *process) whileOpen(read func()) {
+	if p.open.TryRLock() {
+		defer p.open.RUnlock()
+		read()
 	}
 }
 
@@ -224,8 +233,8 @@ func (c *cluster) settle() {
 	c.until("the cell is healthy", func() bool {
 		leaders := c.where((*api.NodeReport).GetLeader)
 		return len(leaders) == 1 && int(leaders[0].report().GetCell().GetLiveVoters()) == len(c.voters()) &&
-			len(c.voters()) <= maxVoters &&
-			len(c.where(func(r *api.NodeReport) bool { return !r.CaughtUp || len(r.Problems) > 0 && len(c.up()) >= maxVoters })) == 0
+			len(c.voters()) <= vault.Voters &&
+			len(c.where(func(r *api.NodeReport) bool { return !r.CaughtUp || len(r.Problems) > 0 && len(c.up()) >= vault.Voters })) == 0
 	})
 }
 

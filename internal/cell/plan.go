@@ -66,8 +66,8 @@ func (p *planner) next(roster *Roster) (uint64, seat) {
 		}
 	}
 	worst, best := p.worstVoter(roster), p.bestLearner(roster)
-	surplus := len(roster.Voters) > maxVoters
-	if !surplus && best != 0 && (len(roster.Voters) < maxVoters || p.improves(roster, best, worst)) {
+	surplus := len(roster.Voters) > vault.Voters
+	if !surplus && best != 0 && (len(roster.Voters) < vault.Voters || p.improves(roster, best, worst)) {
 		return best, voter
 	}
 	if (surplus || p.node(worst) == nil) && p.viable(roster.with(worst, learner)) {

@@ -81,7 +81,7 @@ func (c *Cell) found(answers []*Standing) (why string, err error) {
 		roster.Learners = append(roster.Learners, a.RaftId)
 		plan.health[a.RaftId] = current
 	}
-	for id := plan.bestLearner(roster); id != 0 && len(roster.Voters) < maxVoters; id = plan.bestLearner(roster) {
+	for id := plan.bestLearner(roster); id != 0 && len(roster.Voters) < vault.Voters; id = plan.bestLearner(roster) {
 		roster = roster.with(id, voter)
 	}
 	c.config.Logger.Info("founding the cell", "nodes", len(answers), "voters", len(roster.Voters))

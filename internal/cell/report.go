@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/vault"
 )
 
 // Report fills in this node's part in the cell. On the leader it also makes report.Cell,
@@ -50,7 +51,7 @@ func (r *replica) report(report *api.NodeReport) {
 		}
 	}
 	report.Cell.LiveVoters = uint32(live)
-	if want := min(maxVoters, len(r.config.Peers.Members())); live < want {
+	if want := min(vault.Voters, len(r.config.Peers.Members())); live < want {
 		problem("Its cell has %d live voters, and should have %d.", live, want)
 	}
 }

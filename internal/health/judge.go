@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// quorum is a majority of a cell's five voters.
-	quorum = 3
 	// A clock is named once it is off by the cluster's max-skew, within these bounds.
 	// Less than the first cannot be told from the delay of its report.
 	leastClockSlack = 2 * time.Second
@@ -80,7 +78,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			s.CellsWithoutLeader, s.FailuresTolerated = append(s.CellsWithoutLeader, id), -1
 			continue
 		}
-		s.addCell(lead)
+		s.addCell(lead, len(cell.Nodes))
 		s.Leaders = append(s.Leaders, leader)
 		cycles = append(cycles, lead.Cycle)
 	}
@@ -119,7 +117,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	s.MostMemoryBytes = max(s.MostMemoryBytes, r.MemoryBytes)
 }
 
-func (s *Site) addCell(c *api.CellReport) {
+func (s *Site) addCell(c *api.CellReport, nodes int) {
 	s.Backups += c.Backups
 	s.OpenUploads += c.OpenUploads
 	s.Packs += c.Packs
@@ -133,6 +131,7 @@ func (s *Site) addCell(c *api.CellReport) {
 	s.RemovedBackups += c.RemovedBackups
 	s.CleanupAge = max(s.CleanupAge, seconds(c.CycleAge))
 	s.OldestDeadByteAge = max(s.OldestDeadByteAge, seconds(c.OldestDeadByteAge))
+	quorum := min(nodes, vault.Voters)/2 + 1
 	tolerated := min(vault.ParityShards-int(c.WorstMissingShards), int(c.LiveVoters)-quorum)
 	if c.LostPacks > 0 {
 		tolerated = -1

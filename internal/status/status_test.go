@@ -26,7 +26,7 @@ func TestStatusNamesWhatIsWrong(t *testing.T) {
 		_, err := New(Config{Peers: node, Server: node, Clock: &clocks[i], FS: vfs.Default, Dir: dir, Report: func(r *api.NodeReport) {
 			r.CaughtUp, r.IndexLookups = true, 3
 			if i%8 == 0 {
-				r.Cell = &api.CellReport{Chunks: 100, LiveVoters: 5, WorstMissingShards: missing, DegradedPacks: uint64(missing)}
+				r.Cell = &api.CellReport{Chunks: 100, LiveVoters: vault.Voters, WorstMissingShards: missing, DegradedPacks: uint64(missing)}
 			}
 		}})
 		require.NoError(t, err)

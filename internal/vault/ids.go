@@ -47,6 +47,10 @@ const (
 	TotalShards  = DataShards + ParityShards
 )
 
+// Voters is how many of a cell's nodes vote, if it has that many. With seven, a whole
+// cell restarts safely with two nodes dead and a third rolled back (R16).
+const Voters = 7
+
 // BackupID names an upload and the backup that it becomes.
 //
 // Its bytes are the cell (2), the creation time in milliseconds with the home

@@ -82,7 +82,7 @@ func Open(config Config) (*Store, error) {
 	s.failed, s.setErr = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: config.FS, DisableWAL: true, CacheSize: cacheBytes, MemTableSize: memTableBytes,
-		FormatMajorVersion: pebble.FormatVirtualSSTables, DisableTableStats: true,
+		FormatMajorVersion: pebble.FormatTableFormatV6, DisableTableStats: true,
 		MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 64, Logger: pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { s.fail(err); time.Sleep(errorPause) },
