@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -129,6 +130,7 @@ func TestLocksHoldsAndErasure(t *testing.T) {
 		{"several holds can stand", holdsStand},
 		{"R15 an erasure gives a receipt", erasureGivesAReceipt},
 		{"a dying leader gives the client no error", changesOutliveLeaders},
+		{"the audit trail tells the story", auditTellsTheStory},
 		{"roles and limits", lockRolesAndLimits},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(c.in(t), folder) })
@@ -294,4 +296,32 @@ func lockRolesAndLimits(c *cluster, folder string) {
 	for _, unknown := range []string{"nonsense", strings.Repeat("0", 32), strings.Repeat("f", 32), "0123456789"} {
 		c.fails(4, "erase", unknown, "--yes")
 	}
+}
+
+func auditTellsTheStory(c *cluster, folder string) {
+	id := c.backup(folder, "audited", "--site", "east").ID
+	c.ok("hold", id, "--name", "case", "--reason", "a court order")
+	c.fails(3, "erase", id, "--yes")
+	earlier, file := c.ok("audit", "verify", "--json"), filepath.Join(c.t.TempDir(), "earlier.json")
+	c.restores(id, folder, "--site", "west")
+	c.ok("release", id, "--name", "case", "--reason", "closed")
+	c.ok("erase", id, "--yes")
+
+	for _, site := range bothSites {
+		var events []client.AuditEvent
+		eventually(c.t, "the whole trail at "+site, func() bool {
+			c.json(&events, "audit", "list", "--backup", id, "--site", site)
+			return len(events) >= 5
+		})
+		var story []string
+		for _, event := range events {
+			story = append(story, fmt.Sprint(event.Action, " ", event.Refused == ""))
+		}
+		require.Equal(c.t, []string{"hold true", "erase false", "restore true", "release true", "erase true"}, story)
+	}
+	writeFile(c.t, file, []byte(earlier))
+	c.ok("audit", "verify", "--since", file)
+	writeFile(c.t, file, []byte(strings.Replace(earlier, `"hash": "`, `"hash": "0`, 1)))
+	c.fails(1, "audit", "verify", "--since", file)
+	c.as(vault.Identity{Name: "operator", Roles: vault.RoleRestore}).fails(8, "audit", "list")
 }

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"encoding/json"
-	"io"
-	"iter"
+	"fmt"
 	"strings"
 	"time"
 
@@ -26,6 +24,8 @@ type listingJSON struct {
 	Incomplete   bool            `json:"incomplete"`
 	Damaged      bool            `json:"damaged"`
 	Holds        []holdJSON      `json:"holds"`
+
+	listing *client.Listing
 }
 
 type holdJSON struct {
@@ -49,7 +49,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 	out := &listingJSON{
 		ID: l.ID, Source: l.Source, State: "committed", LogicalBytes: l.LogicalBytes,
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: l.Created,
-		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Holds: []holdJSON{},
+		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Holds: []holdJSON{}, listing: l,
 	}
 	if l.Unconfirmed {
 		out.State = "unconfirmed"
@@ -78,56 +78,19 @@ A source's credential sees only its own.`,
 			if err != nil {
 				return err
 			}
-			write := writeListingTable
-			if a.json {
-				write = writeListingJSON
-			}
-			// Rows are written as they come, since there may be millions.
-			written := show.Buffered(a.stdout, func(w io.Writer) { err = write(w, c.List(command.Context(), source)) })
-			if err != nil {
-				return err
-			}
-			return written
+			return printRows(a, c.List(command.Context(), source), func(l *client.Listing) fmt.Stringer { return listingAsJSON(l) },
+				fmt.Sprintf(listingColumns, "ID", "CREATED", "SIZE", "LOCKED UNTIL", "SOURCE"), "No backups.")
 		},
 	}
 	command.Flags().StringVar(&source, "source", "", "list only the backups of the source with this `NAME`")
 	return command
 }
 
-func writeListingJSON(w io.Writer, listings iter.Seq2[*client.Listing, error]) error {
-	before, end := "[\n  ", "[]\n"
-	for listing, err := range listings {
-		if err != nil {
-			return err
-		}
-		row, err := json.Marshal(listingAsJSON(listing))
-		if err != nil {
-			return err
-		}
-		show.Printf(w, "%s%s", before, row)
-		before, end = ",\n  ", "\n]\n"
-	}
-	show.Printf(w, "%s", end)
-	return nil
-}
+const listingColumns = "%-32s  %-19s  %10s  %-19s  %s"
 
-func writeListingTable(w io.Writer, listings iter.Seq2[*client.Listing, error]) error {
-	const row = "%-32s  %-19s  %10s  %-19s  %s\n"
-	empty := true
-	for l, err := range listings {
-		if err != nil {
-			return err
-		}
-		if empty {
-			show.Printf(w, row, "ID", "CREATED", "SIZE", "LOCKED UNTIL", "SOURCE")
-			empty = false
-		}
-		show.Printf(w, row, l.ID, show.Time(l.Created), show.Bytes(l.LogicalBytes), show.Time(l.LockedUntil), show.Name(l.Source)+remarks(l))
-	}
-	if empty {
-		show.Printf(w, "No backups.\n")
-	}
-	return nil
+func (j *listingJSON) String() string {
+	l := j.listing
+	return fmt.Sprintf(listingColumns, l.ID, show.Time(l.Created), show.Bytes(l.LogicalBytes), show.Time(l.LockedUntil), show.Name(l.Source)+remarks(l))
 }
 
 // remarks says what is unusual about a backup.

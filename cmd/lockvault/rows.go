@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"iter"
 )
 
 // rows prints a result that may be too long for memory: a line for each row, or with --json an array.
@@ -45,4 +46,25 @@ func (r *rows) end(err error) error {
 		_, err = r.out.WriteString("[]\n")
 	}
 	return cmp.Or(err, r.out.Flush())
+}
+
+// printRows prints a row for each item. For people it puts header before them, or prints none if there are none.
+func printRows[Item any](a *app, items iter.Seq2[Item, error], row func(Item) fmt.Stringer, header, none string) error {
+	out, empty := a.rows(), true
+	for item, err := range items {
+		if err == nil && empty && !a.json {
+			_, err = fmt.Fprintln(out.out, header)
+		}
+		if err == nil {
+			empty, err = false, out.add(row(item))
+		}
+		if err != nil {
+			return out.end(err)
+		}
+	}
+	if empty && !a.json {
+		_, err := fmt.Fprintln(out.out, none)
+		return out.end(err)
+	}
+	return out.end(nil)
 }

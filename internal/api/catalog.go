@@ -21,3 +21,6 @@ var (
 
 // GetReceipt asks the backup's cell for the receipt of an earlier erasure.
 var GetReceipt = wire.NewMethod[ReceiptRequest, Receipt]("backup.receipt", vault.RoleCompliance|vault.RoleAuditor)
+
+// ReadTrail reads the audit trail.
+var ReadTrail = wire.NewMethod[TrailRequest, TrailReply]("audit.read", vault.RoleAuditor|vault.RoleCompliance)

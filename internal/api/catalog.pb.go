@@ -507,6 +507,122 @@ func (x *Signature) GetSignature() []byte {
 	return nil
 }
 
+// TrailRequest asks for a page of an audit trail, as the answering node's cell and site hold it.
+type TrailRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site that wrote it.
+	Origin uint32 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// How many entries to skip.
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrailRequest) Reset() {
+	*x = TrailRequest{}
+	mi := &file_internal_api_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrailRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrailRequest) ProtoMessage() {}
+
+func (x *TrailRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrailRequest.ProtoReflect.Descriptor instead.
+func (*TrailRequest) Descriptor() ([]byte, []int) {
+	return file_internal_api_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TrailRequest) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *TrailRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type TrailReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The whole trail's length, and its last entry's hash.
+	Length        uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrailReply) Reset() {
+	*x = TrailReply{}
+	mi := &file_internal_api_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrailReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrailReply) ProtoMessage() {}
+
+func (x *TrailReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrailReply.ProtoReflect.Descriptor instead.
+func (*TrailReply) Descriptor() ([]byte, []int) {
+	return file_internal_api_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TrailReply) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *TrailReply) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *TrailReply) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 var File_internal_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_api_catalog_proto_rawDesc = "" +
@@ -548,7 +664,15 @@ const file_internal_api_catalog_proto_rawDesc = "" +
 	"signatures\"K\n" +
 	"\tSignature\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignatureB-Z+github.com/lockvault/lockvault/internal/apib\x06proto3"
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
+	"\fTrailRequest\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"R\n" +
+	"\n" +
+	"TrailReply\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hashB-Z+github.com/lockvault/lockvault/internal/apib\x06proto3"
 
 var (
 	file_internal_api_catalog_proto_rawDescOnce sync.Once
@@ -562,7 +686,7 @@ func file_internal_api_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_api_catalog_proto_rawDescData
 }
 
-var file_internal_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_api_catalog_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 0: lockvault.api.ListRequest
 	(*ListReply)(nil),      // 1: lockvault.api.ListReply
@@ -571,20 +695,22 @@ var file_internal_api_catalog_proto_goTypes = []any{
 	(*ReceiptRequest)(nil), // 4: lockvault.api.ReceiptRequest
 	(*Receipt)(nil),        // 5: lockvault.api.Receipt
 	(*Signature)(nil),      // 6: lockvault.api.Signature
-	(*Backup)(nil),         // 7: lockvault.api.Backup
-	(*Span)(nil),           // 8: lockvault.api.Span
+	(*TrailRequest)(nil),   // 7: lockvault.api.TrailRequest
+	(*TrailReply)(nil),     // 8: lockvault.api.TrailReply
+	(*Backup)(nil),         // 9: lockvault.api.Backup
+	(*Span)(nil),           // 10: lockvault.api.Span
 }
 var file_internal_api_catalog_proto_depIdxs = []int32{
-	7, // 0: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
-	8, // 1: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
-	7, // 2: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
-	5, // 3: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
-	6, // 4: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9,  // 0: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
+	10, // 1: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
+	9,  // 2: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
+	5,  // 3: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
+	6,  // 4: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_catalog_proto_init() }
@@ -599,7 +725,7 @@ func file_internal_api_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_catalog_proto_rawDesc), len(file_internal_api_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,9 +7,13 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/lockvault/lockvault/internal/audit"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/vault"
 )
+
+// Event is one entry of an audit trail.
+type Event = audit.Event
 
 // Each site of a cell writes one audit trail, and keeps a copy of its twin's.
 // Entry 0 of a trail is its end: the number and the hash of its last entry.
@@ -34,23 +38,6 @@ func Trail(r kv.Reader, origin vault.Site, after uint64) iter.Seq[[]byte] {
 			}
 		}
 	}
-}
-
-// Chain checks a trail's entries in order. The zero value stands before the first.
-type Chain struct {
-	Length uint64
-	Hash   []byte
-}
-
-// Follow moves on to the next entry, and fails if it does not continue the chain.
-func (c *Chain) Follow(entry []byte) (*Event, error) {
-	event := new(Event)
-	if err := event.UnmarshalVT(entry); err != nil || event.Number != c.Length+1 || !bytes.Equal(event.Previous, c.Hash) {
-		return nil, vault.Errorf(vault.Damaged, "the audit trail is broken after entry %d", c.Length)
-	}
-	hash := sha256.Sum256(entry)
-	c.Length, c.Hash = event.Number, hash[:]
-	return event, nil
 }
 
 func (m *machine) extendTrail(origin vault.Site, n uint64, entry []byte) {
@@ -121,7 +108,7 @@ func Mirrored(result []byte) uint64 { return numberIn(result) }
 
 func (m *machine) mirror(entries [][]byte) ([]byte, error) {
 	origin := m.at.Site.Other()
-	var chain Chain
+	var chain audit.Chain
 	chain.Length, chain.Hash = TrailEnd(m, origin)
 	for _, entry := range entries {
 		// An entry that does not follow is a repeat, or comes after a gap that the result shows.

@@ -7,6 +7,7 @@
 package catalog
 
 import (
+	audit "github.com/lockvault/lockvault/internal/audit"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1349,7 +1350,7 @@ func (x *Tick) GetDate() int64 {
 type Note struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Event         *Event                 `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	Event         *audit.Event           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,7 +1392,7 @@ func (x *Note) GetNonce() uint64 {
 	return 0
 }
 
-func (x *Note) GetEvent() *Event {
+func (x *Note) GetEvent() *audit.Event {
 	if x != nil {
 		return x.Event
 	}
@@ -1447,7 +1448,7 @@ var File_internal_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/catalog/commands.proto\x12\x11lockvault.catalog\x1a\x1einternal/catalog/records.proto\"\xe6\a\n" +
+	"\x1finternal/catalog/commands.proto\x12\x11lockvault.catalog\x1a\x1ainternal/audit/event.proto\x1a\x1einternal/catalog/records.proto\"\xe6\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
@@ -1530,10 +1531,10 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\x12\x12\n" +
-	"\x04date\x18\x04 \x01(\x03R\x04date\"L\n" +
+	"\x04date\x18\x04 \x01(\x03R\x04date\"J\n" +
 	"\x04Note\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12.\n" +
-	"\x05event\x18\x02 \x01(\v2\x18.lockvault.catalog.EventR\x05event\"\"\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
+	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentriesB1Z/github.com/lockvault/lockvault/internal/catalogb\x06proto3"
 
@@ -1551,32 +1552,32 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 
 var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_catalog_commands_proto_goTypes = []any{
-	(*Command)(nil),    // 0: lockvault.catalog.Command
-	(*Batch)(nil),      // 1: lockvault.catalog.Batch
-	(*Results)(nil),    // 2: lockvault.catalog.Results
-	(*Result)(nil),     // 3: lockvault.catalog.Result
-	(*Begin)(nil),      // 4: lockvault.catalog.Begin
-	(*Touch)(nil),      // 5: lockvault.catalog.Touch
-	(*Abort)(nil),      // 6: lockvault.catalog.Abort
-	(*Parts)(nil),      // 7: lockvault.catalog.Parts
-	(*Stage)(nil),      // 8: lockvault.catalog.Stage
-	(*Checkpoint)(nil), // 9: lockvault.catalog.Checkpoint
-	(*Commit)(nil),     // 10: lockvault.catalog.Commit
-	(*Refuse)(nil),     // 11: lockvault.catalog.Refuse
-	(*Decide)(nil),     // 12: lockvault.catalog.Decide
-	(*Decision)(nil),   // 13: lockvault.catalog.Decision
-	(*Shredded)(nil),   // 14: lockvault.catalog.Shredded
-	(*Finish)(nil),     // 15: lockvault.catalog.Finish
-	(*Revise)(nil),     // 16: lockvault.catalog.Revise
-	(*Tick)(nil),       // 17: lockvault.catalog.Tick
-	(*Note)(nil),       // 18: lockvault.catalog.Note
-	(*Mirror)(nil),     // 19: lockvault.catalog.Mirror
-	(*Intent)(nil),     // 20: lockvault.catalog.Intent
-	(*Upload)(nil),     // 21: lockvault.catalog.Upload
-	(*Backup)(nil),     // 22: lockvault.catalog.Backup
-	(*Refusal)(nil),    // 23: lockvault.catalog.Refusal
-	(*Wrap)(nil),       // 24: lockvault.catalog.Wrap
-	(*Event)(nil),      // 25: lockvault.catalog.Event
+	(*Command)(nil),     // 0: lockvault.catalog.Command
+	(*Batch)(nil),       // 1: lockvault.catalog.Batch
+	(*Results)(nil),     // 2: lockvault.catalog.Results
+	(*Result)(nil),      // 3: lockvault.catalog.Result
+	(*Begin)(nil),       // 4: lockvault.catalog.Begin
+	(*Touch)(nil),       // 5: lockvault.catalog.Touch
+	(*Abort)(nil),       // 6: lockvault.catalog.Abort
+	(*Parts)(nil),       // 7: lockvault.catalog.Parts
+	(*Stage)(nil),       // 8: lockvault.catalog.Stage
+	(*Checkpoint)(nil),  // 9: lockvault.catalog.Checkpoint
+	(*Commit)(nil),      // 10: lockvault.catalog.Commit
+	(*Refuse)(nil),      // 11: lockvault.catalog.Refuse
+	(*Decide)(nil),      // 12: lockvault.catalog.Decide
+	(*Decision)(nil),    // 13: lockvault.catalog.Decision
+	(*Shredded)(nil),    // 14: lockvault.catalog.Shredded
+	(*Finish)(nil),      // 15: lockvault.catalog.Finish
+	(*Revise)(nil),      // 16: lockvault.catalog.Revise
+	(*Tick)(nil),        // 17: lockvault.catalog.Tick
+	(*Note)(nil),        // 18: lockvault.catalog.Note
+	(*Mirror)(nil),      // 19: lockvault.catalog.Mirror
+	(*Intent)(nil),      // 20: lockvault.catalog.Intent
+	(*Upload)(nil),      // 21: lockvault.catalog.Upload
+	(*Backup)(nil),      // 22: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 23: lockvault.catalog.Refusal
+	(*Wrap)(nil),        // 24: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 25: lockvault.audit.Event
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	1,  // 0: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
@@ -1610,7 +1611,7 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	7,  // 28: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
 	23, // 29: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
 	24, // 30: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	25, // 31: lockvault.catalog.Note.event:type_name -> lockvault.catalog.Event
+	25, // 31: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
 	32, // [32:32] is the sub-list for method output_type
 	32, // [32:32] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name

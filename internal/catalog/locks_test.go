@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/audit"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -193,7 +194,7 @@ func TestAuditTrailIsChainedAndCopiedToTheTwin(t *testing.T) {
 	w.replay()
 
 	for s := range vault.Site(vault.Sites) {
-		var chain Chain
+		var chain audit.Chain
 		var story []string
 		for entry := range Trail(w.at(s), east, 0) {
 			event, err := chain.Follow(entry)
@@ -206,7 +207,7 @@ func TestAuditTrailIsChainedAndCopiedToTheTwin(t *testing.T) {
 	}
 	entries := values(w.at(west), append(auditTable.key(), byte(east)))[1:]
 	entries[0][len(entries[0])-1]++
-	var chain Chain
+	var chain audit.Chain
 	_, err := chain.Follow(entries[0])
 	require.NoError(t, err)
 	_, err = chain.Follow(entries[1])

@@ -1002,118 +1002,6 @@ func (x *Verdict) GetEnded() bool {
 	return false
 }
 
-// Event is one entry of an audit trail.
-type Event struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts from 1 in each cell at each site.
-	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// SHA-256 of the previous entry's stored bytes.
-	Previous []byte `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
-	Date     int64  `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
-	Action   string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
-	By       string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
-	Backup   []byte `protobuf:"bytes,6,opt,name=backup,proto3" json:"backup,omitempty"`
-	Source   string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
-	Detail   string `protobuf:"bytes,8,opt,name=detail,proto3" json:"detail,omitempty"`
-	// Why it was refused, if it was.
-	Refused       string `protobuf:"bytes,9,opt,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Event) Reset() {
-	*x = Event{}
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Event) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Event) ProtoMessage() {}
-
-func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Event.ProtoReflect.Descriptor instead.
-func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Event) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Event) GetPrevious() []byte {
-	if x != nil {
-		return x.Previous
-	}
-	return nil
-}
-
-func (x *Event) GetDate() int64 {
-	if x != nil {
-		return x.Date
-	}
-	return 0
-}
-
-func (x *Event) GetAction() string {
-	if x != nil {
-		return x.Action
-	}
-	return ""
-}
-
-func (x *Event) GetBy() string {
-	if x != nil {
-		return x.By
-	}
-	return ""
-}
-
-func (x *Event) GetBackup() []byte {
-	if x != nil {
-		return x.Backup
-	}
-	return nil
-}
-
-func (x *Event) GetSource() string {
-	if x != nil {
-		return x.Source
-	}
-	return ""
-}
-
-func (x *Event) GetDetail() string {
-	if x != nil {
-		return x.Detail
-	}
-	return ""
-}
-
-func (x *Event) GetRefused() string {
-	if x != nil {
-		return x.Refused
-	}
-	return ""
-}
-
 var File_internal_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_records_proto_rawDesc = "" +
@@ -1202,17 +1090,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\tcancelled\x18\x04 \x01(\bR\tcancelled\"U\n" +
 	"\aVerdict\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"\xd9\x01\n" +
-	"\x05Event\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
-	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x12\n" +
-	"\x04date\x18\x03 \x01(\x03R\x04date\x12\x16\n" +
-	"\x06action\x18\x04 \x01(\tR\x06action\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
-	"\x06backup\x18\x06 \x01(\fR\x06backup\x12\x16\n" +
-	"\x06source\x18\a \x01(\tR\x06source\x12\x16\n" +
-	"\x06detail\x18\b \x01(\tR\x06detail\x12\x18\n" +
-	"\arefused\x18\t \x01(\tR\arefused*o\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended*o\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1238,7 +1116,7 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(Action)(0),       // 0: lockvault.catalog.Action
 	(*Wrap)(nil),      // 1: lockvault.catalog.Wrap
@@ -1251,27 +1129,26 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Intent)(nil),    // 8: lockvault.catalog.Intent
 	(*Refusal)(nil),   // 9: lockvault.catalog.Refusal
 	(*Verdict)(nil),   // 10: lockvault.catalog.Verdict
-	(*Event)(nil),     // 11: lockvault.catalog.Event
-	(*api.Span)(nil),  // 12: lockvault.api.Span
-	(*api.Hold)(nil),  // 13: lockvault.api.Hold
+	(*api.Span)(nil),  // 11: lockvault.api.Span
+	(*api.Hold)(nil),  // 12: lockvault.api.Hold
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	2,  // 0: lockvault.catalog.Period.start:type_name -> lockvault.catalog.Moment
 	1,  // 1: lockvault.catalog.Upload.parent_wraps:type_name -> lockvault.catalog.Wrap
-	12, // 2: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
-	12, // 3: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
+	11, // 2: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
+	11, // 3: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
 	2,  // 4: lockvault.catalog.Upload.heard:type_name -> lockvault.catalog.Moment
 	1,  // 5: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
 	3,  // 6: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
 	3,  // 7: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
-	13, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
+	12, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
 	9,  // 9: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
 	6,  // 10: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
 	1,  // 11: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
 	7,  // 12: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
 	0,  // 13: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
 	3,  // 14: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
-	13, // 15: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
+	12, // 15: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
 	9,  // 16: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
@@ -1291,7 +1168,7 @@ func file_internal_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -144,7 +144,7 @@ func (r request) complete(in *catalog.Intent, here, there *Reading) {
 		in.Hold.Placed = in.Date
 	}
 	if in.Action == catalog.Action_ERASE {
-		in.BytesGoneBy = in.Date + bytesGoneWithin(r.settings()).Milliseconds()
+		in.BytesGoneBy = in.Date + time.Duration(r.settings().CompactionDeadline).Milliseconds()
 	}
 }
 

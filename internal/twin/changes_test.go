@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/audit"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/receipt"
@@ -250,7 +251,7 @@ func TestRestoresOpenWithTheOtherSiteDeadAndReachItsAuditTrailLater(t *testing.T
 		r.net.Cut.Store(false)
 		time.Sleep(time.Second)
 		require.Equal(r, []string{"restore by carol"}, view(r.at(east), func(state kv.Reader) (story []string) {
-			var chain catalog.Chain
+			var chain audit.Chain
 			for entry := range catalog.Trail(state, west, 0) {
 				event, _ := chain.Follow(entry) // a broken entry tells the wrong story
 				story = append(story, event.GetAction()+" by "+event.GetBy())

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/catalog"
-	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -19,8 +18,6 @@ const (
 	changeGrace = 2 * time.Second
 	// maxIntents is how many intents one pass looks at.
 	maxIntents = 1 << 16
-
-	mirrorGap = 500 * time.Millisecond
 
 	checksPerTimeout = 10
 	abortsPerCommand = 1024
@@ -109,32 +106,4 @@ func inParallel[T any](ctx context.Context, items []T, do func(context.Context, 
 		})
 	}
 	return group.Wait()
-}
-
-// mirrorTrail copies new entries of this site's audit trail to the twin.
-func (l *leader) mirrorTrail(ctx context.Context) (time.Duration, error) {
-	for {
-		command := view(l.Service, func(r kv.Reader) *catalog.Command {
-			length, _ := catalog.TrailEnd(r, l.site)
-			switch {
-			case length == 0 || l.mirrored != nil && *l.mirrored >= length:
-				return nil
-			case l.mirrored == nil:
-				return catalog.ToMirror(r, l.site, length) // only asks
-			}
-			return catalog.ToMirror(r, l.site, *l.mirrored)
-		})
-		if command == nil {
-			return restFor, nil
-		}
-		value, err := l.relay(ctx, l.relays, command)
-		if err != nil {
-			return 0, err
-		}
-		held := catalog.Mirrored(value)
-		if l.mirrored != nil && *l.mirrored == held {
-			return 0, vault.Errorf(vault.Damaged, "the other site's copy of the audit trail differs at entry %d", held)
-		}
-		l.mirrored = &held
-	}
 }

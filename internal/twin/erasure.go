@@ -2,22 +2,12 @@ package twin
 
 import (
 	"context"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/receipt"
-	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 )
-
-// cyclesToReclaim allows for the cycle that is running, the one that condemns and the one that reclaims.
-const cyclesToReclaim = 3
-
-// bytesGoneWithin is how long after an erasure its chunks may stay on the disks.
-func bytesGoneWithin(settings *site.Settings) time.Duration {
-	return time.Duration(cyclesToReclaim*settings.CleanupInterval + settings.CompactionDeadline)
-}
 
 // finish completes a removal that both sites have logged (R15).
 func (s *Service) finish(ctx context.Context, id vault.BackupID) error {

@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/retry"
-	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -49,15 +48,6 @@ func (s *Service) Lease(ctx context.Context, id vault.BackupID, lease uint64, re
 		return 0, err
 	}
 	return LeaseFor, nil
-}
-
-// Audit adds an event to this site's audit trail. The leader copies it to the other site.
-func (s *Service) Audit(ctx context.Context, event *catalog.Event) error {
-	if event.Date == 0 {
-		event.Date = s.ownDate()
-	}
-	_, err := s.config.Log.Propose(ctx, rsm.Catalog, catalog.NoteCommand(rand.Uint64(), event))
-	return err
 }
 
 // serveLease notes the lease first and checks the log afterwards. So either the check

@@ -103,6 +103,7 @@ func New(config Config) (*Service, error) {
 	changeCall.Handle(on, s.serveChange)
 	api.List.Handle(on, s.serveList)
 	api.GetReceipt.Handle(on, s.serveReceipt)
+	api.ReadTrail.Handle(on, s.serveTrail)
 	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))
 	api.PlaceHold.Handle(on, s.accept(catalog.Action_HOLD))
 	api.Release.Handle(on, s.accept(catalog.Action_RELEASE))

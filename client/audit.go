@@ -1,0 +1,177 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/audit"
+	"github.com/lockvault/lockvault/internal/remote"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// AuditEvent is one entry of the audit trail.
+type AuditEvent struct {
+	// Each cell writes a trail at each site, and numbers its entries from 1.
+	Site   string    `json:"site"`
+	Cell   int       `json:"cell"`
+	Number uint64    `json:"number"`
+	Date   time.Time `json:"date"`
+	Action string    `json:"action"`
+	By     string    `json:"by"`
+	Backup *BackupID `json:"backup"`
+	Source string    `json:"source"`
+	Detail string    `json:"detail"`
+	// Refused says why the action was refused, and is empty if it was done.
+	Refused string `json:"refused"`
+}
+
+// AuditTrail is where one trail ended when it was verified. Its hash vouches for all of its entries.
+type AuditTrail struct {
+	Site    string `json:"site"`
+	Cell    int    `json:"cell"`
+	Entries uint64 `json:"entries"`
+	Hash    string `json:"hash"`
+	// Uncopied counts the last entries, which the other site does not hold yet.
+	Uncopied uint64 `json:"uncopied"`
+}
+
+// trailReader reads one copy of one trail, checking each link.
+type trailReader struct {
+	audit.Chain
+	route  remote.Route
+	origin vault.Site
+	site   string
+	cell   int
+	page   [][]byte
+	end    *api.TrailReply // the first page: later entries are left out
+	event  *audit.Event
+}
+
+// advance moves to the next event, or at the end to nil.
+func (t *trailReader) advance(ctx context.Context) (err error) {
+	t.event = nil
+	if len(t.page) == 0 && (t.end == nil || t.Length < t.end.Length) {
+		reply, err := api.ReadTrail.Call(ctx, t.route.Harmless(), &api.TrailRequest{Origin: uint32(t.origin), After: t.Length})
+		if err != nil {
+			return err
+		}
+		if t.page = reply.Entries; t.end == nil {
+			t.end = reply
+		}
+	}
+	switch {
+	case t.Length == t.end.Length && bytes.Equal(t.Hash, t.end.Hash):
+	case t.Length == t.end.Length || len(t.page) == 0:
+		err = vault.Errorf(Damaged, "the audit trail is broken at entry %d, which should be its last", t.Length)
+	default:
+		t.event, err = t.Follow(t.page[0])
+		t.page = t.page[1:]
+	}
+	if err != nil {
+		return fmt.Errorf("cell %d of %s: %w", t.cell, t.site, err)
+	}
+	return nil
+}
+
+// trails returns a reader for each trail, which prefers the site that wrote it.
+func (c *Client) trails(ctx context.Context) (all []*trailReader, err error) {
+	m, err := c.cluster.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for cell := range m.Cells {
+		for origin := range vault.Site(vault.Sites) {
+			route := c.cluster.Anywhere(vault.CellID(cell)).Prefer(origin)
+			all = append(all, &trailReader{route: route, origin: origin, site: m.Sites[origin].Name, cell: cell})
+		}
+	}
+	return all, nil
+}
+
+// Audit yields the events of all trails, merged by date. A broken trail ends it with Damaged.
+func (c *Client) Audit(ctx context.Context) iter.Seq2[*AuditEvent, error] {
+	return func(yield func(*AuditEvent, error) bool) {
+		trails, err := c.trails(ctx)
+		for i := 0; err == nil && i < len(trails); i++ {
+			err = trails[i].advance(ctx)
+		}
+		for err == nil {
+			if trails = slices.DeleteFunc(trails, func(t *trailReader) bool { return t.event == nil }); len(trails) == 0 {
+				return
+			}
+			t := slices.MinFunc(trails, func(a, b *trailReader) int { return dateOf(a.event.Date).Compare(dateOf(b.event.Date)) })
+			event := &AuditEvent{
+				Site: t.site, Cell: t.cell, Number: t.event.Number, Date: dateOf(t.event.Date), Action: t.event.Action,
+				By: t.event.By, Source: t.event.Source, Detail: t.event.Detail, Refused: t.event.Refused,
+			}
+			if id, notOne := vault.ID16[BackupID](t.event.Backup); notOne == nil {
+				event.Backup = &id
+			}
+			if !yield(event, nil) {
+				return
+			}
+			err = t.advance(ctx)
+		}
+		yield(nil, err)
+	}
+}
+
+// VerifyAudit checks every link of every trail, and that the sites' copies agree. Only someone
+// who rewrote both copies could pass that, so it also checks that each trail continues from
+// where an earlier call found it. It fails as Damaged on an edit or a gap.
+func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (ends []AuditTrail, err error) {
+	trails, err := c.trails(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, known := range earlier {
+		if !slices.ContainsFunc(trails, func(t *trailReader) bool { return t.is(known) }) {
+			return nil, vault.Errorf(Damaged, "the cluster has no audit trail for cell %d of %s", known.Cell, known.Site)
+		}
+	}
+	for _, t := range trails {
+		known := slices.DeleteFunc(slices.Clone(earlier), func(k AuditTrail) bool { return !t.is(k) })
+		var copied *AuditTrail
+		if t.route.Reaches(t.origin) && t.route.Reaches(t.origin.Other()) {
+			// The copy is read first, since it is never the longer.
+			other := *t
+			other.route, t.route = t.route.At(t.origin.Other()), t.route.At(t.origin)
+			if copied, err = other.verify(ctx, nil); err != nil {
+				return nil, fmt.Errorf("the other site's copy: %w", err)
+			}
+			known = append(known, *copied)
+		}
+		end, err := t.verify(ctx, known)
+		if err != nil {
+			return nil, err
+		}
+		if copied != nil {
+			end.Uncopied = end.Entries - copied.Entries
+		}
+		ends = append(ends, *end)
+	}
+	return ends, nil
+}
+
+func (t *trailReader) is(known AuditTrail) bool { return known.Site == t.site && known.Cell == t.cell }
+
+// verify reads the whole trail, which must pass through each known point.
+func (t *trailReader) verify(ctx context.Context, known []AuditTrail) (*AuditTrail, error) {
+	for more := true; more; more = t.event != nil {
+		known = slices.DeleteFunc(known, func(k AuditTrail) bool { return k.Entries == t.Length && k.Hash == hex.EncodeToString(t.Hash) })
+		if err := t.advance(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if len(known) > 0 {
+		return nil, vault.Errorf(Damaged, "cell %d of %s: the audit trail's first %d entries differ from another record of them",
+			t.cell, t.site, known[0].Entries)
+	}
+	return &AuditTrail{Site: t.site, Cell: t.cell, Entries: t.Length, Hash: hex.EncodeToString(t.Hash)}, nil
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func (a *app) auditCommand() *cobra.Command {
+	command := &cobra.Command{Use: "audit", Short: "Read and verify the audit trail"}
+	command.AddCommand(a.auditListCommand(), a.auditVerifyCommand())
+	return command
+}
+
+func (a *app) auditListCommand() *cobra.Command {
+	var backup, source string
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List locks, holds, erasures, restores and refusals, oldest first",
+		Example: `  lockvault audit list --source records-db
+  lockvault audit list --json > audit.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			c, err := a.connect()
+			var id client.BackupID
+			if err == nil && backup != "" {
+				id, err = c.Resolve(command.Context(), backup, source)
+			}
+			if err != nil {
+				return err
+			}
+			wanted := func(e *client.AuditEvent) bool {
+				return (source == "" || e.Source == source) && (backup == "" || e.Backup != nil && *e.Backup == id)
+			}
+			events := func(yield func(*client.AuditEvent, error) bool) {
+				for event, err := range c.Audit(command.Context()) {
+					if (err != nil || wanted(event)) && !yield(event, err) {
+						return
+					}
+				}
+			}
+			return printRows(a, events, func(e *client.AuditEvent) fmt.Stringer { return auditRow{e} },
+				fmt.Sprintf(auditColumns, "DATE", "ACTION", "BACKUP", "BY", "DETAIL"), "No events.")
+		},
+	}
+	command.Flags().StringVar(&backup, "backup", "", "list only the events of the backup with this `ID`")
+	command.Flags().StringVar(&source, "source", "", "list only the events of the source with this `NAME`")
+	return command
+}
+
+const auditColumns = "%-19s  %-10s  %-32s  %-16s  %s"
+
+type auditRow struct{ *client.AuditEvent }
+
+func (e auditRow) String() string {
+	backup, detail := "-", e.Detail
+	if e.Backup != nil {
+		backup = e.Backup.String()
+	}
+	if e.Refused != "" {
+		detail = "REFUSED: " + e.Refused
+	}
+	return fmt.Sprintf(auditColumns, show.Time(e.Date), show.Name(e.Action), backup, show.Name(e.By), show.Line(detail))
+}
+
+func (a *app) auditVerifyCommand() *cobra.Command {
+	var since string
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Check the audit trail for edits and gaps",
+		Long: `Checks every entry's hash at both sites, and that the two copies agree. Exits 1 on an edit or a gap.
+Keep what --json prints away from the cluster: with --since, a later check also catches a rewrite at both sites.`,
+		Example: `  lockvault audit verify --json > may.json
+  lockvault audit verify --since may.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var earlier []client.AuditTrail
+			if since != "" {
+				raw, err := config.ReadFile(since)
+				if err != nil {
+					return vault.Rekind(vault.Invalid, err)
+				}
+				if json.Unmarshal(raw, &earlier) != nil || len(earlier) == 0 {
+					return vault.Errorf(vault.Invalid, `%s is not what "audit verify --json" prints`, since)
+				}
+			}
+			c, err := a.connect()
+			if err != nil {
+				return err
+			}
+			trails, err := c.VerifyAudit(command.Context(), earlier)
+			if err != nil {
+				return err
+			}
+			return a.print(trails, func(w io.Writer) {
+				var rows [][]string
+				for _, t := range trails {
+					rows = append(rows, []string{t.Site, strconv.Itoa(t.Cell), strconv.FormatUint(t.Entries, 10), strconv.FormatUint(t.Uncopied, 10), t.Hash})
+				}
+				show.Table(w, []string{"SITE", "CELL", "ENTRIES", "NOT YET COPIED", "LAST HASH"}, rows)
+				show.Printf(w, "The audit trail is whole.\n")
+			})
+		},
+	}
+	command.Flags().StringVar(&since, "since", "", "also check against the `FILE` that an earlier run printed with --json")
+	return command
+}

@@ -1,0 +1,77 @@
+package twin
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	mirrorGap = 500 * time.Millisecond
+	// trailPageBytes is small because a client holds a page of every cell's two trails.
+	trailPageBytes = 256 << 10
+)
+
+// Audit adds an event to this site's audit trail. The leader copies it to the other site.
+func (s *Service) Audit(ctx context.Context, event *catalog.Event) error {
+	if event.Date == 0 {
+		event.Date = s.ownDate()
+	}
+	_, err := s.config.Log.Propose(ctx, rsm.Catalog, catalog.NoteCommand(rand.Uint64(), event))
+	return err
+}
+
+func (s *Service) serveTrail(ctx context.Context, _ *vault.Identity, request *api.TrailRequest) (*api.TrailReply, error) {
+	if request.Origin >= vault.Sites {
+		return nil, vault.Errorf(vault.Invalid, "there is no site %d", request.Origin)
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, unavailable(err)
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	reply, size := new(api.TrailReply), 0
+	reply.Length, reply.Hash = catalog.TrailEnd(state, vault.Site(request.Origin))
+	for entry := range catalog.Trail(state, vault.Site(request.Origin), min(request.After, reply.Length)) {
+		reply.Entries = append(reply.Entries, bytes.Clone(entry))
+		if size += len(entry); size >= trailPageBytes {
+			break
+		}
+	}
+	return reply, nil
+}
+
+// mirrorTrail copies new entries of this site's audit trail to the twin.
+func (l *leader) mirrorTrail(ctx context.Context) (time.Duration, error) {
+	for {
+		command := view(l.Service, func(r kv.Reader) *catalog.Command {
+			length, _ := catalog.TrailEnd(r, l.site)
+			switch {
+			case length == 0 || l.mirrored != nil && *l.mirrored >= length:
+				return nil
+			case l.mirrored == nil:
+				return catalog.ToMirror(r, l.site, length) // only asks
+			}
+			return catalog.ToMirror(r, l.site, *l.mirrored)
+		})
+		if command == nil {
+			return restFor, nil
+		}
+		value, err := l.relay(ctx, l.relays, command)
+		if err != nil {
+			return 0, err
+		}
+		held := catalog.Mirrored(value)
+		if l.mirrored != nil && *l.mirrored == held {
+			return 0, vault.Errorf(vault.Damaged, "the other site's copy of the audit trail differs at entry %d", held)
+		}
+		l.mirrored = &held
+	}
+}
