@@ -25,7 +25,7 @@ func mustCode(err error) {
 }
 
 // Split codes the chunks, one for each of the slots in order, into a pack's shards.
-func Split(id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.TotalShards][]byte) {
+func Split(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.TotalShards][]byte) {
 	total := 0
 	for i := range chunks {
 		total += pieceBytes(len(chunks[i].Sealed))
@@ -35,7 +35,7 @@ func Split(id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.T
 		entries, pieces [vault.TotalShards][]byte
 	)
 	for index := range drafts {
-		drafts[index] = newDraft(id, index, slots, total)
+		drafts[index] = newDraft(into, id, index, slots, total)
 		entries[index], pieces[index] = drafts[index].entries, drafts[index].pieces
 	}
 	at := 0
@@ -43,7 +43,10 @@ func Split(id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.T
 		rest, name := chunks[i].Sealed, chunks[i].ID[:]
 		size := pieceBytes(len(rest))
 		for index := range vault.DataShards {
-			rest = rest[copy(pieces[index][at:at+size], rest):]
+			piece := pieces[index][at : at+size]
+			copied := copy(piece, rest)
+			clear(piece[copied:])
+			rest = rest[copied:]
 			name = name[copy(entryAt(entries[index], i)[idPieceAt:], name):]
 		}
 		at += size

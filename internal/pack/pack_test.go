@@ -25,7 +25,7 @@ func split(sizes ...int) ([]Chunk, [vault.TotalShards][]byte) {
 		_, _ = random.Read(chunks[i].Sealed)
 		_, _ = random.Read(chunks[i].ID[:])
 	}
-	return chunks, Split(testPack, firstSlots(len(sizes)), chunks)
+	return chunks, Split(nil, testPack, firstSlots(len(sizes)), chunks)
 }
 
 func firstSlots(count int) refset.Slots { return refset.Slots(nil).WithRange(0, count) }
@@ -40,7 +40,7 @@ func TestAnyFourPiecesGiveBackAChunk(t *testing.T) {
 		var shards Shards
 		for index, raw := range raws {
 			absent := rapid.Uint64().Draw(t, "absent") & rapid.Uint64().Draw(t, "fewer")
-			part, rotten, err := Select(section(raw), refset.Slots{^absent}, false)
+			part, rotten, err := Select(nil, section(raw), refset.Slots{^absent}, false)
 			require.NoError(t, err)
 			require.False(t, rotten)
 			shards[index], err = Parse(part)
@@ -66,8 +66,8 @@ func TestAnyFourPiecesGiveBackAChunk(t *testing.T) {
 func TestDroppingSlotsEqualsNeverHavingStoredThem(t *testing.T) {
 	chunks, raws := split(100, 7001, 33, 20000)
 	keep := refset.Slots(nil).With(0).With(3)
-	for index, want := range Split(testPack, keep, []Chunk{chunks[0], chunks[3]}) {
-		got, _, err := Select(section(raws[index]), keep, false)
+	for index, want := range Split(nil, testPack, keep, []Chunk{chunks[0], chunks[3]}) {
+		got, _, err := Select(nil, section(raws[index]), keep, false)
 		require.NoError(t, err)
 		require.Equal(t, want, got)
 	}
@@ -86,7 +86,7 @@ func (c *countingReader) ReadAt(p []byte, at int64) (int, error) {
 func TestOneSlotIsReadWithoutTheRest(t *testing.T) {
 	_, raws := split(slices.Repeat([]int{32 << 10}, 128)...)
 	from := &countingReader{ReaderAt: bytes.NewReader(raws[0])}
-	_, _, err := Select(io.NewSectionReader(from, 0, int64(len(raws[0]))), refset.Slots(nil).With(77), false)
+	_, _, err := Select(nil, io.NewSectionReader(from, 0, int64(len(raws[0]))), refset.Slots(nil).With(77), false)
 	require.NoError(t, err)
 	require.LessOrEqual(t, from.bytes, windowBytes+8<<10)
 }
@@ -99,7 +99,7 @@ func TestEveryFlippedBitAndEveryTruncationIsCaught(t *testing.T) {
 		for _, raw := range [][]byte{flipped, raws[4][:at]} {
 			_, err := Parse(raw)
 			require.ErrorIs(t, err, vault.Damaged)
-			part, rotten, err := Select(section(raw), firstSlots(2), false)
+			part, rotten, err := Select(nil, section(raw), firstSlots(2), false)
 			if err == nil {
 				require.True(t, rotten)
 				sound, err := Parse(part)
@@ -126,7 +126,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 }
 
 func TestFormatDoesNotChange(t *testing.T) {
-	raws := Split(testPack, refset.Slots(nil).With(2), []Chunk{{ID: vault.ChunkID{1, 8: 2, 16: 3, 24: 4}, Sealed: []byte("abcdefg")}})
+	raws := Split(nil, testPack, refset.Slots(nil).With(2), []Chunk{{ID: vault.ChunkID{1, 8: 2, 16: 3, 24: 4}, Sealed: []byte("abcdefg")}})
 	require.Equal(t, "010402040000002f000100000000000200000000000000030102000000000715512ec0450000000000000042bdbc4b6999", hex.EncodeToString(raws[4]))
 }
 
@@ -137,7 +137,7 @@ func FuzzShard(f *testing.F) {
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		raw = bytes.Clone(raw)
 		resum(raw)
-		if part, _, err := Select(section(raw), firstSlots(64), false); err == nil {
+		if part, _, err := Select(nil, section(raw), firstSlots(64), false); err == nil {
 			_, err := Parse(part)
 			require.NoError(t, err)
 		}
@@ -153,12 +153,13 @@ func BenchmarkCoding(b *testing.B) {
 	for name, size := range map[string]int{"1KiB": 1 << 10, "32KiB": 32 << 10} {
 		chunks, raws := split(slices.Repeat([]int{size}, 4<<20/size)...)
 		var whole Shards
+		buffer := NewBuffer()
 		for index := range whole {
 			whole[index], _ = Parse(raws[index])
 		}
 		degraded := Shards{2: whole[2], 3: whole[3], 4: whole[4], 5: whole[5]}
 		for job, run := range map[string]func(){
-			"split":    func() { Split(testPack, firstSlots(len(chunks)), chunks) },
+			"split":    func() { buffer.Reset(); Split(buffer, testPack, firstSlots(len(chunks)), chunks) },
 			"join":     func() { whole.Join(func(uint16, Chunk) {}) },
 			"degraded": func() { degraded.Join(func(uint16, Chunk) {}) },
 		} {
@@ -171,4 +172,13 @@ func BenchmarkCoding(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestUsedBufferLeavesNoTraceInShards(t *testing.T) {
+	chunks, want := split(1, 2, 3, 4, 5, 1001)
+	dirty := &Buffer{block: bytes.Repeat([]byte{0xee}, 1<<16)}
+	require.Equal(t, want, Split(dirty, testPack, firstSlots(len(chunks)), chunks))
+	got, _, err := Select(dirty, section(want[5]), firstSlots(len(chunks)), false)
+	require.NoError(t, err)
+	require.Equal(t, want[5], got)
 }

@@ -50,7 +50,7 @@ func (w *window) table() (*Shard, int, error) {
 // Select reads from a stored shard a smaller one, with those of the wanted slots that it has.
 // With idsOnly it is a table alone. Slots whose pieces fail their checksums are left out, and
 // rotten says so.
-func Select(from *io.SectionReader, want refset.Slots, idsOnly bool) (raw []byte, rotten bool, err error) {
+func Select(into *Buffer, from *io.SectionReader, want refset.Slots, idsOnly bool) (raw []byte, rotten bool, err error) {
 	w := windows.Get().(*window)
 	defer windows.Put(w)
 	w.from, w.at, w.filled = from, 0, 0
@@ -60,7 +60,7 @@ func Select(from *io.SectionReader, want refset.Slots, idsOnly bool) (raw []byte
 	}
 	keep := refset.Slots(nil).Or(want).And(s.Slots)
 	for {
-		d, err := s.copyOut(w, start, keep, idsOnly)
+		d, err := s.copyOut(into, w, start, keep, idsOnly)
 		if err != nil {
 			return nil, false, err
 		}
@@ -76,7 +76,7 @@ func Select(from *io.SectionReader, want refset.Slots, idsOnly bool) (raw []byte
 }
 
 // copyOut copies the kept slots' entries and, in runs, their pieces.
-func (s *Shard) copyOut(w *window, start int, keep refset.Slots, idsOnly bool) (draft, error) {
+func (s *Shard) copyOut(into *Buffer, w *window, start int, keep refset.Slots, idsOnly bool) (draft, error) {
 	type run struct{ at, length int }
 	var runs []run
 	i, at, total := 0, start, 0
@@ -95,7 +95,7 @@ func (s *Shard) copyOut(w *window, start int, keep refset.Slots, idsOnly bool) (
 	if int64(at) != w.from.Size() {
 		return draft{}, damaged("its length is not what its table says")
 	}
-	d := newDraft(s.Pack, s.Index, keep, total)
+	d := newDraft(into, s.Pack, s.Index, keep, total)
 	entries, pieces := d.entries, d.pieces
 	i = 0
 	for slot := range s.Slots.All() {

@@ -61,16 +61,16 @@ func (e entry) vouchesFor(piece []byte) bool {
 
 func pieceBytes(chunkBytes int) int { return (chunkBytes + vault.DataShards - 1) / vault.DataShards }
 
-// draft is a shard being filled in.
+// draft is a shard being filled in. What is not filled in yet holds anything.
 type draft struct{ raw, entries, pieces []byte }
 
-func newDraft(id vault.PackID, index int, slots refset.Slots, allPieceBytes int) draft {
+func newDraft(from *Buffer, id vault.PackID, index int, slots refset.Slots, allPieceBytes int) draft {
 	var scratch [64]byte
 	head := append(scratch[:0], formatVersion, vault.DataShards, vault.ParityShards, byte(index), 0, 0, 0, 0)
 	head = slots.Append(append(head, id[:]...))
 	table := len(head) + slots.Len()*entryBytes + sumBytes
 	binary.BigEndian.PutUint32(head[4:], uint32(table))
-	raw := make([]byte, table+allPieceBytes)
+	raw := from.take(table + allPieceBytes)
 	copy(raw, head)
 	return draft{raw: raw, entries: raw[len(head) : table-sumBytes], pieces: raw[table:]}
 }

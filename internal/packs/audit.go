@@ -159,7 +159,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 				continue
 			}
 		}
-		retry.Sleep(ctx, restFactor*scan)
+		retry.Sleep(ctx, restFactor*scan+time.Millisecond)
 	}
 }
 

@@ -101,7 +101,7 @@ func (s *Service) rebuild(ctx context.Context, p *packdir.Pack, w *shard.Want, i
 	if len(chunks) == 0 || p.Lost && here != nil && here.Slots.Len() == len(chunks) && s.store.Has(shard.Key{Pack: w.Pack, Index: uint8(index)}) {
 		return false, nil
 	}
-	if err := s.store.Put(ctx, pack.Split(w.Pack, slots, chunks)[index], begun, true); err != nil {
+	if err := s.store.Put(ctx, pack.Split(nil, w.Pack, slots, chunks)[index], begun, true); err != nil {
 		return false, err
 	}
 	if !lost {

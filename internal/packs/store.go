@@ -139,8 +139,7 @@ func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack
 	if known := s.record(id); known != nil {
 		return &StoreReply{Cycle: known.Registered, FreeBytes: s.cell.Free()}, nil
 	}
-	shards := pack.Split(id, record.AllSlots().AndNot(record.TrimmedSlots()), chunks)
-	nodes, err := s.cell.Write(ctx, &shards, begun)
+	nodes, err := s.cell.Write(ctx, id, record.AllSlots().AndNot(record.TrimmedSlots()), chunks, begun)
 	if err != nil {
 		return nil, err
 	}

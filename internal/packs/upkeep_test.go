@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/shard"
@@ -294,8 +293,7 @@ func TestOrphansGoOnlyOnceTheyCanNeverBeRegistered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		id, begun := vault.NewPackID(0, 1, 1), c.nodes[0].peer.Log.Applied()
-		shards := pack.Split(id, refset.Slots{1}, randomChunks(1, 100))
-		nodes, err := c.nodes[0].cell.Write(t.Context(), &shards, begun)
+		nodes, err := c.nodes[0].cell.Write(t.Context(), id, refset.Slots{1}, randomChunks(1, 100), begun)
 		require.NoError(t, err)
 		require.NoError(t, c.nodes[0].Compact(t.Context()))
 		require.Len(t, c.nodes[nodes[0]-1].store.List(), 1, "its writer may still be at work")

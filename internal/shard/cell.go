@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/pack"
+	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -123,12 +125,15 @@ type spread struct {
 	outcomes chan putOutcome
 	latest   [vault.TotalShards]vault.NodeID
 	running  [vault.TotalShards]int
+	sent     int
 }
 
-// Write makes the shards durable on six different nodes, and returns which. A node that fails or
+// Write codes the chunks, one for each slot, makes the shards durable on six different nodes, and returns which. A node that fails or
 // lags is replaced by a spare; a copy that loses the race is an orphan.
-func (c *Cell) Write(ctx context.Context, shards *[vault.TotalShards][]byte, begun uint64) ([]uint32, error) {
-	w := &spread{cell: c, shards: shards, begun: begun, spares: c.candidates()}
+func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, begun uint64) ([]uint32, error) {
+	buffer := pack.NewBuffer()
+	shards := pack.Split(buffer, id, slots, chunks)
+	w := &spread{cell: c, shards: &shards, begun: begun, spares: c.candidates()}
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
 	}
@@ -166,6 +171,10 @@ func (c *Cell) Write(ctx context.Context, shards *[vault.TotalShards][]byte, beg
 			}
 		}
 	}
+	// A call that failed or lags may still be using its shard.
+	if w.sent == len(shards) {
+		buffer.Release()
+	}
 	return holders, nil
 }
 
@@ -196,6 +205,7 @@ func (w *spread) send(ctx context.Context, index int) bool {
 	node := w.spares[0]
 	w.spares, w.latest[index] = w.spares[1:], node
 	w.running[index]++
+	w.sent++
 	go func() {
 		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), &PutRequest{Shard: w.shards[index], Begun: w.begun})
 		w.cell.with(node, func(n *nodeState) {

@@ -21,10 +21,11 @@ var everySlot = refset.Slots(nil).WithRange(0, vault.MaxSlots)
 type Reader struct {
 	store *Store
 	files map[*segment]vfs.File
+	into  *pack.Buffer // if set, what was read is valid until its release
 }
 
 // NewReader returns a Reader, which the caller closes soon.
-func (s *Store) NewReader() *Reader { return &Reader{s, map[*segment]vfs.File{}} }
+func (s *Store) NewReader() *Reader { return &Reader{store: s, files: map[*segment]vfs.File{}} }
 
 // Close lets go of the files.
 func (r *Reader) Close() {
@@ -65,7 +66,7 @@ func (r *Reader) readAt(key Key, p place, want refset.Slots, idsOnly bool) (raw 
 		}
 		r.files[p.segment] = file
 	}
-	raw, rotten, err := pack.Select(io.NewSectionReader(file, int64(p.offset), int64(p.length)), want, idsOnly)
+	raw, rotten, err := pack.Select(r.into, io.NewSectionReader(file, int64(p.offset), int64(p.length)), want, idsOnly)
 	if err != nil && vault.KindOf(err) != vault.Damaged {
 		return nil, false, err
 	}

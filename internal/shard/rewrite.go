@@ -21,6 +21,10 @@ const (
 	deadPart = 3
 	// rewriters is how many segments a thorough rewrite works on at once.
 	rewriters = 4
+	// groupBytes is how much a rewrite copies at a time: little enough to stay in the processor's cache.
+	groupBytes = 256 << 10
+	// A routine rewrite rests after each segment for as long as it took, up to longestRest.
+	longestRest = 50 * time.Millisecond
 )
 
 // Remove forgets shards that were not put again since they were listed. Rewrite takes their bytes away.
@@ -63,7 +67,7 @@ func (s *Store) Rewrite(ctx context.Context, keep map[Key]refset.Slots, thorough
 			start := time.Now()
 			err := s.rewriteSegment(p, keep)
 			if !thorough && s.hurried.Load() == 0 {
-				retry.Sleep(ctx, min(time.Since(start), 50*time.Millisecond))
+				retry.Sleep(ctx, min(time.Millisecond+time.Since(start), longestRest))
 			}
 			return err
 		})
@@ -127,11 +131,15 @@ func (s *Store) plan(keep map[Key]refset.Slots, thorough bool) (plans []*plan, e
 	return plans, everyOne
 }
 
-func (s *Store) rewriteSegment(p *plan, keep map[Key]refset.Slots) error {
+// copyOut yields, in groups, what stays of the plan's shards. A group is valid until the next.
+func (s *Store) copyOut(p *plan, keep map[Key]refset.Slots, yield func([]put) error) error {
 	slices.SortFunc(p.shards, func(a, b put) int { return cmp.Compare(a.from.offset, b.from.offset) })
 	reader := s.NewReader()
 	defer reader.Close()
-	var moving []put
+	reader.into = pack.NewBuffer()
+	defer reader.into.Release()
+	var group []put
+	size := 0
 	for _, one := range p.shards {
 		want, edited := keep[one.key]
 		if !edited {
@@ -147,15 +155,25 @@ func (s *Store) rewriteSegment(p *plan, keep map[Key]refset.Slots) error {
 		// What is sound of a damaged shard moves too, since a repair may need it.
 		if table, err := pack.ParseTable(raw); err == nil {
 			one.raw, one.slots = raw, uint16(table.Slots.Len())
-			moving = append(moving, one)
+			group, size = append(group, one), size+len(raw)
+		}
+		if size >= groupBytes {
+			if err := yield(group); err != nil {
+				return err
+			}
+			group, size = group[:0], 0
+			reader.into.Reset()
 		}
 	}
-	if len(moving) > 0 {
-		if _, err := s.moved.commit(moving); err != nil {
+	return yield(group)
+}
+
+func (s *Store) rewriteSegment(p *plan, keep map[Key]refset.Slots) error {
+	if len(p.shards) > 0 {
+		if err := s.moved.commit(func(w *writer) error { return s.copyOut(p, keep, w.write) }); err != nil {
 			return err
 		}
 	}
-	reader.Close()
 	if err := s.FS.Remove(s.path(p.segment.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return diskError(err)
 	}

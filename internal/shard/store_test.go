@@ -37,7 +37,7 @@ func open(tb testing.TB, fs vfs.FS, dir string) *Store {
 func testShard(number, size int) (Key, []byte) {
 	id, data := vault.NewPackID(0, 1, uint64(number)), make([]byte, 4*size)
 	_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(data)
-	return Key{id, 1}, pack.Split(id, refset.Slots{3}, []pack.Chunk{{Sealed: data[:2*size]}, {Sealed: data[2*size:]}})[1]
+	return Key{id, 1}, pack.Split(nil, id, refset.Slots{3}, []pack.Chunk{{Sealed: data[:2*size]}, {Sealed: data[2*size:]}})[1]
 }
 
 func mustPut(t *testing.T, s *Store, number, size int) (Key, []byte) {
@@ -57,7 +57,7 @@ func read(t *testing.T, s *Store, key Key, want refset.Slots) []byte {
 }
 
 func narrowed(raw []byte) []byte {
-	part, _, _ := pack.Select(io.NewSectionReader(bytes.NewReader(raw), 0, int64(len(raw))), firstSlot, false)
+	part, _, _ := pack.Select(nil, io.NewSectionReader(bytes.NewReader(raw), 0, int64(len(raw))), firstSlot, false)
 	return part
 }
 

@@ -49,7 +49,9 @@ type lane struct {
 
 func newLane(s *Store, limits batch.Limits) *lane {
 	l := &lane{store: s}
-	l.batcher = batch.New(limits, l.commit)
+	l.batcher = batch.New(limits, func(puts []put) ([]struct{}, error) {
+		return make([]struct{}, len(puts)), l.commit(func(w *writer) error { return w.write(puts) })
+	})
 	return l
 }
 
@@ -75,7 +77,8 @@ func (s *Store) Put(ctx context.Context, raw []byte, begun uint64, repair bool) 
 	return err
 }
 
-func (l *lane) commit(puts []put) ([]struct{}, error) {
+// commit makes durable, and then indexes, what fill writes.
+func (l *lane) commit(fill func(*writer) error) error {
 	s := l.store
 	s.writing.RLock()
 	defer s.writing.RUnlock()
@@ -83,19 +86,20 @@ func (l *lane) commit(puts []put) ([]struct{}, error) {
 	defer l.busy.RUnlock()
 	w, err := l.take()
 	if err != nil {
-		return nil, diskError(err)
+		return diskError(err)
 	}
 	first := len(w.records)
-	if err = w.write(puts); err == nil {
+	w.origins = w.origins[:0]
+	if err = fill(w); err == nil {
 		err = w.sync()
 	}
 	if err != nil {
 		w.abandon()
-		return nil, diskError(err)
+		return diskError(err)
 	}
 	s.mu.Lock()
 	for i, r := range w.records[first:] {
-		switch from, to := puts[i].from, s.placeOf(w.segment, r); {
+		switch from, to := w.origins[i], s.placeOf(w.segment, r); {
 		case from == nil:
 			s.index(r.key, to)
 		case s.shards[r.key] == *from:
@@ -113,7 +117,7 @@ func (l *lane) commit(puts []put) ([]struct{}, error) {
 		l.idle = append(l.idle, w)
 		l.mu.Unlock()
 	}
-	return make([]struct{}, len(puts)), nil
+	return nil
 }
 
 func (l *lane) take() (*writer, error) {
@@ -156,7 +160,8 @@ type writer struct {
 	file    vfs.File
 	end     int64
 	records []record
-	named   bool // the folder was synced since the file was made
+	origins []*place // put.from of each record of the commit under way
+	named   bool     // the folder was synced since the file was made
 }
 
 func (s *Store) newWriter() (*writer, error) {
@@ -191,6 +196,7 @@ func (w *writer) write(puts []put) (err error) {
 	for _, p := range puts {
 		r := record{p.key, p.begun, p.slots, uint32(w.end + headerBytes), uint32(len(p.raw))}
 		w.records, w.end, buffer = append(w.records, r), r.end(), r.append(buffer)
+		w.origins = append(w.origins, p.from)
 		if len(p.raw) < bulkShardBytes {
 			buffer = append(buffer, p.raw...)
 			continue
@@ -227,6 +233,10 @@ func (w *writer) sync() error {
 
 // seal ends a segment whose records are all synced.
 func (w *writer) seal() {
+	if len(w.records) == 0 {
+		w.abandon()
+		return
+	}
 	w.store.writeFooter(w.file, w.segment, w.records)
 	closeQuietly(w.file)
 }
