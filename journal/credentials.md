@@ -1,0 +1,50 @@
+# Certificates that no clock can break
+
+## The problem
+
+Two things pull on TLS. Each of 52,000 machines opens its own connection inside a budget of 3 ms of CPU a backup.
+And wrong clocks must never stop a restore, while X.509 judges every certificate by the local clock: one node that is ten years
+fast would refuse every client, and one that is slow would issue certificates that have already expired.
+
+## The handshake
+
+`BenchmarkHandshake` runs both ends on one core, with Ed25519 certificates. Three runs each, on a shared 32-core AMD EPYC:
+
+| Key exchange | CPU for both ends | Allocated |
+| --- | --- | --- |
+| X25519 | 453 to 470 µs | 86 KB |
+| P-256 | 421 to 469 µs | 86 KB |
+| X25519MLKEM768, Go's default | 633 to 679 µs | 131 KB |
+
+P-256 was expected to win, since Go has assembly and a table for it; the runs overlap, so X25519 stays. The hybrid costs 0.2 ms more, 7% of
+the budget, and is off. That gives up protection of recorded traffic against a future quantum computer, and chunk keys do
+cross the wire. ECDSA certificates and session tickets were not measured; a machine connects once a night.
+
+Both authorities are trust anchors, so each end checks one certificate signature and not a chain of two.
+
+## Whose clock judges expiry
+
+| Option | Why not |
+| --- | --- |
+| Each node's, in TLS | The failure above. |
+| The cell's median | Right for a few wrong clocks. One bad time server moves them all, and locks everyone out on the day of the restore. |
+| Nobody's | A forgotten laptop's credential works for ever, and the list of revocations only grows. |
+| **A date in the map** | Chosen. |
+
+Handshakes are checked as of a fixed date, through `tls.Config.Time`, which keeps the standard verifier. The date in the map moves once
+a day, towards the leader's clock, by at most two days. Certificates are issued, renewed and refused by that date alone, so they
+agree with it even if it drifts. Clocks ten years fast halve a certificate's life, and clients renew twice as often.
+The cost is that expiry can come late, and that a leader must last a day for the date to move. Revocation, not expiry, is the answer to theft.
+
+## Who holds which key
+
+Nodes must sign at enrolment and renewal. With the root key on every node, a stolen node could name new nodes, and a replaced site could
+name itself the newest incarnation (R8). So the root stays offline and signs only nodes, and a second authority signs only clients.
+Its key is derived from the master secret, which every node has anyway: there is one thing fewer to keep, and loading a config
+proves that its master secret is the right one. It follows that nodes cannot renew their own certificates, which therefore do not expire.
+
+## Tokens
+
+A short token would need a listener that accepts callers with no certificate. Here the token is itself a certificate and key, with a role
+that can only enrol, so nothing is ever served without mutual TLS. It is 2.7 KB, and 52,000 of them make a file of 143 MB.
+The first site's log picks the one key that a token yields. The machine saves that key before it asks, so a lost reply costs nothing.

@@ -1,0 +1,27 @@
+# Finding, stopping and breaking nodes on one machine
+
+Every test and benchmark stands on `lockvault dev`, so a race in it would look like a bug in the store. These choices were reasoned, not built twice.
+
+## Which process is the node?
+
+A file with a process ID goes stale at each `kill -9`, and a thousand nodes use up IDs quickly. A check of the start time or command line
+differs by system, and counts a zombie as alive. An inherited `flock` proves life but does not name the holder.
+Each node holds a POSIX record lock instead, and `F_GETLK` has the kernel name the holder. It is dropped at death, kept through a pause, and stops a second copy from starting.
+
+## How does a fault reach a node?
+
+A network call cannot reach a node that is down or paused, and would put a way to skew clocks into production's protocol. A Unix socket
+limits the folder's path to about 100 bytes. Polling a file keeps a thousand idle nodes busy.
+So orders are a file with a serial number, and a signal says to read it. A node reads it before it listens, a paused node finds the signal
+pending, and each writes the serial into its locked file, which the command waits for. Profiles are ordered the same way.
+
+## Which ports?
+
+Ports from the kernel (`:0`) lie in the ephemeral range, where any of a night's 52,000 connections can take one while its node is down.
+Trying low ports is not enough either: a cluster that is down looks free. An address in 127/8 for each cluster needs no bookkeeping, but macOS has only one.
+So blocks of 16 low ports are reserved by links in `/tmp`, which lapse when the cluster's folder goes.
+
+## What went wrong
+
+A regular expression for host names, compiled at start, had nested counts that package `regexp` refuses. It compiled, passed vet, and made every
+command panic. `GODEBUG=inittrace=1` then showed a library for `/proc` costing each command 0.16 ms for one field. Both are now a few lines of plain code.
