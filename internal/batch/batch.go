@@ -17,8 +17,8 @@ type Limits struct {
 	InFlight    int // batches that run at once
 	BatchWeight int // a batch takes no further request past this
 	QueueWeight int // requests past this are refused as Busy
-	// Gap is the least time between the starts of two overlapping batches, unless the second
-	// is full. It trades latency under load for fewer, larger batches.
+	// Gap is the least time from the start of a batch that is shared or still running to the
+	// start of the next, unless that one is full. It trades latency under load for fewer, larger batches.
 	Gap time.Duration
 }
 
@@ -32,6 +32,7 @@ type Batcher[In, Out any] struct {
 	queued    int // weight in queue
 	running   int
 	lastStart time.Time
+	shared    bool // the last batch held several requests
 	waking    bool // a timer will call start
 }
 
@@ -102,7 +103,7 @@ func (b *Batcher[In, Out]) start() {
 	for len(b.queue) > 0 && b.running < b.limits.InFlight {
 		g := b.queue[0]
 		full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight
-		if wait := b.limits.Gap - time.Since(b.lastStart); wait > 0 && b.running > 0 && !full {
+		if wait := b.limits.Gap - time.Since(b.lastStart); wait > 0 && (b.running > 0 || b.shared) && !full {
 			b.wakeAfter(wait)
 			return
 		}
@@ -110,7 +111,7 @@ func (b *Batcher[In, Out]) start() {
 		b.queue = b.queue[1:]
 		b.queued -= g.weight
 		b.running++
-		b.lastStart = time.Now()
+		b.lastStart, b.shared = time.Now(), len(g.ins) > 1
 		go b.finish(g)
 	}
 }

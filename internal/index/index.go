@@ -32,8 +32,8 @@ const callTimeout = 4 * time.Second
 // Weights are rows. A batch goes to every owner, so the gaps set the rate of messages.
 // A lookup is on a backup's path; a publish has the flush of its pack to hide behind.
 var (
-	lookupLimits = batch.Limits{InFlight: 16, BatchWeight: maxRows / 4, QueueWeight: 4 << 20, Gap: 4 * time.Millisecond}
-	changeLimits = batch.Limits{InFlight: 32, BatchWeight: maxRows / 4, QueueWeight: 4 << 20, Gap: 8 * time.Millisecond}
+	lookupLimits = batch.Limits{InFlight: 16, BatchWeight: maxRows / 4, QueueWeight: 4 << 20, Gap: 8 * time.Millisecond}
+	changeLimits = batch.Limits{InFlight: 32, BatchWeight: maxRows / 4, QueueWeight: 4 << 20, Gap: 16 * time.Millisecond}
 )
 
 // Config is what a Service needs.
