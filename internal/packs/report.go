@@ -62,6 +62,7 @@ func (h *health) repaired(id vault.PackID) {
 }
 
 func (s *Service) ownHealth(list int) *HealthReply {
+	s.store.Inspect()
 	h := &s.health
 	h.mu.Lock()
 	defer h.mu.Unlock()

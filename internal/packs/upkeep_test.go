@@ -343,3 +343,22 @@ func TestR8_PullCopiesAPackWithoutItsReclaimedSlots(t *testing.T) {
 		require.EqualValues(t, 2, c.report(cellNodes).Cell.Chunks)
 	})
 }
+
+func TestFilesRemovedUnderARunningNodeAreReportedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		s := c.store(0, 10, 500)
+		via := c.holders(0, s)[5]
+		n := c.nodes[via]
+		synctest.Wait()
+		names, err := n.disk.List(n.dir)
+		require.NoError(t, err)
+		require.NoError(t, n.disk.Remove(n.disk.PathJoin(n.dir, names[0])))
+		for _, other := range c.holders(0, s)[:3] {
+			defer time.AfterFunc(time.Second, c.nodes[other].hang()).Stop()
+		}
+		require.NotEmpty(t, c.report(via).Problems)
+		time.Sleep(4 * auditTick)
+		c.mustBeWhole(0, s)
+	})
+}
