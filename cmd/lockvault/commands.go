@@ -30,6 +30,7 @@ func (a *app) commands() []commandGroup {
 			a.statusCommand(),
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			a.checkCommand(),
+			a.nodeCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{
 			a.demoCommand(), a.devCommand(),

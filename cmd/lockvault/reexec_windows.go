@@ -1,0 +1,5 @@
+package main
+
+import "errors"
+
+func startAgain() error { return errors.New("start the node again") }

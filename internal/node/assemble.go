@@ -1,0 +1,172 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/cell"
+	"github.com/lockvault/lockvault/internal/check"
+	"github.com/lockvault/lockvault/internal/claim"
+	"github.com/lockvault/lockvault/internal/cleanup"
+	"github.com/lockvault/lockvault/internal/enrol"
+	"github.com/lockvault/lockvault/internal/gateway"
+	"github.com/lockvault/lockvault/internal/index"
+	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/packdir"
+	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/settings"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/status"
+	"github.com/lockvault/lockvault/internal/twin"
+)
+
+// What the master secret's sub-keys are for. Stored data depends on these names.
+const (
+	KeyWrapping  = "key wrapping"
+	grantSigning = "grants"
+)
+
+const settingsDir = "settings"
+
+// services are the parts that later ones build on.
+type services struct {
+	settings *settings.Service
+	index    *index.Service
+	packs    *packs.Service
+	twin     *twin.Service
+}
+
+// assemble builds the services from the bottom up.
+func (n *node) assemble() error {
+	for _, step := range []func() error{n.openCell, n.openSettings, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	_, err := status.New(status.Config{
+		Peers: n.peers, Server: n.server, Clock: &n.clock, FS: vfs.Default, Dir: n.config.DataDir, Report: n.report,
+	})
+	n.reporters = append(n.reporters, n.peers.Report)
+	return err
+}
+
+func (n *node) dir(name string) string { return filepath.Join(n.config.DataDir, name) }
+
+func (n *node) start(job func(context.Context)) {
+	n.jobs = append(n.jobs, func(ctx context.Context) error {
+		job(ctx)
+		return nil
+	})
+}
+
+func (n *node) openCell() (err error) {
+	n.cell, err = cell.Open(cell.Config{
+		Peers: n.peers, Server: n.server, FS: vfs.Default, Dir: n.dir("cell"), Logger: n.logger,
+		Machines: map[rsm.Machine]rsm.Apply{
+			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
+			rsm.Enrol: enrol.Apply,
+		},
+	})
+	if err == nil {
+		n.closers = append(n.closers, n.cell.Close)
+	}
+	return err
+}
+
+func (n *node) openSettings() (err error) {
+	n.settings, err = settings.New(settings.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir(settingsDir), Logger: n.logger,
+		OnChange: func(m *site.Map) {
+			n.peers.SetMap(m)
+			if n.index != nil {
+				n.index.MapChanged()
+			}
+		},
+	})
+	if err == nil {
+		n.start(n.settings.Run)
+	}
+	return err
+}
+
+func (n *node) openStorage() (err error) {
+	if n.index, err = index.New(index.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("index"), Clock: &n.clock, Logger: n.logger,
+	}); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.index.Close)
+	if n.packs, err = packs.New(packs.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
+		Index: n.index, Capacity: int64(n.config.Capacity),
+	}); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.packs.Close)
+	n.index.SetTables(n.packs.Table)
+	if n.keys, err = keys.New(keys.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("keys"), Logger: n.logger,
+		Master: n.config.Derive(KeyWrapping),
+	}); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.keys.Close)
+	n.start(n.index.Run)
+	n.start(n.keys.Run)
+	n.jobs = append(n.jobs, n.packs.Run)
+	n.reporters = append(n.reporters, n.index.Report, n.packs.Report, n.keys.Report)
+	return nil
+}
+
+func (n *node) openCatalog() (err error) {
+	if n.twin, err = twin.New(twin.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
+	}); err != nil {
+		return err
+	}
+	cleaner, err := cleanup.New(cleanup.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
+	})
+	if err != nil {
+		return err
+	}
+	n.jobs = append(n.jobs, cleaner.Run)
+	n.reporters = append(n.reporters, n.twin.Report, cleaner.Report)
+	return nil
+}
+
+func (n *node) openEnrolment() error {
+	issuer, err := n.config.Issuer()
+	if err != nil {
+		return err
+	}
+	credentials, err := enrol.New(enrol.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger,
+		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
+	})
+	if err == nil {
+		n.server.Screen(credentials.Admit)
+	}
+	return err
+}
+
+func (n *node) openGateway() error {
+	claims, err := claim.New(claim.Config{Peers: n.peers, Server: n.server, Log: n.cell})
+	if err != nil {
+		return err
+	}
+	door, err := gateway.New(gateway.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, Logger: n.logger,
+		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Index: n.index,
+		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning),
+	})
+	if err != nil {
+		return err
+	}
+	check.Register(check.Config{Server: n.server, Log: n.cell, Logger: n.logger, Packs: n.packs, Opener: door})
+	return nil
+}

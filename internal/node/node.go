@@ -1,0 +1,153 @@
+// Package node assembles one node's services and runs them. A node answers nothing
+// but its cell's own traffic and status until it has caught up with its cell and
+// destroyed the key shards that were closed while it was away (R16).
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/cell"
+	"github.com/lockvault/lockvault/internal/clock"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/devnode"
+	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/peers"
+	"github.com/lockvault/lockvault/internal/pki"
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/settings"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+const reconcilePause = time.Second
+
+// ErrRestart means that the process must end at once. A new one will rejoin the cell.
+var ErrRestart = errors.New("the node must start again")
+
+type node struct {
+	config *config.Node
+	logger *slog.Logger
+	clock  clock.Wall
+	server *wire.Server
+	peers  *peers.Peers
+	cell   *cell.Cell
+	keys   *keys.Service
+	ready  atomic.Bool
+	services
+
+	jobs      []func(context.Context) error // run once the node is ready
+	reporters []func(*api.NodeReport)
+	closers   []func() error // in the order opened
+}
+
+// Run runs a node until ctx ends or the node can no longer work.
+func Run(ctx context.Context, cfg *config.Node) (err error) {
+	identity, err := cfg.Identity()
+	if err != nil {
+		return err
+	}
+	n := &node{config: cfg, logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", cfg.Self().Name)}
+	n.server = wire.NewServer(wire.ServerConfig{TLS: cfg.ServerTLS(), Identify: pki.Identify, Admit: n.admit, Logger: n.logger})
+	known, err := settings.Cached(vfs.Default, n.dir(settingsDir), cfg.Map)
+	if err != nil {
+		return err
+	}
+	n.peers = peers.New(peers.Config{
+		Identity: identity, Map: known, Server: n.server, TLS: cfg.ClientTLS(), Identify: pki.Identify,
+	})
+	defer n.peers.Close()
+	stopObeying, err := devnode.Obey(cfg, devnode.Controls{
+		SetCut: n.peers.SetOneWayCut, SetLinkRTT: n.peers.SetLinkRTT, SetOffset: n.clock.SetOffset,
+	}, n.logger)
+	if err != nil {
+		return err
+	}
+	defer stopObeying()
+	defer func() {
+		if errors.Is(err, ErrRestart) {
+			return
+		}
+		for _, closer := range slices.Backward(n.closers) {
+			err = errors.Join(err, closer())
+		}
+	}()
+	if err := n.assemble(); err != nil {
+		return fmt.Errorf("start %s: %w", cfg.Self().Name, err)
+	}
+	return n.serve(ctx)
+}
+
+func (n *node) serve(ctx context.Context) error {
+	listener, err := wire.TCP{}.Listen(n.config.ListenAddress())
+	if err != nil {
+		return err
+	}
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.server.Serve(listener) })
+	ended := make(chan error, 2)
+	group.Go(func() error {
+		if err := n.cell.Run(running); err != nil {
+			// Other goroutines may be stuck in its store, so none is waited for.
+			ended <- fmt.Errorf("%w: %w", ErrRestart, err)
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer n.server.Close()
+		if n.catchUp(running) {
+			n.ready.Store(true)
+			n.logger.Info("serving")
+			for _, job := range n.jobs {
+				group.Go(func() error { return job(running) })
+			}
+		}
+		<-running.Done()
+		return nil
+	})
+	go func() { ended <- group.Wait() }()
+	if err := <-ended; ctx.Err() == nil || errors.Is(err, ErrRestart) {
+		return err
+	}
+	return nil
+}
+
+// catchUp reports whether the node may answer, or false if ctx ends first.
+func (n *node) catchUp(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-n.cell.CaughtUp():
+	}
+	for {
+		err := n.keys.Reconcile(ctx)
+		if err == nil {
+			return true
+		}
+		if !retry.Sleep(ctx, reconcilePause) {
+			return false
+		}
+		n.logger.Warn("key slots could not be checked", "error", err)
+	}
+}
+
+func (n *node) report(report *api.NodeReport) {
+	n.cell.Report(report)
+	if !n.ready.Load() {
+		report.CaughtUp, report.Cell = false, nil
+		return
+	}
+	for _, reporter := range n.reporters {
+		reporter(report)
+	}
+}
