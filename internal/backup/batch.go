@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/source"
 	"github.com/lockvault/lockvault/internal/tree"
@@ -38,32 +36,16 @@ type batch struct {
 	steps                        []step
 	plainBytes, reads, openFiles int
 
-	buffer    *buffer
-	start     int // of the files' bytes in it
+	start     int // of the files' bytes in the buffer
 	maxPieces int
-	budget    *semaphore.Weighted
-	share     int64
 
 	carryIn  <-chan []byte
 	carryOut chan<- []byte
 }
 
-func (b *batch) spare() {
-	if b.buffer != nil {
-		b.buffer.free()
-	}
-	if b.budget != nil {
-		b.budget.Release(b.share)
-	}
-	b.buffer, b.bytes = nil, nil
-}
-
 // process takes a batch from the files to the cluster. After a failure it only
 // closes files and hands on the carry, which others wait for.
 func (p *pipeline) process(b *batch) {
-	if b.buffer != nil {
-		b.bytes = b.buffer.bytes
-	}
 	b.pieces = make([]piece, 0, b.maxPieces/2+b.reads)
 	var ends []int
 	at := b.start
@@ -74,7 +56,7 @@ func (p *pipeline) process(b *batch) {
 		}
 		var length int
 		if p.ctx.Err() == nil {
-			length = s.file.read(p.run, s, b.bytes[at:at+s.length])
+			length = s.file.read(p.run, s, b.buffer.bytes[at:at+s.length])
 		}
 		if s.file.release(s.node) && s.last && s.offset == 0 && p.again(s.node, s.file) {
 			length = 0 // it may not even be the file that was listed
@@ -87,12 +69,12 @@ func (p *pipeline) process(b *batch) {
 	if b.carryOut != nil {
 		close(b.carryOut)
 	}
-	p.sender.send(&b.parcel, b.spare)
+	p.sender.send(&b.parcel)
 }
 
 // cut turns the bytes that a step has read into pieces. ends is room to work in.
 func (p *pipeline) cut(b *batch, s *step, from, to int, ends []int) []int {
-	data := b.bytes[:to]
+	data := b.buffer.bytes[:to]
 	ends = p.cutter.Ends(ends, data, from, nil)
 	if b.carryIn != nil {
 		// Those were guesses, made while the last batch was still being cut.

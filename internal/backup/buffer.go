@@ -3,6 +3,7 @@ package backup
 import (
 	"math/bits"
 	"sync"
+	"weak"
 )
 
 // Buffers come in four sizes for each doubling, from 4 KiB to 32 MiB.
@@ -12,8 +13,16 @@ const (
 	sizesPerBit     = 4
 )
 
-// buffers are shared by all backups of a process, which may make thousands at once.
-var buffers [(mostBufferBits - leastBufferBits + 1) * sizesPerBit]sync.Pool
+// largeBuffer is the size from which a sync.Pool wastes too much: it keeps a spare
+// for each core that no other core can take.
+const largeBuffer = 512 << 10
+
+// shelves are shared by all backups of a process, which may make thousands at once.
+var shelves [(mostBufferBits - leastBufferBits + 1) * sizesPerBit]struct {
+	small sync.Pool
+	mu    sync.Mutex
+	large []weak.Pointer[buffer] // so that the collector takes the unused ones
+}
 
 type buffer struct {
 	bytes []byte
@@ -29,12 +38,30 @@ func bufferClass(size int) (class, rounded int) {
 	return (top-leastBufferBits)*sizesPerBit + steps - sizesPerBit, steps * step
 }
 
-func getBuffer(size int) *buffer {
+func getBuffer(size int) (b *buffer) {
 	class, rounded := bufferClass(size)
-	if b, ok := buffers[class].Get().(*buffer); ok {
-		return b
+	if shelf := &shelves[class]; rounded < largeBuffer {
+		b, _ = shelf.small.Get().(*buffer)
+	} else {
+		shelf.mu.Lock()
+		for last := len(shelf.large) - 1; b == nil && last >= 0; last-- {
+			b, shelf.large = shelf.large[last].Value(), shelf.large[:last]
+		}
+		shelf.mu.Unlock()
 	}
-	return &buffer{make([]byte, rounded), class}
+	if b == nil {
+		b = &buffer{make([]byte, rounded), class}
+	}
+	return b
 }
 
-func (b *buffer) free() { buffers[b.class].Put(b) }
+func (b *buffer) free() {
+	shelf := &shelves[b.class]
+	if len(b.bytes) < largeBuffer {
+		shelf.small.Put(b)
+		return
+	}
+	shelf.mu.Lock()
+	defer shelf.mu.Unlock()
+	shelf.large = append(shelf.large, weak.Make(b))
+}

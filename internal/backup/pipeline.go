@@ -13,7 +13,7 @@ import (
 const (
 	// bufferBudget bounds the bytes between reading and being durable. With the
 	// time of a Put, it sets the top speed.
-	bufferBudget = 140 << 20
+	bufferBudget = 104 << 20
 	// A file that is read again has a budget of its own, as the first may be used up.
 	rereadBudget = 32 << 20
 	// maxBatches bounds those between the walk and the tree.

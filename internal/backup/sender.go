@@ -51,11 +51,40 @@ func (p *piece) wait(ctx context.Context) error {
 // parcel is pieces that go in one Query and one Put. They are sealed towards the
 // start of their own buffer, so it must begin with sealingRoom.
 type parcel struct {
-	bytes  []byte
+	buffer *buffer // nil if there are no bytes
 	pieces []piece // in the order of their bytes
 	done   chan struct{}
 	// cached marks chunks of the tree, which the next backup will read.
 	cached bool
+	// The buffer holds share of budget, if that is set.
+	budget *semaphore.Weighted
+	share  int64
+}
+
+// shrink returns the sealed bytes in a buffer that fits them, to make room for
+// other parcels while these become durable.
+func (p *parcel) shrink(sealed []byte) []byte {
+	_, size := bufferClass(len(sealed))
+	if p.budget == nil || int64(size) > p.share*3/4 {
+		return sealed
+	}
+	fitting := getBuffer(size)
+	sealed = append(fitting.bytes[:0], sealed...)
+	p.buffer.free()
+	p.budget.Release(p.share - int64(size))
+	p.buffer, p.share = fitting, int64(size)
+	return sealed
+}
+
+// finish gives the buffer back, and lets those go on who wait for refs.
+func (p *parcel) finish() {
+	if p.buffer != nil {
+		p.buffer.free()
+	}
+	if p.buffer = nil; p.budget != nil {
+		p.budget.Release(p.share)
+	}
+	close(p.done)
 }
 
 // sealingRoom keeps sealed chunks from catching up with plain ones.
@@ -86,27 +115,13 @@ func (s *sender) count(plain, sealed int) {
 	s.sentBytes.Add(uint64(sealed))
 }
 
-// send gets a ref for each piece that has none, or fails the run, and then closes
-// p.done. It calls spare once, as soon as it has finished with p.bytes.
-func (s *sender) send(p *parcel, spare func()) {
-	defer close(p.done)
-	var request *api.PutRequest
+// send gets a ref for each piece that has none, or fails the run.
+func (s *sender) send(p *parcel) {
+	defer p.finish()
 	wanted, lane := s.adopt(p)
 	wanted, err := s.query(wanted, lane)
 	if err == nil && len(wanted) > 0 {
-		request = s.seal(p, wanted)
-	}
-	if request == nil || len(request.Sealed) < len(p.bytes)/8 && len(p.bytes) > treeParcelBytes {
-		// A few changed chunks must not hold a large buffer until they are durable.
-		if request != nil {
-			request.Sealed = slices.Clone(request.Sealed)
-		}
-		spare()
-	} else {
-		defer spare()
-	}
-	if request != nil {
-		err = s.put(request, wanted, lane)
+		err = s.put(s.seal(p, wanted), wanted, lane)
 	}
 	s.run.check(err)
 }
@@ -168,19 +183,20 @@ func (s *sender) query(pieces []*piece, lane int) ([]*piece, error) {
 
 func (s *sender) seal(p *parcel, pieces []*piece) *api.PutRequest {
 	request := &api.PutRequest{
-		Upload: s.run.upload.id[:], Sealed: p.bytes[:0],
+		Upload: s.run.upload.id[:], Sealed: p.buffer.bytes[:0],
 		Keys: make([]byte, 0, len(pieces)*len(vault.ChunkKey{})), Lengths: make([]uint32, len(pieces)),
 	}
 	plainBytes := 0
 	for i, one := range pieces {
 		start := len(request.Sealed)
-		request.Sealed = s.run.Codec.Seal(request.Sealed, &one.Key, p.bytes[one.at:][:one.Size])
+		request.Sealed = s.run.Codec.Seal(request.Sealed, &one.Key, p.buffer.bytes[one.at:][:one.Size])
 		request.Keys, request.Lengths[i] = append(request.Keys, one.Key[:]...), uint32(len(request.Sealed)-start)
 		if plainBytes += int(one.Size); p.cached {
 			s.run.Cache.Put(one.Key.ID(), slices.Clone(request.Sealed[start:]))
 		}
 	}
 	s.count(plainBytes, len(request.Sealed))
+	request.Sealed = p.shrink(request.Sealed)
 	return request
 }
 
@@ -256,10 +272,10 @@ func (t *treeStore) dispatch() {
 	for i := range t.pieces {
 		t.pieces[i].at += int32(room)
 	}
-	p, targets := &parcel{bytes: b.bytes, pieces: t.pieces, done: make(chan struct{}), cached: true}, t.targets
+	p, targets := &parcel{buffer: b, pieces: t.pieces, done: make(chan struct{}), cached: true}, t.targets
 	t.plain, t.pieces, t.targets = t.plain[:0], nil, nil
 	t.sending.Go(func() error {
-		t.run.sender.send(p, b.free)
+		t.run.sender.send(p)
 		for i, into := range targets {
 			if err := p.pieces[i].wait(t.run.ctx); err != nil {
 				return err
