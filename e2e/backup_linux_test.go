@@ -39,7 +39,8 @@ func TestR17_ABadBackupIsNeverCalledGood(t *testing.T) {
 	t.Run("an interruption", func(t *testing.T) { interruptABackup(t, c.in(t)) })
 	t.Run("wrong usage", func(t *testing.T) {
 		c, dir := c.in(t), t.TempDir()
-		c.fails(1, "backup", dir+"/missing", "--source", "wrong")
+		c.fails(4, "backup", dir+"/missing", "--source", "wrong")
+		c.fails(1, "backup", os.DevNull, "--source", "wrong")
 		c.fails(2, "backup", dir)
 		for _, args := range [][]string{
 			{}, {dir, "--stdin-name", "x"}, {"--stdin-name", "../x"}, {"--stdin-name", "x", "--exclude", "y"}, {dir, "--exclude", "["},

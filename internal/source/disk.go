@@ -122,7 +122,11 @@ func pathError(path string, err error) error {
 	if inner, ok := errors.AsType[*fs.PathError](err); ok {
 		err = inner.Err
 	}
-	return vault.Errorf(vault.Failed, "cannot back up %s: %v", path, err)
+	kind := vault.Failed
+	if errors.Is(err, fs.ErrNotExist) {
+		kind = vault.NotFound
+	}
+	return vault.Errorf(kind, "cannot back up %s: %v", path, err)
 }
 
 // Locate returns where a path of the tree is on this machine.
@@ -149,8 +153,9 @@ func (d *Disk) name(path string) error {
 	if err != nil || p.named {
 		return err
 	}
-	if p.node.Kind == 0 {
-		return errors.New(skippedSpecial)
+	if p.node.Kind != tree.File && p.node.Kind != tree.Dir {
+		// Whoever names a disk or a pipe means its contents. Saving only its name would pass for that (R17).
+		return errors.New("it is not a file or a folder: to back up what it yields, give it as standard input with --stdin-name")
 	}
 	if p.node.Kind == tree.Dir {
 		if p.handle, err = openNamed(p.osPath, true); err != nil {

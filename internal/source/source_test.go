@@ -100,7 +100,7 @@ func TestNamedPaths(t *testing.T) {
 	}
 	require.Equal(t, "1 b/ b/c/ b/c/3 link", walk(t, Filter{Exclude: []string{"b", "c"}}, "a", "a/b/c"), "a named path is never excluded")
 
-	for _, bad := range [][]string{{"missing"}, {"a", "file/x"}, {""}, nil} {
+	for _, bad := range [][]string{{"missing"}, {os.DevNull}, {"a", "file/x"}, {""}, nil} {
 		_, err := OpenDisk(bad, Filter{})
 		require.Error(t, err)
 	}
