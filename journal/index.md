@@ -23,6 +23,8 @@ The first plan was put-if-absent at the primary, which would then copy the entry
 
 Instead the gateway offers each entry to both owners at the same time. Every node is primary for half of its partitions, so a batch reaches all of them either way, and this adds no message. The primary's answer settles a race. If it is dead or refilling, the other answer is already there. When a race ends differently at the two sites, the gateway corrects the other one afterwards; if that is lost, the site merely points to another good copy.
 
+That last claim was too easy. After a fifth of a night, 8 of 13,724 second copies outlived cleanup. Until the correction arrives, a lookup at the other site can name the loser, and the upload that claims it keeps it alive. A test reproduces this. A hit on a pack less than a second old is now checked with the primary; such a hit has to wait for the pack's flush anyway.
+
 Requests are batched for the whole node, and not for each owner, because every upload touches every owner. The gap between batches then bounds the rate of messages, whatever the number of uploads. It began as 4 ms for lookups and 8 ms for publishes. In a profile of a fifth of a night, index calls were still a third of the CPU that nodes spent sending calls, so both were doubled. A request on a quiet node does not wait.
 
 ## Counting duplicates

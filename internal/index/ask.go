@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -47,20 +48,31 @@ func (s *Service) send(ctx context.Context, at vault.Site, o op, rows []byte) an
 	return s.route(ctx, at, o, rows, false)
 }
 
-// find asks this site, and the other about whatever this one cannot rule out.
+// raceTime is how long after the making of its pack a ref may still be losing a race.
+const raceTime = time.Second
+
+// find asks this site, and the other about whatever this one cannot rule out. A
+// very new ref is checked with the primary: an upload that used a loser would keep it for good.
 func (s *Service) find(o op, rows []byte) answers {
-	here := s.peers.Self().SiteID()
+	here, now := s.peers.Self().SiteID(), s.clock.Now()
 	got := s.send(s.life, here, o, rows)
 	var again share
 	for i := range len(rows) / idBytes {
-		if got.status(i) != sure && got.ref(i).IsZero() {
-			again.rows, again.from = append(again.rows, rows[i*idBytes:][:idBytes]...), append(again.from, int32(i))
+		id, ref := rows[i*idBytes:][:idBytes], got.ref(i)
+		doubtful := got.status(i) != sure
+		if !ref.IsZero() {
+			doubtful = partitionOf(id).primary() != here && now.Sub(ref.Pack.Made()).Abs() < raceTime
+		}
+		if doubtful {
+			again.rows, again.from = append(again.rows, id...), append(again.from, int32(i))
 		}
 	}
 	if len(again.from) > 0 {
 		far := s.send(s.life, here.Other(), o, again.rows)
 		for i, from := range again.from {
-			copy(got.at(int(from)), far.at(i))
+			if !far.ref(i).IsZero() {
+				copy(got.at(int(from)), far.at(i))
+			}
 		}
 	}
 	return got

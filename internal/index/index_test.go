@@ -206,6 +206,18 @@ func TestRacingPublishersAgreeOnOneCopyAndTheRestAreCounted(t *testing.T) {
 	})
 }
 
+func TestALookupDuringARaceNeverNamesTheLoser(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		// Each site has heard only from its own publisher so far.
+		ids := randomIDs(200)
+		require.NoError(t, c.nodes[0].index.Restore(t.Context(), ids, c.pack(0, ids)))
+		require.NoError(t, c.nodes[3].index.Restore(t.Context(), ids, c.pack(0, ids)))
+		east, west := c.nodes[1].index.Lookup(t.Context(), ids), c.nodes[4].index.Lookup(t.Context(), ids)
+		winners := c.nodes[2].index.Publish(t.Context(), ids, c.pack(0, ids))
+		require.True(t, slices.Equal(winners, east) && slices.Equal(winners, west))
+	})
+}
+
 func TestReplaceIsACompareAndSwap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		ids, stale := c.store(100)
