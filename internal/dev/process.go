@@ -191,8 +191,11 @@ func (c *Cluster) startNode(ctx context.Context, n *site.Node) error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- command.Wait() }()
+	ended := make(chan struct{})
+	go func() {
+		_ = command.Wait() // its log says why
+		close(ended)
+	}()
 	// Not even ctx ends this wait: until the node is present, no command could stop it.
 	for deadline := time.Now().Add(processPatience); time.Now().Before(deadline); {
 		if presence, err := devnode.Look(dir); err != nil || presence.Serial != 0 {

@@ -3,9 +3,7 @@
 package devnode
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -29,7 +27,7 @@ type follower struct {
 	self     *site.Node
 	dir      string
 	controls Controls
-	presence *os.File
+	presence int // a descriptor
 	profiler profiler
 }
 
@@ -48,7 +46,7 @@ func Obey(node *config.Node, controls Controls, logger *slog.Logger) (stop func(
 		return nil, err
 	}
 	if err := f.follow(); err != nil {
-		return nil, errors.Join(err, f.presence.Close())
+		return nil, err
 	}
 	stopping := make(chan struct{})
 	var running sync.WaitGroup
@@ -56,7 +54,7 @@ func Obey(node *config.Node, controls Controls, logger *slog.Logger) (stop func(
 	return func() {
 		close(stopping)
 		running.Wait()
-		_ = f.presence.Close()
+		signal.Ignore(NewOrders) // or it would kill a process that is restarting itself
 	}, nil
 }
 
@@ -83,8 +81,8 @@ func (f *follower) run(signals <-chan os.Signal, stopping <-chan struct{}, logge
 }
 
 func (f *follower) orphaned() bool {
-	info, err := f.presence.Stat()
-	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
+	var stat syscall.Stat_t
+	return syscall.Fstat(f.presence, &stat) == nil && stat.Nlink == 0
 }
 
 func (f *follower) follow() error {
@@ -99,7 +97,7 @@ func (f *follower) follow() error {
 	if err := f.profiler.set(orders.Profile[f.self.NodeID()]); err != nil {
 		return err
 	}
-	if _, err := f.presence.WriteAt(fmt.Appendf(nil, presenceFormat, os.Getpid(), orders.Serial), 0); err != nil {
+	if _, err := syscall.Pwrite(f.presence, fmt.Appendf(nil, presenceFormat, os.Getpid(), orders.Serial), 0); err != nil {
 		return fmt.Errorf("acknowledge orders: %w", err)
 	}
 	return nil

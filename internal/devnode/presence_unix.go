@@ -14,16 +14,16 @@ import (
 // presenceFormat is a process ID and the serial of the orders in force in that process.
 const presenceFormat = "%10d %20d\n"
 
-func claimPresence(nodeDir string) (*os.File, error) {
-	file, err := os.OpenFile(filepath.Join(nodeDir, PresenceFile), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
+// claimPresence returns a descriptor that is never closed, not even by exec, so a node
+// that is stopping or restarting itself can be found until its process has ended.
+func claimPresence(nodeDir string) (fd int, err error) {
+	if fd, err = syscall.Open(filepath.Join(nodeDir, PresenceFile), syscall.O_RDWR|syscall.O_CREAT, 0o600); err != nil {
+		return 0, fmt.Errorf("open the presence file in %q: %w", nodeDir, err)
 	}
-	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
-		_ = file.Close()
-		return nil, fmt.Errorf("the node in %q is already running: %w", nodeDir, err)
+	if err := syscall.FcntlFlock(uintptr(fd), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+		return 0, fmt.Errorf("the node in %q is already running: %w", nodeDir, err)
 	}
-	return file, nil
+	return fd, nil
 }
 
 // Look finds the process of the node in a folder. That process itself must not
