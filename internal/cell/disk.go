@@ -47,10 +47,15 @@ func openDisk(config Config) (*disk, error) {
 	if err := d.makeFolders(); err != nil {
 		return nil, fmt.Errorf("make the cell's folder: %w", err)
 	}
-	if err := d.openState(); err != nil {
+	// The log goes first: its version covers the folder, and a newer state is not damage.
+	entries, err := d.openLog()
+	if err == nil {
+		err = d.openState()
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := d.openLog(); err != nil {
+	if err := d.reconcile(entries); err != nil {
 		return nil, errors.Join(err, d.state.Close())
 	}
 	return d, nil
@@ -94,10 +99,8 @@ func (d *disk) heal() error {
 	return d.config.FS.RemoveAll(d.path(damagedFolder))
 }
 
-// openLog keeps what of the log fits the state. To drop the rest is no worse than a
-// disk that was rolled back, which every start allows for (R16).
-func (d *disk) openLog() (err error) {
-	var entries []*Entry
+// openLog returns the newest unbroken run of entries.
+func (d *disk) openLog() (entries []*Entry, err error) {
 	d.log, err = wal.Open(d.config.FS, d.path(logFolder), func(raw []byte, afterGap bool) (uint64, error) {
 		record := new(Record)
 		if err := record.UnmarshalVT(raw); err != nil {
@@ -110,19 +113,18 @@ func (d *disk) openLog() (err error) {
 		entries = splice(entries, record.Entries)
 		return record.mark(), nil
 	})
-	if err != nil {
-		return err
+	if self := d.config.Peers.Self().NodeID(); err == nil && d.id != 0 && nodeOf(d.id) != self {
+		err = vault.Errorf(vault.Invalid, "%s belongs to node %d, not to node %d", d.config.Dir, nodeOf(d.id), self)
 	}
-	self, applied := d.config.Peers.Self().NodeID(), d.state.Point()
-	if d.id != 0 && nodeOf(d.id) != self {
-		return vault.Errorf(vault.Invalid, "%s belongs to node %d, not to node %d", d.config.Dir, nodeOf(d.id), self)
-	}
-	if applied.Index == 0 && d.hard.term > 0 {
+	return entries, err
+}
+
+// reconcile keeps what of the log fits the state. To drop the rest is no worse than a
+// disk that was rolled back, which every start allows for (R16).
+func (d *disk) reconcile(entries []*Entry) error {
+	if d.state.Point().Index == 0 && d.hard.term > 0 {
 		d.scarred.Store(true)
-		if err := d.config.FS.MkdirAll(d.path(damagedFolder), folderMode); err != nil {
-			return fmt.Errorf("note that the cell's state is lost: %w", err)
-		}
-		if err := wal.SyncDir(d.config.FS, d.config.Dir); err != nil {
+		if err := cmp.Or(d.config.FS.MkdirAll(d.path(damagedFolder), folderMode), wal.SyncDir(d.config.FS, d.config.Dir)); err != nil {
 			return fmt.Errorf("note that the cell's state is lost: %w", err)
 		}
 		d.id = 0

@@ -55,9 +55,10 @@ type request struct {
 
 type proposal struct {
 	request
-	batch []byte
-	sent  bool
-	done  chan []outcome
+	batch  []byte
+	sent   bool
+	ticket uint64 // by which a leader drops repeats
+	done   chan []outcome
 }
 
 type read struct {
@@ -91,8 +92,8 @@ func (c *Cell) proposeBatch(commands []command) ([]outcome, error) {
 	for i, command := range commands {
 		b.Machines[i], b.Commands[i] = byte(command.machine), command.data
 	}
-	p := &proposal{batch: encode(b), done: make(chan []outcome, 1)}
-	r.do(func() { r.proposals[id] = p; r.forward(id, p) })
+	p := &proposal{batch: encode(b), ticket: id, done: make(chan []outcome, 1)}
+	r.do(func() { r.proposals[id] = p; r.forward(p) })
 	outcomes, err := awaitLeader(c, p.done)
 	if err != nil {
 		r.lock.Lock()
@@ -165,12 +166,12 @@ func awaitLeader[T any](c *Cell, done <-chan T) (none T, _ error) {
 
 // forward sends a batch to the leader. One that went to an earlier leader waits until
 // that one's entries are applied, since it may be among them.
-func (r *replica) forward(id uint64, p *proposal) {
+func (r *replica) forward(p *proposal) {
 	if r.lead == 0 || p.sent && p.term != r.term && r.appliedTerm <= p.term {
 		return
 	}
 	p.request, p.sent = request{term: r.term}, true
-	message := &Proposal{Term: r.term, Id: id, Batch: p.batch}
+	message := &Proposal{Term: r.term, Id: p.ticket, Batch: p.batch}
 	if r.leading() {
 		r.enqueue(message)
 	} else if l := r.linkTo(nodeOf(r.lead)); l.reserve(len(p.batch)) {
@@ -209,7 +210,7 @@ func (r *replica) resend(tick bool) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.proposals)) {
 		if p := r.proposals[id]; due(&p.request) {
-			r.forward(id, p)
+			r.forward(p)
 		}
 	}
 	for id, rd := range r.reads {

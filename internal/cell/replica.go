@@ -139,10 +139,10 @@ func (r *replica) dispatch(ready raft.Ready) {
 		}
 	}
 	r.beating = false
-	r.finishReads(ready.ReadStates)
 	if lead != r.lead || term != r.term {
 		r.leaderChanged()
 	}
+	r.finishReads(ready.ReadStates)
 }
 
 func (r *replica) leaderChanged() {

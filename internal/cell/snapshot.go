@@ -172,7 +172,12 @@ func (r *replica) applySnapshot(s *stagedSnapshot) error {
 		missed = append(missed, event{machine: machine})
 	}
 	r.announce(missed)
-	r.do(func() { r.reachTerm(s.at.Term) })
+	r.do(func() {
+		for _, p := range r.proposals {
+			p.ticket = r.nextID.Add(1) // its result may be lost in the snapshot, so it must apply again
+		}
+		r.reachTerm(s.at.Term)
+	})
 	close(s.installed)
 	return nil
 }

@@ -41,7 +41,7 @@ func (r *replica) welcome(asker *Standing) {
 		return
 	}
 	r.linkTo(nodeOf(asker.RaftId)).raftID = asker.RaftId
-	if r.leading() {
+	if r.doubted = true; r.leading() { // the asker may be waiting for us to miss a dead leader
 		r.tend()
 	}
 }

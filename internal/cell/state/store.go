@@ -32,6 +32,7 @@ const (
 	pointBytes    = 18
 	firstHalf     = 1
 	secondHalf    = 2
+	folderMode    = 0o700
 
 	defaultFlushBytes = 16 << 20
 	logPerFlush       = 4 // a flush is due after this many times FlushBytes of log
@@ -61,6 +62,8 @@ type Config struct {
 type Store struct {
 	config  Config
 	db      *pebble.DB
+	lock    *pebble.Lock
+	fatal   chan struct{} // gets a value when Pebble gives up
 	current atomic.Pointer[Version]
 	durable atomic.Uint64
 	bases   sync.WaitGroup
@@ -78,7 +81,7 @@ type Store struct {
 // The error is Damaged if the files are wrong, as opposed to out of reach.
 func Open(config Config) (*Store, error) {
 	config.FlushBytes = cmp.Or(config.FlushBytes, defaultFlushBytes)
-	s := &Store{config: config, disk: make(chan struct{}, 1), recent: newOverlay()}
+	s := &Store{config: config, disk: make(chan struct{}, 1), fatal: make(chan struct{}, 1), recent: newOverlay()}
 	s.failed, s.setErr = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: config.FS, DisableWAL: true, CacheSize: cacheBytes, MemTableSize: memTableBytes,
@@ -91,15 +94,35 @@ func Open(config Config) (*Store, error) {
 	}
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1
-	var err error
-	if s.db, err = pebble.Open(config.Dir, options); err != nil {
-		return nil, s.describe(err)
+	// Locked apart from Pebble's Open, so that a store in use is never taken for a damaged one.
+	err := config.FS.MkdirAll(config.Dir, folderMode)
+	if err == nil {
+		s.lock, err = pebble.LockDirectory(config.Dir, config.FS)
 	}
-	if err := s.load(); err != nil {
-		_ = s.db.Close() // the first error is the one that matters
-		return nil, s.describe(err)
+	if options.Lock = s.lock; err != nil {
+		return nil, fmt.Errorf("lock the cell's state in %s: %w", config.Dir, err)
+	}
+	opened := make(chan error, 1)
+	go func() { opened <- s.open(options) }()
+	select {
+	case err = <-opened:
+	case <-s.fatal:
+		return nil, s.Err()
+	}
+	if err != nil {
+		return nil, errors.Join(s.describe(err), s.lock.Close())
 	}
 	return s, nil
+}
+
+func (s *Store) open(options *pebble.Options) (err error) {
+	if s.db, err = pebble.Open(s.config.Dir, options); err != nil {
+		return err
+	}
+	if err = s.load(); err != nil {
+		_ = s.db.Close() // the first error is the one that matters
+	}
+	return err
 }
 
 func (s *Store) load() error {
@@ -211,7 +234,7 @@ func (s *Store) Close() error {
 	go func() { s.bases.Wait(); close(released) }()
 	select {
 	case <-released:
-		return s.db.Close()
+		return errors.Join(s.db.Close(), s.lock.Close())
 	case <-time.After(closePatience):
 		return fmt.Errorf("close the cell's state in %s: a snapshot was never released", s.config.Dir)
 	}
@@ -228,5 +251,6 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf must not return, or Pebble goes on as if the write had worked.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.store.setErr(vault.Errorf(vault.Failed, "the cell's state in %s: %s", l.store.config.Dir, fmt.Sprintf(format, args...)))
+	l.store.fatal <- struct{}{}
 	select {}
 }

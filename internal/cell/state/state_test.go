@@ -1,0 +1,177 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func config(fs vfs.FS) Config {
+	return Config{FS: fs, Dir: "/state", Logger: slog.Default(), FlushBytes: 2 << 10}
+}
+
+func pairs(r kv.Reader, from, to []byte) (all []string) {
+	for key, value := range r.Scan(from, to) {
+		all = append(all, string(key)+"="+string(value))
+	}
+	return all
+}
+
+func TestVersionsMatchAModelThroughFlushesAndPowerLoss(t *testing.T) {
+	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	store, err := Open(config(fs))
+	require.NoError(t, err)
+	key := func() []byte { return fmt.Appendf(nil, "%03d", random.IntN(200)) }
+	models, old := []*kv.Mem{{}}, store.Acquire()
+	for step := range 3000 {
+		model, w := models[len(models)-1].Clone(), store.Begin()
+		for range 3 {
+			k, value := key(), fmt.Append(nil, step)
+			require.Equal(t, model.Get(k), w.Get(k))
+			if random.IntN(2) == 0 {
+				model.Set(k, value)
+				w.Set(k, value)
+			} else {
+				model.Delete(k)
+				w.Delete(k)
+			}
+		}
+		from, to := key(), key()
+		require.Equal(t, pairs(model, from, to), pairs(w, from, to))
+		w.Index++
+		w.Commit(0)
+		models = append(models, model)
+		if step%50 == 0 {
+			require.Equal(t, pairs(models[old.Index], nil, nil), pairs(old, nil, nil))
+			old.Release()
+			if step%200 == 0 {
+				durable := store.Durable()
+				fs = fs.CrashClone(vfs.CrashCloneCfg{})
+				require.NoError(t, store.Close())
+				store, err = Open(config(fs))
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, store.Point().Index, durable)
+				models = models[:store.Point().Index+1]
+			}
+			old = store.Acquire()
+		}
+	}
+	old.Release()
+	require.NoError(t, store.Close())
+}
+
+func TestShortLivedKeysNeverReachTheDisk(t *testing.T) {
+	store, err := Open(config(vfs.NewMem()))
+	require.NoError(t, err)
+	for i := range 1000 {
+		w := store.Begin()
+		w.Set(fmt.Append(nil, i+1), []byte("open"))
+		w.Delete(fmt.Append(nil, i))
+		w.Commit(0)
+	}
+	require.Equal(t, 1, store.recent.Len())
+	require.Zero(t, store.db.Metrics().Flush.Count)
+	require.NoError(t, store.Close())
+}
+
+func TestStoreInUseIsNotCalledDamaged(t *testing.T) {
+	inUse := config(vfs.Default)
+	inUse.Dir = t.TempDir()
+	store, err := Open(inUse)
+	require.NoError(t, err)
+	_, err = Open(inUse)
+	require.Equal(t, vault.Failed, vault.KindOf(err))
+	require.NoError(t, store.Close())
+}
+
+// backup does what one small backup does to the state, with 2,000 in flight.
+func backup(w kv.Writer, n uint64, value []byte) {
+	key := func(kind byte, n uint64) []byte {
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kind}, n/10), n*0x9e3779b97f4a7c15)
+	}
+	w.Get(key('u', n+2000))
+	w.Set(key('u', n+2000), value)
+	w.Get(key('u', n))
+	w.Get(key('b', n))
+	w.Set(key('b', n), value)
+	w.Delete(key('u', n))
+}
+
+// direct is the obvious alternative to the overlay: an indexed batch for each round.
+type direct struct {
+	kv.Reader
+	batch *pebble.Batch
+}
+
+func (d direct) Set(key, value []byte) { _ = d.batch.Set(key, value, nil) }
+func (d direct) Delete(key []byte)     { _ = d.batch.Delete(key, nil) }
+
+func (d direct) Get(key []byte) []byte {
+	value, closer, err := d.batch.Get(key)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = closer.Close() }()
+	return append([]byte(nil), value...)
+}
+
+func BenchmarkBackup(b *testing.B) {
+	const perRound = 20
+	noise := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	round := func(w kv.Writer, n int) {
+		for i := n; i < n+perRound; i++ {
+			backup(w, uint64(i), noise[i%3000*300:][:300])
+		}
+	}
+	for _, way := range []string{"overlay", "pebble"} {
+		b.Run(way, func(b *testing.B) {
+			config := Config{FS: vfs.Default, Dir: b.TempDir(), Logger: slog.Default()}
+			store, err := Open(config)
+			require.NoError(b, err)
+			for n := 0; n < b.N; n += perRound {
+				if way == "overlay" {
+					w := store.Begin()
+					round(w, n)
+					w.Commit(0)
+					continue
+				}
+				batch := store.db.NewIndexedBatch()
+				round(direct{batch: batch}, n)
+				require.NoError(b, batch.Commit(pebble.NoSync))
+				require.NoError(b, batch.Close())
+			}
+			require.NoError(b, store.Close())
+		})
+	}
+}
+
+// BenchmarkOpen reports the time to open and verify a million records.
+func BenchmarkOpen(b *testing.B) {
+	config := Config{FS: vfs.Default, Dir: b.TempDir(), Logger: slog.Default()}
+	store, err := Open(config)
+	require.NoError(b, err)
+	random := rand.NewChaCha8([32]byte{})
+	for n := range uint64(1_000_000) {
+		value := make([]byte, 300)
+		_, _ = random.Read(value)
+		w := store.Begin()
+		w.Set(binary.BigEndian.AppendUint64(nil, n), value)
+		w.Commit(0)
+	}
+	require.NoError(b, store.Close())
+	for b.Loop() {
+		store, err := Open(config)
+		require.NoError(b, err)
+		require.NoError(b, store.Close())
+	}
+}
