@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/cache"
 	"github.com/lockvault/lockvault/internal/chunk"
@@ -36,7 +34,7 @@ type Reader struct {
 	Cache cache.Cache // for tree chunks
 
 	Critical bool
-	Limit    *rate.Limiter // of bytes fetched; nil for none
+	Throttle *Throttle // nil for none
 	// Enter, if set, runs before each call: a restore must be open at the site that it reads.
 	Enter func(ctx context.Context, s vault.Site, node wire.Caller) error
 
@@ -90,23 +88,12 @@ func (r *Reader) read(ctx context.Context, route remote.Route, refs []vault.Ref)
 	for len(b.sealed) < len(refs) {
 		rest := refs[len(b.sealed):]
 		rest = rest[:min(len(rest), api.MaxBatchChunks)]
-		request := &api.ReadRequest{Backup: r.ID[:], Refs: vault.AppendRefs(nil, rest), Critical: r.Critical}
 		var reply *api.ReadReply
 		var from vault.Site
-		err := route.Harmless().Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
-			if from = s; r.Enter != nil {
-				if err := r.Enter(ctx, s, node); err != nil {
-					return err
-				}
-			}
-			if reply, err = api.Read.Call(ctx, node, request); err != nil {
-				return err
-			}
-			return checkReply(reply, len(rest))
+		err := r.Throttle.do(ctx, func() (bytes int, err error) {
+			reply, from, err = r.call(ctx, route, rest)
+			return len(reply.GetSealed()), err
 		})
-		if err == nil {
-			err = r.pace(ctx, len(reply.Sealed))
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -118,6 +105,22 @@ func (r *Reader) read(ctx context.Context, route remote.Route, refs []vault.Ref)
 	return b, nil
 }
 
+func (r *Reader) call(ctx context.Context, route remote.Route, refs []vault.Ref) (reply *api.ReadReply, from vault.Site, err error) {
+	request := &api.ReadRequest{Backup: r.ID[:], Refs: vault.AppendRefs(nil, refs), Critical: r.Critical}
+	err = route.Harmless().Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
+		if from = s; r.Enter != nil {
+			if err := r.Enter(ctx, s, node); err != nil {
+				return err
+			}
+		}
+		if reply, err = api.Read.Call(ctx, node, request); err != nil {
+			return err
+		}
+		return checkReply(reply, len(refs))
+	})
+	return reply, from, err
+}
+
 func checkReply(reply *api.ReadReply, asked int) error {
 	var total uint64
 	for _, length := range reply.Lengths {
@@ -125,17 +128,6 @@ func checkReply(reply *api.ReadReply, asked int) error {
 	}
 	if len(reply.Lengths) == 0 || len(reply.Lengths) > asked || total != uint64(len(reply.Sealed)) {
 		return vault.Errorf(vault.Unavailable, "read chunks: a node's reply is malformed")
-	}
-	return nil
-}
-
-func (r *Reader) pace(ctx context.Context, bytes int) error {
-	for r.Limit != nil && bytes > 0 {
-		step := min(bytes, r.Limit.Burst())
-		if err := r.Limit.WaitN(ctx, step); err != nil {
-			return err
-		}
-		bytes -= step
 	}
 	return nil
 }

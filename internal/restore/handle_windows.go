@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/lockvault/lockvault/internal/tree"
 )
+
+// fewFiles is all of them, since syncing a whole volume takes privileges.
+const fewFiles = math.MaxInt64
 
 // handle is an open file, or the path of a folder that was seen not to be a link.
 type handle struct {
@@ -74,9 +78,8 @@ func (h handle) openFile(name string) (handle, error) {
 	return handle{file: file}, err
 }
 
-// createFile writes through, since there is no call that syncs a whole volume without privileges.
 func (h handle) createFile(name string, mayExist bool) (handle, error) {
-	flags := os.O_WRONLY | os.O_CREATE | os.O_SYNC
+	flags := os.O_WRONLY | os.O_CREATE
 	if mayExist {
 		_ = os.Chmod(h.pathTo(name), 0o600)
 	} else {
@@ -97,6 +100,8 @@ func (h handle) mkdir(name string) error   { return os.Mkdir(h.pathTo(name), own
 func (h handle) rmdir(name string) error   { return os.Remove(h.pathTo(name)) }
 func (h handle) unlink(name string) error  { return os.Remove(h.pathTo(name)) }
 func (h handle) truncate(size int64) error { return h.file.Truncate(size) }
+
+func (h handle) sync() error { return h.file.Sync() }
 
 func (h handle) close() error {
 	if h.file == nil {

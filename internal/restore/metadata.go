@@ -25,7 +25,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 		if err := t.chown(int(e.UID), int(e.GID)); isFull(err) {
 			return err
 		} else if err != nil {
-			j.fallShort(&j.result.Owners, e.Path, err)
+			j.fallShort(&j.result.Owners, e, err)
 			_ = t.chown(-1, int(e.GID)) // a group of our own may still do
 			if e.Kind != tree.Dir {
 				mode &^= setIDBits // it would run as somebody that it never did
@@ -57,7 +57,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 		return refused
 	}
 	if refused != nil {
-		j.fallShort(&j.result.Attributes, e.Path, refused)
+		j.fallShort(&j.result.Attributes, e, refused)
 	}
 	return nil
 }

@@ -16,8 +16,7 @@ func (j *job) place() error {
 			return err
 		}
 	} else {
-		// Files that are on disk must not give way to ones that a power cut would lose.
-		if err := j.staging.syncAll(); err != nil {
+		if err := j.syncRest(j.staging); err != nil {
 			return err
 		}
 		if err := j.merge(j.staging, j.root, ""); err != nil {
@@ -28,6 +27,23 @@ func (j *job) place() error {
 		return fmt.Errorf("remove the staging folder: %w", err)
 	}
 	return j.settle(target{in: j.root, name: ".", self: j.root}, "", j.before, !j.merging)
+}
+
+// Files that are on disk must not give way to ones that a power cut would lose. A few are
+// synced one by one; many, with their whole file system, which waits for others' writes too.
+
+func (j *job) syncFile(file handle) error {
+	if j.merging && j.written.Add(1) <= fewFiles {
+		return file.sync()
+	}
+	return nil
+}
+
+func (j *job) syncRest(staging handle) error {
+	if j.written.Load() > fewFiles {
+		return staging.syncAll()
+	}
+	return nil
 }
 
 // fill moves everything into an empty destination, or nothing.
@@ -104,7 +120,7 @@ func (j *job) mergeFolders(from, to handle, name, path string, staged, present s
 	defer func() { _ = folder.close() }()
 	if v := j.volumes[path]; v == nil {
 		err = j.merge(source, folder, path)
-	} else if err = v.staging.syncAll(); err == nil {
+	} else if err = j.syncRest(v.staging); err == nil {
 		err = cmp.Or(j.merge(v.staging, folder, path), removeAll(folder, j.name))
 	}
 	if err != nil {

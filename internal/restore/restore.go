@@ -7,6 +7,7 @@ package restore
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
@@ -54,11 +55,13 @@ type job struct {
 	// folders holds the entries of those that may have to be merged with the destination's.
 	folders map[string]*tree.Entry
 	volumes map[string]*volume // below the top, by path
+	written atomic.Int64       // files, while merging
 
-	mu         sync.Mutex // guards the rest, and the functions of Options
-	result     Result
-	done       uint64
-	firstCause error // of a miss
+	mu           sync.Mutex // guards the rest, and the functions of Options
+	result       Result
+	done         uint64
+	shortFolders map[shortFolder]bool
+	firstCause   error // of a miss
 }
 
 // Run restores an open backup. With lost data it restores the rest, and fails as Damaged.
@@ -70,7 +73,10 @@ func Run(s *snapshot.Snapshot, path string, options Options) (Result, error) {
 		}
 		return Result{}, err
 	}
-	j := &job{Options: options, snapshot: s, selection: selection, folders: map[string]*tree.Entry{}, volumes: map[string]*volume{}}
+	j := &job{
+		Options: options, snapshot: s, selection: selection,
+		folders: map[string]*tree.Entry{}, volumes: map[string]*volume{}, shortFolders: map[shortFolder]bool{},
+	}
 	if j.destination, err = prepare(path, s.ID(), selection, options.Overwrite); err != nil {
 		return Result{}, describe(path, err)
 	}
@@ -126,12 +132,24 @@ func (j *job) miss(path string, why error) error {
 	return nil
 }
 
-func (j *job) fallShort(of *Shortfall, path string, why error) {
+func (j *job) fallShort(of *Shortfall, e *tree.Entry, why error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if of.Count++; of.Count == 1 {
-		of.Path, of.Why = path, why
+	if key := (shortFolder{of, e.Path}); e.Kind == tree.Dir && j.merging {
+		if j.shortFolders[key] {
+			return
+		}
+		j.shortFolders[key] = true
 	}
+	if of.Count++; of.Count == 1 {
+		of.Path, of.Why = e.Path, why
+	}
+}
+
+// shortFolder is a folder that has been counted in the staging, and may be merged later.
+type shortFolder struct {
+	of   *Shortfall
+	path string
 }
 
 // tally is one batch's share of the result.

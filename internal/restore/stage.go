@@ -327,6 +327,9 @@ func (s *stager) finish(n *node) error {
 	if s.make(n) == nil && !n.later && !n.entry.Implied && n.volume == n.parent.volume {
 		n.fail(s.setMetadata(target{in: n.parent.handle, name: n.name, self: n.handle}, n.entry, !s.resuming && n.volume.staging == s.staging))
 	}
+	if n.entry.Kind == tree.File && !n.later && n.failed() == nil {
+		n.fail(s.syncFile(n.handle))
+	}
 	if _, isOpen := s.open.LoadAndDelete(n); isOpen {
 		if n.fail(n.handle.close()); n.failed() != nil && n.entry.Kind == tree.File {
 			if err := n.parent.handle.unlink(n.name); err != nil {

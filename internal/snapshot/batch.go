@@ -14,8 +14,6 @@ const (
 	batchBytes  = 2 << 20 // plain, holes apart
 	batchParts  = 256
 	batchChunks = api.MaxBatchChunks
-	// With a rate limit a batch is what may pass in this part of a second.
-	batchesPerSecond = 4
 )
 
 // Part is a stretch of one item's content. An item without content is one empty part.
@@ -41,11 +39,7 @@ type Batcher[T any] struct {
 
 // NewBatcher returns a batcher that gives each full batch to handle, which may keep it.
 func NewBatcher[T any](s *Snapshot, handle func([]Part[T]) error) *Batcher[T] {
-	b := &Batcher[T]{snapshot: s, handle: handle, limit: batchBytes}
-	if pace := s.chunks.Limit; pace != nil {
-		b.limit = min(batchBytes, int64(pace.Limit())/batchesPerSecond+1)
-	}
-	return b
+	return &Batcher[T]{snapshot: s, handle: handle, limit: int64(min(batchBytes, s.chunks.Throttle.Step()))}
 }
 
 // Add appends an item.

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/cache"
 	"github.com/lockvault/lockvault/internal/chunk"
@@ -91,9 +89,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 		route = route.At(opened)
 	}
 	s.chunks.Route, s.chunks.Enter = route.Patient(patience), s.enter
-	if config.BytesPerSecond > 0 {
-		s.chunks.Limit = rate.NewLimiter(rate.Limit(config.BytesPerSecond), int(min(config.BytesPerSecond/10+1, api.MaxBatchBytes)))
-	}
+	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)
 	go s.keep(max(time.Duration(reply.LeaseFor)/renewalsPerLease, shortestRenewal))
 	return s, nil
 }
