@@ -49,7 +49,7 @@ func (a *app) run(ctx context.Context, args []string) int {
 
 func exitCode(err error) int {
 	switch kind := vault.KindOf(err); {
-	case kind == vault.Full || kind == vault.Busy:
+	case kind == vault.Full || kind == vault.Busy || kind == vault.Failed && errors.Is(err, syscall.ENOSPC):
 		return int(vault.Unavailable)
 	case kind > vault.Denied:
 		return int(vault.Failed)

@@ -50,7 +50,7 @@ type backup struct {
 }
 
 // Run tells the story with a folder, or with sample files if that is "".
-// It points this process's XDG_CACHE_HOME at its own scratch folder.
+// It points this process's XDG_CACHE_HOME and XDG_STATE_HOME at its own scratch folder.
 func Run(ctx context.Context, folder string, out io.Writer, command Command) (err error) {
 	s, began := &story{ctx: ctx, out: out, command: command}, time.Now()
 	if s.scratch, err = os.MkdirTemp("", "lockvault-demo-"); err != nil {
@@ -64,7 +64,7 @@ func Run(ctx context.Context, folder string, out io.Writer, command Command) (er
 	if s.folder, err = chooseFolder(folder, s.scratch); err != nil {
 		return err
 	}
-	if err := os.Setenv("XDG_CACHE_HOME", filepath.Join(s.scratch, "cache")); err != nil {
+	if err := errors.Join(os.Setenv("XDG_CACHE_HOME", s.scratch), os.Setenv("XDG_STATE_HOME", s.scratch)); err != nil {
 		return err
 	}
 	for i, chapter := range []struct {
