@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/clock"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/rsm"
-	"github.com/lockvault/lockvault/internal/testnet"
+	"github.com/lockvault/lockvault/internal/testnet" //nolint:depguard // this benchmark's cells are in memory by design
 	"github.com/lockvault/lockvault/internal/vault"
 )
 

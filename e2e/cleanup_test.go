@@ -1,0 +1,212 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/bench/stage"
+	"github.com/lockvault/lockvault/internal/bench/sweep"
+	"github.com/lockvault/lockvault/internal/cache"
+)
+
+// feed is a backup of standard input that the test keeps open.
+type feed struct {
+	*user
+	cmd            *exec.Cmd
+	stdin          io.WriteCloser
+	stdout, stderr bytes.Buffer
+	sent           []byte
+}
+
+// startFeed returns once the upload is open at both sites.
+func (u *user) startFeed(source string) *feed {
+	f := &feed{user: u, cmd: u.command("--json", "backup", "--stdin-name", "dump", "--source", source)}
+	f.cmd.Stdout, f.cmd.Stderr = &f.stdout, &f.stderr
+	var err error
+	f.stdin, err = f.cmd.StdinPipe()
+	require.NoError(u.t, err)
+	require.NoError(u.t, f.cmd.Start())
+	u.t.Cleanup(func() { _ = f.cmd.Process.Kill() })
+	u.waitAtBothSites("the upload is open", func(s client.SiteStatus) bool { return s.OpenUploads == 1 })
+	return f
+}
+
+func (f *feed) send(data []byte) {
+	f.sent = append(f.sent, data...)
+	_, err := f.stdin.Write(data)
+	require.NoError(f.t, err, f.stderr.String())
+}
+
+// sendNew sends more than a client holds back, and returns once some of it is stored.
+func (f *feed) sendNew(seed uint64) {
+	before := f.status().Sites[0].Chunks
+	f.send(randomBytes(seed, 10<<20))
+	f.waitAtBothSites("chunks are stored", func(s client.SiteStatus) bool { return s.Chunks > before })
+}
+
+// commitsWhole ends the input, and checks the backup at both sites after more cleanup.
+func (f *feed) commitsWhole() (s saved) {
+	require.NoError(f.t, f.stdin.Close())
+	require.NoError(f.t, f.cmd.Wait(), f.stderr.String())
+	require.NoError(f.t, json.Unmarshal(f.stdout.Bytes(), &s))
+	f.ok("gc", "--wait")
+	folder := f.t.TempDir()
+	for _, site := range []string{"east", "west"} {
+		newUser(f.t, f.config).ok("restore", s.ID, filepath.Join(folder, site), "--site", site)
+		require.True(f.t, bytes.Equal(f.sent, readAll(f.t, filepath.Join(folder, site, "dump"))), "the restore from %s differs", site)
+	}
+	return s
+}
+
+func readAll(t testing.TB, path string) []byte {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return data
+}
+
+func (u *user) waitAtBothSites(what string, holds func(client.SiteStatus) bool) {
+	u.t.Helper()
+	eventually(u.t, what, func() bool {
+		sites := u.status().Sites
+		return holds(sites[0]) && holds(sites[1])
+	})
+}
+
+func TestPromise4_CleanupIsSafe(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--upload-timeout", "5s")
+	empty := c.status()
+
+	t.Run("R12 an upload that lasts many cycles commits whole and does not hold them up", func(t *testing.T) {
+		c := c.in(t)
+		f := c.startFeed("long")
+		for seed := range uint64(3) {
+			f.sendNew(seed)
+			c.ok("gc", "--wait")
+		}
+		f.commitsWhole()
+	})
+
+	t.Run("R3 a parent that is erased during an upload harms nothing", func(t *testing.T) {
+		c, data := c.in(t), randomBytes(10, 3<<20)
+		first := c.startFeed("child")
+		first.send(data)
+		parent := first.commitsWhole()
+		f := c.startFeed("child")
+		c.ok("erase", parent.ID, "--yes")
+		c.ok("gc", "--wait")
+		f.send(data)
+		f.commitsWhole()
+	})
+
+	t.Run("R7 an upload that is frozen past its timeout fails cleanly", func(t *testing.T) {
+		c := c.in(t)
+		before := c.status().Sites[0].Chunks
+		f := c.startFeed("frozen")
+		f.sendNew(20)
+		require.NoError(t, f.cmd.Process.Signal(syscall.SIGSTOP))
+		c.waitAtBothSites("the upload has timed out", func(s client.SiteStatus) bool { return s.OpenUploads == 0 })
+		c.ok("gc", "--wait")
+		require.Equal(t, before, c.status().Sites[0].Chunks)
+
+		require.NoError(t, f.cmd.Process.Signal(syscall.SIGCONT))
+		require.NoError(t, f.stdin.Close())
+		require.Error(t, f.cmd.Wait())
+		require.Equal(t, 5, f.cmd.ProcessState.ExitCode(), f.stderr.String())
+		require.Empty(t, c.list("--source", "frozen"))
+	})
+
+	// An answer that arrives after a renewal is left out of its checkpoint in just this way.
+	t.Run("R4 a ref that no checkpoint listed is claimed again at the commit", func(t *testing.T) {
+		c := c.in(t)
+		u := beginRaw(c, "late")
+		defer u.abort()
+		stored, grant := u.put(randomBytes(50, 4000))
+		gc, done := c.command("gc", "--wait"), make(chan error, 1)
+		go func() { done <- gc.Run() }()
+		eventually(t, "cleanup has ended", func() bool {
+			_, err := api.Renew.Call(t.Context(), u.route, &api.RenewRequest{Upload: u.id, Checkpoint: true})
+			require.NoError(t, err)
+			return len(done) > 0
+		})
+		require.NoError(t, <-done)
+		require.ErrorContains(t, u.commit([][]byte{grant}, stored), "no longer stored")
+		require.Empty(t, c.list("--source", "late"))
+	})
+
+	t.Run("R10 uploads that hit condemned chunks rescue them", func(t *testing.T) {
+		var result sweep.Result
+		c.in(t).json(&result, "bench", "sweep", "--uploads", "200")
+		require.NotZero(t, result.Racing.Rescued[0]+result.Racing.Rescued[1]+uint64(result.Racing.Misses), "the race took place")
+		require.Zero(t, result.Quiet.Misses)
+	})
+
+	t.Run("gc needs both sites", func(t *testing.T) {
+		c := c.in(t)
+		c.dev("cut")
+		require.Contains(t, c.fails(5, "gc", "--wait"), "cleanup cannot finish")
+		c.dev("heal")
+		c.waitHealthy()
+	})
+
+	t.Run("nothing leaks", func(t *testing.T) {
+		c := c.in(t)
+		crashed := c.startFeed("crashed")
+		crashed.sendNew(30)
+		require.NoError(t, crashed.cmd.Process.Kill())
+		require.Error(t, crashed.cmd.Wait())
+		raceForOneFolder(c.user)
+		eraseAll(c.user)
+		c.ok("gc", "--wait")
+		for at, s := range c.status().Sites {
+			require.Zero(t, s.Chunks+s.ChunkBytes+s.Packs+s.IndexEntries+s.OpenUploads, "%+v", s)
+			// Logs and their stores keep some bytes; the chunks took over 90 MiB with their parity.
+			require.Less(t, s.DiskBytes, empty.Sites[at].DiskBytes+(32<<20))
+		}
+		c.waitAtBothSites("no key slot is in use", func(s client.SiteStatus) bool { return s.KeySlots == 0 })
+	})
+}
+
+// raceForOneFolder backs the same new files up from several sources at once, and checks that one copy stays.
+func raceForOneFolder(u *user) {
+	folder := makeTree(u.t, 40, 20, 100<<10)
+	var racers []*exec.Cmd
+	for _, source := range []string{"a", "b", "c", "d", "e", "f"} {
+		racers = append(racers, u.command("backup", folder, "--source", source))
+		require.NoError(u.t, racers[len(racers)-1].Start())
+	}
+	for _, racer := range racers {
+		require.NoError(u.t, racer.Wait())
+	}
+	u.ok("gc", "--wait")
+	for _, s := range u.status().Sites {
+		require.Zero(u.t, s.DuplicateChunks)
+	}
+	u.restores(u.list("--source", "f")[0].ID, folder)
+}
+
+func eraseAll(u *user) {
+	c, err := client.Open(u.config, client.Options{Cache: cache.None{}})
+	require.NoError(u.t, err)
+	defer c.Close()
+	require.NoError(u.t, stage.Each(u.t.Context(), u.list(), 64, func(ctx context.Context, _ int, backup listed) error {
+		id, err := client.ParseBackupID(backup.ID)
+		if err == nil {
+			_, err = c.Erase(ctx, id)
+		}
+		return err
+	}))
+}
