@@ -70,7 +70,8 @@ func (s *Service) find(o op, rows []byte) answers {
 	if len(again.from) > 0 {
 		far := s.send(s.life, here.Other(), o, again.rows)
 		for i, from := range again.from {
-			if !far.ref(i).IsZero() {
+			// A new ref that the primary has not heard of may yet lose there, so it is a miss.
+			if !far.ref(i).IsZero() || far.status(i) == sure {
 				copy(got.at(int(from)), far.at(i))
 			}
 		}

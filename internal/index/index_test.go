@@ -218,6 +218,17 @@ func TestALookupDuringARaceNeverNamesTheLoser(t *testing.T) {
 	})
 }
 
+func TestALookupNeverNamesARefThatHasYetToReachThePrimary(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		ids := randomIDs(200)
+		require.NoError(t, c.nodes[0].index.Restore(t.Context(), ids, c.pack(0, ids)))
+		found := c.nodes[1].index.Lookup(t.Context(), ids)
+		for i, winner := range c.nodes[4].index.Publish(t.Context(), ids, c.pack(0, ids)) {
+			require.True(t, found[i].IsZero() || found[i] == winner)
+		}
+	})
+}
+
 func TestReplaceIsACompareAndSwap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		ids, stale := c.store(100)
