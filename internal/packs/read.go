@@ -43,7 +43,7 @@ const (
 var readMethod = wire.NewMethod[ReadRequest, ReadReply]("packs.read", vault.RoleNode)
 
 // Read returns the sealed chunks in order, from this site alone. The caller must not change them.
-// A chunk that is lost or reclaimed is nil; one that is only out of reach makes the read Unavailable.
+// A chunk that is lost or long reclaimed is nil; one that is only out of reach makes the read Unavailable.
 func (s *Service) Read(ctx context.Context, refs []vault.Ref, priority Priority) ([][]byte, error) {
 	chunks, err := s.readSite(ctx, refs, min(priority, Background))
 	if err != nil {
@@ -129,41 +129,76 @@ func (s *Service) serveRead(ctx context.Context, _ *vault.Identity, request *Rea
 	return reply, nil
 }
 
-// readHere reads refs of this node's cell.
+// readHere reads refs of this node's cell. Restores go through the cache, and may get no IDs.
 func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+	chunks, places, cached := make([]pack.Chunk, len(refs)), make([]int32, len(refs)), priority <= Restore
+	for i := range places {
+		places[i] = int32(i)
+	}
 	leave, err := s.gate.enter(ctx, priority, len(refs))
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	// Sorted, the refs come in the order in which packs yield their slots.
-	order := make([]int32, len(refs))
-	for i := range order {
-		order[i] = int32(i)
+	if cached {
+		places = s.cache.take(refs, places, chunks)
 	}
-	slices.SortFunc(order, func(a, b int32) int { return refs[a].Compare(refs[b]) })
-	var wants []*shard.Want
-	for _, i := range order {
+	// Sorted, the refs come in the order in which packs yield their slots.
+	slices.SortFunc(places, func(a, b int32) int { return refs[a].Compare(refs[b]) })
+	wants := wantsAt(refs, places)
+	worthKeeping := make([]bool, len(wants))
+	if cached {
+		for i, w := range wants {
+			worthKeeping[i] = s.widen(w)
+		}
+	}
+	if err := s.gather(ctx, wants, shard.Enough); err != nil {
+		return nil, err
+	}
+	for i, w := range wants {
+		var kept map[uint16][]byte
+		if worthKeeping[i] {
+			kept = make(map[uint16][]byte, w.Slots.Len())
+		}
+		w.Shards.Join(func(slot uint16, chunk pack.Chunk) {
+			if kept != nil {
+				kept[slot] = chunk.Sealed
+			}
+			for ref := (vault.Ref{Pack: w.Pack, Slot: slot}); len(places) > 0 && refs[places[0]].Compare(ref) <= 0; places = places[1:] {
+				if refs[places[0]] == ref {
+					chunks[places[0]] = chunk
+				}
+			}
+		})
+		if kept != nil {
+			s.cache.keep(w.Pack, kept)
+		}
+	}
+	return chunks, nil
+}
+
+// wantsAt groups by pack the refs at the places, which are in order.
+func wantsAt(refs []vault.Ref, places []int32) (wants []*shard.Want) {
+	for _, i := range places {
 		if len(wants) == 0 || wants[len(wants)-1].Pack != refs[i].Pack {
 			wants = append(wants, &shard.Want{Pack: refs[i].Pack})
 		}
 		w := wants[len(wants)-1]
 		w.Slots = w.Slots.With(refs[i].Slot % vault.MaxSlots)
 	}
-	if err := s.gather(ctx, wants, shard.Enough); err != nil {
-		return nil, err
+	return wants
+}
+
+// widen makes the second read of a small pack take all of it, and reports whether the cache should keep the result.
+func (s *Service) widen(w *shard.Want) bool {
+	second, repeat := s.cache.note(w.Pack, w.Slots)
+	if second {
+		if p := s.record(w.Pack); p != nil && p.Bytes <= smallPackBytes && !p.Lost {
+			w.Slots = p.AllSlots()
+			return true
+		}
 	}
-	chunks := make([]pack.Chunk, len(refs))
-	for _, w := range wants {
-		w.Shards.Join(func(slot uint16, chunk pack.Chunk) {
-			for ref := (vault.Ref{Pack: w.Pack, Slot: slot}); len(order) > 0 && refs[order[0]].Compare(ref) <= 0; order = order[1:] {
-				if refs[order[0]] == ref {
-					chunks[order[0]] = chunk
-				}
-			}
-		})
-	}
-	return chunks, nil
+	return repeat
 }
 
 // gather fetches the wants until each slot is either in hand or lost. Reclaimed slots are taken out.

@@ -58,6 +58,7 @@ type Service struct {
 	sending, receiving *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
 	gate               gate
+	cache              cache
 
 	doubted, swept, trimmed bell
 	placed                  atomic.Bool // a pack was registered or moved since the last audit

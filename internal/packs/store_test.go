@@ -171,3 +171,35 @@ func TestReadsGoInOrderOfPriority(t *testing.T) {
 		require.Len(t, admitted, 80)
 	})
 }
+
+func TestPacksThatAreReadAgainComeFromTheCacheForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		small, large := c.store(0, 50, 1000), c.store(0, 50, 32<<10)
+		for _, s := range []stored{small.part(0, 1), small.part(1, 2), large.part(0, 5), large.part(5, 10), large.part(5, 10)} {
+			c.mustRead(0, s)
+		}
+		for _, n := range c.nodes[1:] {
+			n.halt()
+		}
+		c.mustRead(0, small)
+		c.mustRead(0, large.part(5, 10))
+		_, err := c.nodes[0].Read(t.Context(), large.refs[:5], Restore)
+		require.ErrorIs(t, err, vault.Unavailable, "read once, so not kept")
+		time.Sleep(cacheLife)
+		_, err = c.nodes[0].Read(t.Context(), small.refs, Restore)
+		require.ErrorIs(t, err, vault.Unavailable)
+	})
+}
+
+func TestCacheIsBounded(t *testing.T) {
+	var c cache
+	chunk := make([]byte, 1<<20)
+	for i := range uint64(1000) {
+		id := vault.NewPackID(0, 1, i%300)
+		c.note(id, refset.Slots{1})
+		c.keep(id, map[uint16][]byte{0: chunk})
+	}
+	require.InDelta(t, cacheBytes>>20, c.packs.Len(), 2)
+	require.LessOrEqual(t, c.bytes, int64(cacheBytes))
+}
