@@ -116,7 +116,7 @@ func TestPromise2_WrongClocksEndNoLockUnderDefaultSettings(t *testing.T) {
 
 func TestLocksHoldsAndErasure(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "--max-skew", "2s")
+	c := startCluster(t, "--max-skew", "2s", "--policy-delay", "2s")
 	folder := makeTree(t, 2, 5, 20_000)
 	sharer := c.backup(folder, "sharer").ID
 	for _, test := range []struct {
@@ -131,6 +131,7 @@ func TestLocksHoldsAndErasure(t *testing.T) {
 		{"R15 an erasure gives a receipt", erasureGivesAReceipt},
 		{"a dying leader gives the client no error", changesOutliveLeaders},
 		{"the audit trail tells the story", auditTellsTheStory},
+		{"R17 a policy locks and expires after its delay", policiesLockAndExpire},
 		{"roles and limits", lockRolesAndLimits},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(c.in(t), folder) })

@@ -23,6 +23,7 @@ func (a *app) commands() []commandGroup {
 			a.eraseCommand(),
 			a.receiptCommand(),
 			a.verifyReceiptCommand(),
+			a.policyCommand(),
 			a.auditCommand(),
 		}},
 		{"Running a cluster:", []*cobra.Command{

@@ -111,6 +111,7 @@ func (d *devApp) up() *cobra.Command {
 	flags.Var((*units.Duration)(&settings.MaxLock), "max-lock", "the longest lock to accept (default 30y)")
 	flags.Var((*units.Duration)(&settings.CompactionDeadline), "compaction-deadline", "reclaimed bytes leave the disks within this time (default 7d)")
 	flags.Var((*units.Duration)(&settings.CleanupInterval), "cleanup-interval", "how often cleanup starts by itself (default 10m)")
+	flags.Var((*units.Duration)(&settings.PolicyDelay), "policy-delay", "how long a policy change can be undone (default 3d)")
 	flags.Var(&capacity, "capacity", "the `SIZE` of each node's disk (default: all that is free)")
 	flags.Var(&rtt, "wan-rtt", "add this to the round trip between the sites")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -122,6 +123,7 @@ func (d *devApp) up() *cobra.Command {
 			"nodes": int64(options.Nodes), "chunk-size": int64(chunkSize), "capacity": int64(capacity),
 			"max-skew": int64(settings.MaxSkew), "upload-timeout": int64(settings.UploadTimeout), "max-lock": int64(settings.MaxLock),
 			"compaction-deadline": int64(settings.CompactionDeadline), "cleanup-interval": int64(settings.CleanupInterval),
+			"policy-delay": int64(settings.PolicyDelay),
 		} {
 			if value == 0 && flags.Changed(name) {
 				return vault.Errorf(vault.Invalid, "--%s cannot be zero", name)

@@ -77,6 +77,22 @@ func Newest(r kv.Reader, source string) *Backup {
 	return GetBackup(r, idAtEnd(head))
 }
 
+// Head is the position of a source's newest backup.
+type Head struct {
+	Source   string
+	Position []byte
+}
+
+// Heads returns up to limit sources that sort after a name.
+func Heads(r kv.Reader, after string, limit int) (heads []Head) {
+	for k, position := range r.Scan(append(headTable.key().name(after), 0), kv.PrefixEnd(headTable.key())) {
+		if heads = append(heads, Head{string(k[prefixSize : len(k)-1]), slices.Clone(position)}); len(heads) == limit {
+			break
+		}
+	}
+	return heads
+}
+
 // Position is a backup's place in listings. Positions compare as bytes, across cells too.
 func (b *Backup) Position() []byte { return append(number(b.Order), b.Id...) }
 
@@ -103,6 +119,7 @@ func (m *machine) putBackup(id vault.BackupID, b *Backup) { m.Set(backupTable.ke
 func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	b := asked.shared()
 	b.Id, b.Sequence, b.Keep, b.Lock = id[:], FirstSequence, m.started(b.Keep), m.started(b.Lock)
+	b.Made = m.meta.now()
 	m.fileRoot(b, refs)
 	m.putBackup(id, b)
 	m.schedule(b)

@@ -442,8 +442,10 @@ type Backup struct {
 	// Counts changes to damaged and the secrets, so that late commands miss.
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Not stored: the home awaits the twin's decision on its commit or removal (R6).
-	Unconfirmed   bool       `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	Gone          *Tombstone `protobuf:"bytes,22,opt,name=gone,proto3" json:"gone,omitempty"`
+	Unconfirmed bool       `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Gone        *Tombstone `protobuf:"bytes,22,opt,name=gone,proto3" json:"gone,omitempty"`
+	// When this site logged the commit.
+	Made          *Moment `protobuf:"bytes,23,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *Backup) GetGone() *Tombstone {
 	return nil
 }
 
+func (x *Backup) GetMade() *Moment {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
 // Tombstone keeps late messages from bringing an ID back.
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +781,9 @@ type Intent struct {
 	Passed      []int64 `protobuf:"varint,8,rep,packed,name=passed,proto3" json:"passed,omitempty"`
 	BytesGoneBy int64   `protobuf:"varint,9,opt,name=bytes_gone_by,json=bytesGoneBy,proto3" json:"bytes_gone_by,omitempty"`
 	// The removal is logged at both sites; keys and leases remain to be seen to (R15).
-	Decided       bool `protobuf:"varint,10,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided bool `protobuf:"varint,10,opt,name=decided,proto3" json:"decided,omitempty"`
+	// For an expiry by a policy: how old the backup must be. Each site counts from its own commit.
+	Age           *Period `protobuf:"bytes,11,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +886,13 @@ func (x *Intent) GetDecided() bool {
 		return x.Decided
 	}
 	return false
+}
+
+func (x *Intent) GetAge() *Period {
+	if x != nil {
+		return x.Age
+	}
+	return nil
 }
 
 // Refusal says why a change will never take effect.
@@ -1032,7 +1050,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	" \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12/\n" +
 	"\x05heard\x18\v \x01(\v2\x19.lockvault.catalog.MomentR\x05heard\x12)\n" +
 	"\x10checkpoint_nonce\x18\f \x01(\x06R\x0fcheckpointNonce\x12\x16\n" +
-	"\x06staged\x18\r \x01(\bR\x06staged\"\x82\x06\n" +
+	"\x06staged\x18\r \x01(\bR\x06staged\"\xb1\x06\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -1062,7 +1080,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\ffresh_secret\x18\x13 \x01(\x04R\vfreshSecret\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x120\n" +
-	"\x04gone\x18\x16 \x01(\v2\x1c.lockvault.catalog.TombstoneR\x04gone\"p\n" +
+	"\x04gone\x18\x16 \x01(\v2\x1c.lockvault.catalog.TombstoneR\x04gone\x12-\n" +
+	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"p\n" +
 	"\tTombstone\x12-\n" +
 	"\x05shred\x18\x01 \x01(\v2\x17.lockvault.catalog.WrapR\x05shred\x124\n" +
 	"\aerasure\x18\x02 \x01(\v2\x1a.lockvault.catalog.ErasureR\aerasure\"k\n" +
@@ -1070,7 +1089,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\"\n" +
-	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\"\xc3\x02\n" +
+	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\"\xf0\x02\n" +
 	"\x06Intent\x121\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x19.lockvault.catalog.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1082,7 +1101,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x06passed\x18\b \x03(\x03R\x06passed\x12\"\n" +
 	"\rbytes_gone_by\x18\t \x01(\x03R\vbytesGoneBy\x12\x18\n" +
 	"\adecided\x18\n" +
-	" \x01(\bR\adecided\"g\n" +
+	" \x01(\bR\adecided\x12+\n" +
+	"\x03age\x18\v \x01(\v2\x19.lockvault.catalog.PeriodR\x03age\"g\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -1144,17 +1164,19 @@ var file_internal_catalog_records_proto_depIdxs = []int32{
 	12, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
 	9,  // 9: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
 	6,  // 10: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
-	1,  // 11: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
-	7,  // 12: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
-	0,  // 13: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
-	3,  // 14: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
-	12, // 15: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
-	9,  // 16: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 11: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
+	1,  // 12: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
+	7,  // 13: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
+	0,  // 14: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
+	3,  // 15: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
+	12, // 16: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
+	3,  // 17: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
+	9,  // 18: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }

@@ -75,10 +75,16 @@ func checkRemoval(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 	if refusal := b.Lock.inForce(r, now, passed, b.ID(), "locked"); refusal != nil || in.Action == Action_ERASE {
 		return refusal
 	}
-	if b.Keep == nil {
+	switch {
+	case b.Keep != nil:
+		return b.Keep.inForce(r, now, passed, b.ID(), "kept")
+	case in.Age == nil:
 		return Refused(vault.Locked, "backup %s is kept until it is erased", b.ID())
+	case Newest(r, b.Source).ID() == b.ID():
+		return Refused(vault.Locked, "backup %s is its source's newest", b.ID()) // R17: its successor was erased after the plan
 	}
-	return b.Keep.inForce(r, now, passed, b.ID(), "kept")
+	age := &Period{Until: in.Age.Until, Length: in.Age.Length, Start: b.Made}
+	return age.inForce(r, now, passed, b.ID(), "kept")
 }
 
 // inForce refuses until both the date and the countdown have run out (R13).

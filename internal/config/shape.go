@@ -34,6 +34,7 @@ type Settings struct {
 	MaxLock            time.Duration
 	CompactionDeadline time.Duration
 	CleanupInterval    time.Duration
+	PolicyDelay        time.Duration
 }
 
 // minSetting is the shortest time that any setting may be.
@@ -52,6 +53,7 @@ func (s *Settings) durations(of *site.Settings) []chosenDuration {
 		{"max-lock", s.MaxLock, &of.MaxLock},
 		{"compaction-deadline", s.CompactionDeadline, &of.CompactionDeadline},
 		{"cleanup-interval", s.CleanupInterval, &of.CleanupInterval},
+		{"policy-delay", s.PolicyDelay, &of.PolicyDelay},
 	}
 }
 

@@ -97,6 +97,7 @@ func parsePlan(raw []byte) (*Plan, error) {
 		"max-lock":            p.readDuration(&p.settings.MaxLock),
 		"compaction-deadline": p.readDuration(&p.settings.CompactionDeadline),
 		"cleanup-interval":    p.readDuration(&p.settings.CleanupInterval),
+		"policy-delay":        p.readDuration(&p.settings.PolicyDelay),
 	})
 	if err != nil {
 		return nil, err

@@ -125,6 +125,7 @@ func (n *node) openStorage() (err error) {
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
+		UpdateMap: n.settings.Update,
 	}); err != nil {
 		return err
 	}

@@ -27,6 +27,12 @@ func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
 	return c.Map(), err
 }
 
+// RefreshFrom is Refresh through one route.
+func (c *Cluster) RefreshFrom(ctx context.Context, route Route) (*site.Map, error) {
+	err := c.getMap(ctx, route.Harmless())
+	return c.Map(), err
+}
+
 // askAround gets the map from any node that is not among those already tried, for
 // the case that they have all been replaced.
 func (c *Cluster) askAround(ctx context.Context, tried []*site.Node) error {

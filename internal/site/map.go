@@ -21,6 +21,7 @@ func DefaultSettings() *Settings {
 		UploadTimeout:      int64(5 * time.Minute),
 		MaxLock:            int64(30 * Year),
 		MaxSourceLock:      int64(7 * Year),
+		PolicyDelay:        int64(72 * time.Hour),
 		CompactionDeadline: int64(7 * 24 * time.Hour),
 		CleanupInterval:    int64(10 * time.Minute),
 	}

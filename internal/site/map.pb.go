@@ -7,6 +7,7 @@
 package site
 
 import (
+	policy "github.com/lockvault/lockvault/internal/policy"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -35,6 +36,7 @@ type Map struct {
 	Cells         []*Cell      `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
 	Nodes         []*Node      `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Settings      *Settings    `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Policies      *policy.Set  `protobuf:"bytes,13,opt,name=policies,proto3" json:"policies,omitempty"`
 	Credentials   *Credentials `protobuf:"bytes,14,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +110,13 @@ func (x *Map) GetNodes() []*Node {
 func (x *Map) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Map) GetPolicies() *policy.Set {
+	if x != nil {
+		return x.Policies
 	}
 	return nil
 }
@@ -328,6 +337,8 @@ type Settings struct {
 	CleanupInterval int64 `protobuf:"varint,6,opt,name=cleanup_interval,json=cleanupInterval,proto3" json:"cleanup_interval,omitempty"`
 	// The longest lock that a source may ask for without the compliance role.
 	MaxSourceLock int64 `protobuf:"varint,15,opt,name=max_source_lock,json=maxSourceLock,proto3" json:"max_source_lock,omitempty"`
+	// A change to a retention policy can be undone for this long (R17).
+	PolicyDelay   int64 `protobuf:"varint,14,opt,name=policy_delay,json=policyDelay,proto3" json:"policy_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +418,13 @@ func (x *Settings) GetCleanupInterval() int64 {
 func (x *Settings) GetMaxSourceLock() int64 {
 	if x != nil {
 		return x.MaxSourceLock
+	}
+	return 0
+}
+
+func (x *Settings) GetPolicyDelay() int64 {
+	if x != nil {
+		return x.PolicyDelay
 	}
 	return 0
 }
@@ -524,7 +542,7 @@ var File_internal_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_site_map_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/site/map.proto\x12\x0elockvault.site\"\xbb\x02\n" +
+	"\x17internal/site/map.proto\x12\x0elockvault.site\x1a\x1cinternal/policy/policy.proto\"\xee\x02\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -532,7 +550,8 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\x05sites\x18\x03 \x03(\v2\x18.lockvault.site.SiteInfoR\x05sites\x12*\n" +
 	"\x05cells\x18\x04 \x03(\v2\x14.lockvault.site.CellR\x05cells\x12*\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x14.lockvault.site.NodeR\x05nodes\x124\n" +
-	"\bsettings\x18\x06 \x01(\v2\x18.lockvault.site.SettingsR\bsettings\x12=\n" +
+	"\bsettings\x18\x06 \x01(\v2\x18.lockvault.site.SettingsR\bsettings\x121\n" +
+	"\bpolicies\x18\r \x01(\v2\x15.lockvault.policy.SetR\bpolicies\x12=\n" +
 	"\vcredentials\x18\x0e \x01(\v2\x1b.lockvault.site.CredentialsR\vcredentials\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -546,7 +565,7 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\x04cell\x18\x04 \x01(\rR\x04cell\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\"\x8a\x02\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\"\xad\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -555,7 +574,8 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\bmax_lock\x18\x04 \x01(\x03R\amaxLock\x12/\n" +
 	"\x13compaction_deadline\x18\x05 \x01(\x03R\x12compactionDeadline\x12)\n" +
 	"\x10cleanup_interval\x18\x06 \x01(\x03R\x0fcleanupInterval\x12&\n" +
-	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLock\"W\n" +
+	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLock\x12!\n" +
+	"\fpolicy_delay\x18\x0e \x01(\x03R\vpolicyDelay\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\":\n" +
@@ -585,19 +605,21 @@ var file_internal_site_map_proto_goTypes = []any{
 	(*Settings)(nil),    // 4: lockvault.site.Settings
 	(*Credentials)(nil), // 5: lockvault.site.Credentials
 	(*Revocation)(nil),  // 6: lockvault.site.Revocation
+	(*policy.Set)(nil),  // 7: lockvault.policy.Set
 }
 var file_internal_site_map_proto_depIdxs = []int32{
 	1, // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
 	2, // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
 	3, // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
 	4, // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
-	5, // 4: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
-	6, // 5: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
+	5, // 5: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
+	6, // 6: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_site_map_proto_init() }

@@ -6,6 +6,7 @@ package site
 
 import (
 	fmt "fmt"
+	policy "github.com/lockvault/lockvault/internal/policy"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -53,6 +54,13 @@ func (m *Map) CloneVT() *Map {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Nodes = tmpContainer
+	}
+	if rhs := m.Policies; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *policy.Set }); ok {
+			r.Policies = vtpb.CloneVT()
+		} else {
+			r.Policies = proto.Clone(rhs).(*policy.Set)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -135,6 +143,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.CompactionDeadline = m.CompactionDeadline
 	r.CleanupInterval = m.CleanupInterval
 	r.MaxSourceLock = m.MaxSourceLock
+	r.PolicyDelay = m.PolicyDelay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -227,6 +236,28 @@ func (m *Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x72
+	}
+	if m.Policies != nil {
+		if vtmsg, ok := interface{}(m.Policies).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Policies)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
@@ -491,6 +522,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.PolicyDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyDelay))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.CleanupInterval != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CleanupInterval))
 		i--
@@ -654,6 +690,16 @@ func (m *Map) SizeVT() (n int) {
 		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Policies != nil {
+		if size, ok := interface{}(m.Policies).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Policies)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Credentials != nil {
 		l = m.Credentials.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -749,6 +795,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.CleanupInterval != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CleanupInterval))
+	}
+	if m.PolicyDelay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PolicyDelay))
 	}
 	if m.MaxSourceLock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSourceLock))
@@ -1011,6 +1060,50 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Policies", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Policies == nil {
+				m.Policies = &policy.Set{}
+			}
+			if unmarshal, ok := interface{}(m.Policies).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Policies); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -1611,6 +1704,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyDelay", wireType)
+			}
+			m.PolicyDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolicyDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxSourceLock", wireType)
@@ -2073,6 +2185,50 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			if err := m.Settings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Policies", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Policies == nil {
+				m.Policies = &policy.Set{}
+			}
+			if unmarshal, ok := interface{}(m.Policies).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Policies); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -2685,6 +2841,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CleanupInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolicyDelay", wireType)
+			}
+			m.PolicyDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolicyDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

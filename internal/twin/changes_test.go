@@ -30,7 +30,7 @@ func TestR13_WrongClocksEndNoLockAndExpireNothingEarly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(r *rig) {
-				r.settings().MaxSkew = site.DefaultSettings().MaxSkew
+				r.configure(func(s *site.Settings) { s.MaxSkew = site.DefaultSettings().MaxSkew })
 				locked := r.backup(east, &api.BeginRequest{Source: "db", Lock: span(length)})
 				kept := r.backup(east, &api.BeginRequest{Source: "db", Keep: span(length)})
 				time.Sleep(time.Minute - time.Millisecond)

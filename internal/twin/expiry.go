@@ -18,10 +18,13 @@ const (
 	dateRecheck = 5 * time.Second
 )
 
-// ExpireDue expires the backups of this home whose retention has ended (R13).
+// ExpireDue expires the backups of this home whose retention has ended (R13), or that no policy keeps (R17).
 func (s *Service) ExpireDue(ctx context.Context) error {
 	return unavailable(retry.For(ctx, patience, func() error {
 		if err := s.config.Log.Barrier(ctx); err != nil {
+			return err
+		}
+		if err := s.applyPolicies(ctx, new(planned)); err != nil {
 			return err
 		}
 		if left, some := s.nextDue(); !some || left > catalog.MaxTick {
@@ -62,29 +65,33 @@ func (s *Service) expireDue(ctx context.Context) (next time.Duration, err error)
 	release()
 	var mu sync.Mutex // guards next
 	err = inParallel(ctx, due, func(ctx context.Context, id vault.BackupID) error {
-		wait, err := s.expireOne(ctx, id, template.CloneVT())
-		mu.Lock()
-		defer mu.Unlock()
-		next = min(next, wait)
+		refusal, err := s.drive(ctx, id, template.CloneVT())
+		if refusal != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			next = min(next, time.Duration(refusal.Wait))
+		}
 		return err
 	})
 	return next, err
 }
 
-// expireOne returns how long to wait before trying again, if the backup is still there.
-func (s *Service) expireOne(ctx context.Context, id vault.BackupID, in *catalog.Intent) (wait time.Duration, err error) {
+// drive carries out an expiry or a lock that no client asked for, and returns its refusal, if any.
+func (s *Service) drive(ctx context.Context, id vault.BackupID, in *catalog.Intent) (_ *catalog.Refusal, err error) {
 	for range maxSteps {
 		var (
 			progress catalog.Progress
 			refusal  *catalog.Refusal
 		)
-		// An expiry has no request ID, so it takes over any other expiry of the same backup.
+		// It has no request ID, so it takes over any other such intent for the same backup.
 		s.config.Log.View(func(r kv.Reader) {
 			if progress = catalog.Advance(r, id, nil); progress.Step == catalog.StepIntend {
 				refusal = catalog.Check(r, progress.Backup, in)
 			}
 		})
 		switch {
+		case in.Lock != nil && progress.Backup.GetLock().GetUntil() >= in.Lock.Until:
+			return nil, nil
 		case refusal != nil:
 		case progress.Step == catalog.StepIntend:
 			in.Sequence = progress.Sequence
@@ -96,11 +103,11 @@ func (s *Service) expireOne(ctx context.Context, id vault.BackupID, in *catalog.
 		case progress.Step == catalog.StepWait:
 			err = vault.Errorf(vault.Busy, "another change to backup %s is under way", id)
 		default:
-			return restFor, nil
+			return nil, nil
 		}
 		if err != nil || refusal != nil && !refusal.Cancelled {
-			return time.Duration(refusal.GetWait()), err
+			return refusal, err
 		}
 	}
-	return 0, vault.Errorf(vault.Busy, "other changes to backup %s keep getting in the way of its expiry", id)
+	return nil, vault.Errorf(vault.Busy, "other changes to backup %s keep getting in the way", id)
 }

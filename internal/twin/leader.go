@@ -29,6 +29,7 @@ type leader struct {
 	chores []*chore
 
 	firstSeen map[pending]time.Time // the intents chore's
+	planned   planned               // the policy chore's
 	mirrored  *uint64               // the audit chore's: how many entries the twin holds, if known
 }
 
@@ -53,6 +54,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		{name: "time uploads out", wakesOn: catalog.WakesLeader, gap: l.timeoutGap, run: l.timeOutUploads},
 		{name: "finish changes", wakesOn: catalog.WakesLeader, gap: every(pursuitGap), run: l.pursueIntents},
 		{name: "expire backups", wakesOn: startsTimer, gap: every(tickGap), run: l.expire},
+		{name: "activate policies", wakesOn: catalog.WakesLeader, gap: l.policyGap, run: l.activatePolicies},
+		{name: "follow policies", wakesOn: catalog.WakesLeader, gap: l.policyGap, run: l.followPolicies},
 		{name: "copy the audit trail", wakesOn: catalog.WakesLeader, gap: every(mirrorGap), run: l.mirrorTrail},
 	}
 	for _, c := range l.chores {

@@ -41,6 +41,7 @@ type rig struct {
 	trust    *pki.Trust
 	services []*Service
 	keys     [vault.Sites]fakeKeys
+	siteMap  atomic.Pointer[site.Map]
 	// lose, if set, decides which replies between nodes are lost.
 	lose atomic.Pointer[func(method string) bool]
 }
@@ -60,8 +61,20 @@ func (k *fakeKeys) Destroy(_ context.Context, id vault.BackupID, wrap *catalog.W
 
 // lossy is a node whose replies the rig can lose.
 type lossy struct {
-	*testnet.Node
-	rig *rig
+	site.Peers
+	routes wire.Registrar
+	rig    *rig
+}
+
+func (n lossy) Map() *site.Map { return n.rig.siteMap.Load() }
+
+func (r *rig) updateMap(_ context.Context, change func(*site.Map) error) (*site.Map, error) {
+	next := r.siteMap.Load().CloneVT()
+	if err := change(next); err != nil {
+		return nil, err
+	}
+	r.siteMap.Store(next)
+	return next, nil
 }
 
 func (n lossy) Register(route wire.Route) {
@@ -73,13 +86,15 @@ func (n lossy) Register(route wire.Route) {
 		}
 		return reply, err
 	}
-	n.Node.Register(route)
+	n.routes.Register(route)
 }
 
 func simulate(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{T: t, net: testnet.New(t.Context(), 1, nodesPerCell, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})}
+		r.net.Map.Settings.PolicyDelay = int64(time.Hour)
 		r.net.Map.Settings.MaxSkew, r.net.Map.Settings.UploadTimeout = int64(2*time.Second), int64(5*time.Second)
+		r.siteMap.Store(r.net.Map)
 		var err error
 		r.trust, err = pki.NewTrust([]byte("test"), [32]byte{1}, [32]byte{2})
 		require.NoError(t, err)
@@ -90,7 +105,7 @@ func simulate(t *testing.T, test func(*rig)) {
 			credential, err := root.Issue(vault.Identity{Name: self.Name, Roles: vault.RoleNode, Node: self.NodeID(), Site: self.SiteID()})
 			require.NoError(t, err)
 			s, err := New(Config{
-				Peers: node, Server: lossy{node, r}, Log: node.Log, Clock: new(clock.Wall),
+				Peers: lossy{node, node, r}, UpdateMap: r.updateMap, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
 				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential,
 			})
 			require.NoError(t, err)
@@ -104,7 +119,11 @@ func simulate(t *testing.T, test func(*rig)) {
 // at returns a node that neither leads nor votes.
 func (r *rig) at(s vault.Site) *Service { return r.services[(int(s)+1)*nodesPerCell-1] }
 
-func (r *rig) settings() *site.Settings { return r.net.Map.Settings }
+func (r *rig) configure(change func(*site.Settings)) {
+	next := r.siteMap.Load().CloneVT()
+	change(next.Settings)
+	r.siteMap.Store(next)
+}
 
 func (r *rig) skew(by time.Duration, services ...*Service) {
 	for _, s := range services {

@@ -66,6 +66,8 @@ type Config struct {
 	Keys   Keys
 	// Credential is the node's own. It signs erasure receipts.
 	Credential *pki.Credential
+	// UpdateMap changes the map, which holds the retention policies, at both sites.
+	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
 }
 
 // Service is one node's driver of its cell's catalog.
@@ -104,6 +106,8 @@ func New(config Config) (*Service, error) {
 	api.List.Handle(on, s.serveList)
 	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.ReadTrail.Handle(on, s.serveTrail)
+	api.ChangePolicy.Handle(on, s.servePolicyChange)
+	api.PreviewPolicy.Handle(on, s.servePreview)
 	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))
 	api.PlaceHold.Handle(on, s.accept(catalog.Action_HOLD))
 	api.Release.Handle(on, s.accept(catalog.Action_RELEASE))

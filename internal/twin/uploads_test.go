@@ -99,7 +99,7 @@ func TestR12_LargeCheckpointsAndRefsetsReachBothSites(t *testing.T) {
 func TestBeginRefusesLocksPastTheLimits(t *testing.T) {
 	source := &vault.Identity{Roles: vault.RoleSource, Source: "laptop"}
 	simulate(t, func(r *rig) {
-		r.settings().MaxSourceLock = int64(site.Year)
+		r.configure(func(s *site.Settings) { s.MaxSourceLock = int64(site.Year) })
 		for _, c := range []struct {
 			from    *vault.Identity
 			request *api.BeginRequest

@@ -79,6 +79,9 @@ func (s Span) String() (text string) {
 	return text
 }
 
+// SpanText prints a span that is given in its parts.
+func SpanText(years uint32, rest time.Duration) string { return Span{years, rest}.String() }
+
 // Set implements pflag.Value. It refuses zero, which a caller could not tell from none.
 func (s *Span) Set(text string) (err error) {
 	if *s, err = ParseSpan(text); err == nil && *s == (Span{}) {

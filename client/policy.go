@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/policy"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+type (
+	// Policies is the cluster's retention policies, with the changes that are waiting.
+	Policies = policy.Set
+	// PolicyRules say which backups of which sources a policy keeps and locks.
+	PolicyRules = policy.Rules
+	// PolicyTier is the rule for daily, weekly, monthly or yearly backups.
+	PolicyTier = policy.Tier
+)
+
+// PolicyEffect is what policies would do to one backup. A zero date means "not that".
+type PolicyEffect struct {
+	Backup *Listing
+	// Expires is when it would go, or later if a lock or a hold then stands.
+	Expires     time.Time
+	LockedUntil time.Time
+}
+
+// Policies returns the retention policies, which the caller may change as a draft.
+func (c *Client) Policies(ctx context.Context) (*Policies, error) {
+	// The cell that orders changes has the newest; any other is asked only if it is away.
+	m, err := c.cluster.RefreshFrom(ctx, c.cluster.Anywhere(0).Prefer(0))
+	if err != nil {
+		return nil, err
+	}
+	if m.Policies == nil {
+		return new(Policies), nil
+	}
+	return m.Policies.CloneVT(), nil
+}
+
+// SetPolicy gives a policy new rules, or with nil removes it, after the cluster's policy delay.
+// It fails if the policies are no longer those seen.
+func (c *Client) SetPolicy(ctx context.Context, seen *Policies, name string, rules *PolicyRules) (*Policies, error) {
+	return c.changePolicy(ctx, &api.PolicyChange{Name: name, Rules: rules, Revision: seen.GetRevision()})
+}
+
+// UndoPolicy withdraws a change that has not yet taken effect.
+func (c *Client) UndoPolicy(ctx context.Context, seen *Policies, name string) (*Policies, error) {
+	return c.changePolicy(ctx, &api.PolicyChange{Name: name, Undo: true, Revision: seen.GetRevision()})
+}
+
+func (c *Client) changePolicy(ctx context.Context, change *api.PolicyChange) (*Policies, error) {
+	change.Request = rand.Uint64()
+	return api.ChangePolicy.Call(ctx, c.cluster.Cell(0, 0).Patient(changePatience), change)
+}
+
+// PreviewPolicies yields what a set of policies would expire and lock, once all its changes took effect.
+func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*PolicyEffect, error] {
+	return func(yield func(*PolicyEffect, error) bool) {
+		for cell := range c.cluster.Map().Cells {
+			for request := (&api.PreviewRequest{Rules: set.Coming()}); ; {
+				reply, err := api.PreviewPolicy.Call(ctx, c.cluster.Anywhere(vault.CellID(cell)).Harmless(), request)
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				for _, effect := range reply.Effects {
+					listing, err := listingOf(effect.Backup)
+					if !yield(&PolicyEffect{listing, dateOf(effect.Expires), dateOf(effect.LockedUntil)}, err) || err != nil {
+						return
+					}
+				}
+				if request.After = reply.Next; reply.Next == "" {
+					break
+				}
+			}
+		}
+	}
+}

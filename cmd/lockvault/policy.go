@@ -1,0 +1,234 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/policy"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const defaultKeepAll = 48 * time.Hour
+
+func (a *app) policyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "policy", Short: "Set how long groups of sources keep and lock their backups"}
+	command.AddCommand(a.policySetCommand(), a.policyPreviewCommand(),
+		&cobra.Command{
+			Use: "list", Short: "List the policies, and the changes that are waiting", Example: "  lockvault policy list", Args: cobra.NoArgs,
+			RunE: a.withPolicies(func(_ *cobra.Command, _ []string, _ *client.Client, set *client.Policies) error {
+				return a.printPolicies(set)
+			}),
+		},
+		&cobra.Command{
+			Use: "remove NAME", Short: "Remove a policy, after a delay", Example: "  lockvault policy remove laptops", Args: cobra.ExactArgs(1),
+			RunE: a.withPolicies(func(command *cobra.Command, args []string, c *client.Client, set *client.Policies) error {
+				return a.changePolicy(command.Context(), c, set, args[0], nil)
+			}),
+		},
+		&cobra.Command{
+			Use: "undo NAME", Short: "Withdraw a change that is still waiting", Example: "  lockvault policy undo laptops", Args: cobra.ExactArgs(1),
+			RunE: a.withPolicies(func(command *cobra.Command, args []string, c *client.Client, set *client.Policies) error {
+				set, err := c.UndoPolicy(command.Context(), set, args[0])
+				if err != nil {
+					return err
+				}
+				return a.printPolicies(set)
+			}),
+		})
+	return command
+}
+
+func (a *app) withPolicies(run func(*cobra.Command, []string, *client.Client, *client.Policies) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		c, err := a.connect()
+		if err != nil {
+			return err
+		}
+		set, err := c.Policies(command.Context())
+		if err != nil {
+			return err
+		}
+		return run(command, args, c, set)
+	}
+}
+
+// ruleFlags adds the flags that make up a policy, and returns what reads them.
+func ruleFlags(command *cobra.Command) func() *client.PolicyRules {
+	var (
+		flags  = command.Flags()
+		rules  = new(client.PolicyRules)
+		within = units.Duration(defaultKeepAll)
+		locks  [policy.Tiers]client.Span
+	)
+	flags.SortFlags = false
+	flags.StringArrayVar(&rules.Sources, "sources", nil, "a source's `NAME`, or the start of several followed by *; may be repeated")
+	flags.StringVar(&rules.Zone, "zone", "UTC", "the time `ZONE` in which days begin")
+	flags.Var(&within, "keep-all", "keep every backup for this long")
+	for i, name := range policy.TierNames {
+		rules.Tiers = append(rules.Tiers, new(client.PolicyTier))
+		flags.Uint32Var(&rules.Tiers[i].Keep, name, 0, "keep this `NUMBER` of "+name+" backups")
+		flags.Var(&locks[i], "lock-"+name, "lock each "+name+" backup for this long")
+	}
+	return func() *client.PolicyRules {
+		rules.Within = int64(within)
+		for i, lock := range locks {
+			rules.Tiers[i].LockYears, rules.Tiers[i].LockNanos = lock.API().GetYears(), lock.API().GetNanos()
+		}
+		return rules
+	}
+}
+
+func (a *app) policySetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set NAME --sources PATTERN",
+		Short: "Add or replace a policy, after a delay",
+		Long: `Adds a policy, or replaces all of its rules. The change waits for the cluster's policy
+delay, in which "policy preview" shows what it will do and "policy undo" withdraws it.
+
+Each day, week, month or year is represented by its first complete backup. A source's
+newest backup and its newest complete one are always kept.`,
+		Example: `  lockvault policy set laptops --sources 'laptop-*' --daily 14 --monthly 6
+  lockvault policy set records --sources 'db-*' --zone Europe/London --daily 35 --lock-monthly 7y`,
+		Args: cobra.ExactArgs(1),
+	}
+	rules := ruleFlags(command)
+	cobra.CheckErr(command.MarkFlagRequired("sources"))
+	command.RunE = a.withPolicies(func(command *cobra.Command, args []string, c *client.Client, set *client.Policies) error {
+		return a.changePolicy(command.Context(), c, set, args[0], rules())
+	})
+	return command
+}
+
+// changePolicy counts what a change would do before it asks for it.
+func (a *app) changePolicy(ctx context.Context, c *client.Client, set *client.Policies, name string, rules *client.PolicyRules) error {
+	draft := set.CloneVT()
+	if err := draft.Propose(name, &policy.Pending{Rules: rules}); err != nil {
+		return err
+	}
+	var expired, locked int
+	for effect, err := range c.PreviewPolicies(ctx, draft) {
+		if err != nil {
+			return err
+		}
+		if !effect.Expires.IsZero() {
+			expired++
+		}
+		if !effect.LockedUntil.IsZero() {
+			locked++
+		}
+	}
+	set, err := c.SetPolicy(ctx, set, name, rules)
+	if err != nil {
+		return err
+	}
+	a.note(`the policies would then expire %s and lock %d: see "policy preview", or stop the change with "policy undo"`, show.Count(expired, "backup"), locked)
+	return a.printPolicies(set)
+}
+
+func (a *app) policyPreviewCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "preview [NAME --sources PATTERN]",
+		Short: "Show what the policies would expire and lock",
+		Long: `Shows what the policies will expire and lock once the waiting changes take effect.
+With a name and rules, it shows the same as if "policy set" had been given them. It changes nothing.`,
+		Example: `  lockvault policy preview
+  lockvault policy preview laptops --sources 'laptop-*' --daily 7`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	rules := ruleFlags(command)
+	command.RunE = a.withPolicies(func(command *cobra.Command, args []string, c *client.Client, set *client.Policies) error {
+		if (len(args) == 1) != command.Flags().Changed("sources") {
+			return vault.Errorf(vault.Invalid, "give both a policy's name and its --sources, or neither")
+		}
+		if len(args) == 1 {
+			if err := set.Propose(args[0], &policy.Pending{Rules: rules()}); err != nil {
+				return err
+			}
+		}
+		return printRows(a, c.PreviewPolicies(command.Context(), set), newEffectRow,
+			fmt.Sprintf(effectColumns, "ID", "CREATED", "WOULD EXPIRE FROM", "WOULD LOCK UNTIL", "SOURCE"), "No backup would be expired or locked.")
+	})
+	return command
+}
+
+const effectColumns = "%-32s  %-19s  %-19s  %-19s  %s"
+
+type effectRow struct {
+	*listingJSON
+	WouldExpire    *time.Time `json:"would_expire_from"`
+	WouldLockUntil *time.Time `json:"would_lock_until"`
+
+	effect *client.PolicyEffect
+}
+
+func newEffectRow(e *client.PolicyEffect) fmt.Stringer {
+	return effectRow{listingAsJSON(e.Backup), dateOrNull(e.Expires), dateOrNull(e.LockedUntil), e}
+}
+
+func (r effectRow) String() string {
+	return fmt.Sprintf(effectColumns, r.ID, show.Time(r.Created), show.Time(r.effect.Expires), show.Time(r.effect.LockedUntil),
+		show.Name(r.Source)+remarks(r.listing))
+}
+
+type policyJSON struct {
+	Name    string       `json:"name"`
+	Rules   *rulesJSON   `json:"rules"`
+	Pending *pendingJSON `json:"pending"`
+}
+
+type pendingJSON struct {
+	Rules     *rulesJSON `json:"rules"`
+	By        string     `json:"by"`
+	NotBefore time.Time  `json:"not_before"`
+}
+
+type rulesJSON struct {
+	Sources []string          `json:"sources"`
+	Zone    string            `json:"zone"`
+	KeepAll string            `json:"keep_all"`
+	Keep    map[string]uint32 `json:"keep"`
+	Lock    map[string]string `json:"lock"`
+}
+
+func rulesAsJSON(r *client.PolicyRules) *rulesJSON {
+	if r == nil {
+		return nil
+	}
+	out := &rulesJSON{r.Sources, r.Zone, units.SpanText(0, time.Duration(r.Within)), map[string]uint32{}, map[string]string{}}
+	for i, tier := range r.Tiers {
+		if out.Keep[policy.TierNames[i]] = tier.Keep; tier.Locks() {
+			out.Lock[policy.TierNames[i]] = units.SpanText(tier.LockYears, time.Duration(tier.LockNanos))
+		}
+	}
+	return out
+}
+
+func (a *app) printPolicies(set *client.Policies) error {
+	all := []policyJSON{}
+	var rows [][]string
+	for _, p := range set.Policies {
+		entry := policyJSON{Name: p.Name, Rules: rulesAsJSON(p.Rules)}
+		if p.Rules != nil {
+			rows = append(rows, []string{p.Name, "now", p.Rules.Summary(units.SpanText)})
+		}
+		if p.Pending != nil {
+			entry.Pending = &pendingJSON{rulesAsJSON(p.Pending.Rules), p.Pending.By, time.UnixMilli(p.Pending.NotBefore).UTC()}
+			rows = append(rows, []string{p.Name, show.Time(entry.Pending.NotBefore), p.Pending.Rules.Summary(units.SpanText)})
+		}
+		all = append(all, entry)
+	}
+	return a.print(all, func(w io.Writer) {
+		if len(rows) == 0 {
+			show.Printf(w, "No policies: a backup without --keep stays until it is erased.\n")
+			return
+		}
+		show.Table(w, []string{"POLICY", "FROM", "RULES"}, rows)
+	})
+}
