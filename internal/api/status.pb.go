@@ -43,10 +43,13 @@ type NodeReport struct {
 	// What keeps it from being healthy, each as a sentence for an operator.
 	Problems []string `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Only from a cell's leader.
-	Cell          *CellReport `protobuf:"bytes,16,opt,name=cell,proto3" json:"cell,omitempty"`
-	MapVersion    uint64      `protobuf:"varint,30,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cell       *CellReport `protobuf:"bytes,16,opt,name=cell,proto3" json:"cell,omitempty"`
+	MapVersion uint64      `protobuf:"varint,30,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// Reads of shards since it started, and the bytes that they took from its disk.
+	ShardReads     uint64 `protobuf:"varint,50,opt,name=shard_reads,json=shardReads,proto3" json:"shard_reads,omitempty"`
+	ShardBytesRead uint64 `protobuf:"varint,51,opt,name=shard_bytes_read,json=shardBytesRead,proto3" json:"shard_bytes_read,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -194,6 +197,20 @@ func (x *NodeReport) GetCell() *CellReport {
 func (x *NodeReport) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetShardReads() uint64 {
+	if x != nil {
+		return x.ShardReads
+	}
+	return 0
+}
+
+func (x *NodeReport) GetShardBytesRead() uint64 {
+	if x != nil {
+		return x.ShardBytesRead
 	}
 	return 0
 }
@@ -373,7 +390,7 @@ var File_internal_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/api/status.proto\x12\rlockvault.api\"\xac\x04\n" +
+	"\x19internal/api/status.proto\x12\rlockvault.api\"\xf7\x04\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -396,7 +413,10 @@ const file_internal_api_status_proto_rawDesc = "" +
 	"\bproblems\x18\x0f \x03(\tR\bproblems\x12-\n" +
 	"\x04cell\x18\x10 \x01(\v2\x19.lockvault.api.CellReportR\x04cell\x12\x1f\n" +
 	"\vmap_version\x18\x1e \x01(\x04R\n" +
-	"mapVersion\"\xb5\x04\n" +
+	"mapVersion\x12\x1f\n" +
+	"\vshard_reads\x182 \x01(\x04R\n" +
+	"shardReads\x12(\n" +
+	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\"\xb5\x04\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -41,6 +41,8 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.MemoryBytes = m.MemoryBytes
 	r.Cell = m.Cell.CloneVT()
 	r.MapVersion = m.MapVersion
+	r.ShardReads = m.ShardReads
+	r.ShardBytesRead = m.ShardBytesRead
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -118,6 +120,20 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardBytesRead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardBytesRead))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ShardReads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardReads))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -410,6 +426,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.MapVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.ShardReads != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardReads))
+	}
+	if m.ShardBytesRead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardBytesRead))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -854,6 +876,44 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardReads", wireType)
+			}
+			m.ShardReads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardReads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardBytesRead", wireType)
+			}
+			m.ShardBytesRead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardBytesRead |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1620,6 +1680,44 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardReads", wireType)
+			}
+			m.ShardReads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardReads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardBytesRead", wireType)
+			}
+			m.ShardBytesRead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardBytesRead |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -63,8 +63,10 @@ type Site struct {
 	RescuedChunks   uint64 `json:"rescued_chunks"`
 	RemovedBackups  uint64 `json:"removed_backups"`
 
-	// These three count from the start of each node.
+	// These count from the start of each node.
 	IndexLookups     uint64  `json:"index_lookups"`
+	ShardReads       uint64  `json:"shard_reads"`
+	ShardBytesRead   uint64  `json:"shard_bytes_read"`
 	BytesToOtherSite uint64  `json:"bytes_to_other_site"`
 	CPU              Seconds `json:"cpu_seconds"`
 

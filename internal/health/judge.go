@@ -108,6 +108,8 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	s.DiskBytes += r.DiskBytes
 	s.FreeBytes += r.FreeBytes
 	s.IndexLookups += r.IndexLookups
+	s.ShardReads += r.ShardReads
+	s.ShardBytesRead += r.ShardBytesRead
 	s.IndexEntries += r.IndexEntries
 	s.DuplicateChunks += r.DuplicateChunks
 	s.KeySlots += r.KeySlots

@@ -87,6 +87,7 @@ func (s *Service) serveHealth(ctx context.Context, _ *vault.Identity, request *H
 func (s *Service) Report(report *api.NodeReport) {
 	space, own := s.store.Space(), s.ownHealth(0)
 	report.DiskBytes += uint64(space.Used)
+	report.ShardReads, report.ShardBytesRead = s.store.Reads()
 	report.FreeBytes = uint64(max(space.Free, 0))
 	if !own.Audited {
 		report.Problems = append(report.Problems, "It is comparing its shards with the pack directory.")

@@ -66,7 +66,8 @@ func (r *Reader) readAt(key Key, p place, want refset.Slots, idsOnly bool) (raw 
 		}
 		r.files[p.segment] = file
 	}
-	raw, rotten, err := pack.Select(r.into, io.NewSectionReader(file, int64(p.offset), int64(p.length)), want, idsOnly)
+	r.store.reads.Add(1)
+	raw, rotten, err := pack.Select(r.into, io.NewSectionReader(countedFile{file, r.store}, int64(p.offset), int64(p.length)), want, idsOnly)
 	if err != nil && vault.KindOf(err) != vault.Damaged {
 		return nil, false, err
 	}
@@ -75,6 +76,19 @@ func (r *Reader) readAt(key Key, p place, want refset.Slots, idsOnly bool) (raw 
 	}
 	return raw, !rotten, nil
 }
+
+type countedFile struct {
+	io.ReaderAt
+	store *Store
+}
+
+func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
+	f.store.bytesRead.Add(uint64(len(into)))
+	return f.ReaderAt.ReadAt(into, offset)
+}
+
+// Reads returns how often a shard has been read, and how many bytes that took.
+func (s *Store) Reads() (count, bytes uint64) { return s.reads.Load(), s.bytesRead.Load() }
 
 // whole reports whether every byte of a copy passes its checks.
 func (s *Store) whole(key Key, p place) bool {

@@ -37,6 +37,7 @@ type Store struct {
 	small, bulk, moved *lane
 	hurried            atomic.Int32 // thorough rewrites waiting for their turn
 	opened             time.Time
+	reads, bytesRead   atomic.Uint64
 	rewriting          sync.Mutex   // one rewrite at a time
 	writing            sync.RWMutex // shared by writers, so that Close can wait for them
 
