@@ -14,6 +14,9 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
+// maxUnsentBytes keeps a slow link from holding a second copy of all that waits for it.
+const maxUnsentBytes = 16 << 20
+
 // Options adjust a Client. The zero value is right for most.
 type Options struct {
 	// Site names the only site to talk to. If it is empty, the client picks one and fails over.
@@ -49,7 +52,7 @@ func New(cfg *Config, options Options) (*Client, error) {
 	if c.cache == nil {
 		c.cache = cache.ForUser()
 	}
-	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: cfg.ClientTLS(), Identify: pki.Identify})
+	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: cfg.ClientTLS(), Identify: pki.Identify, MaxUnsentBytes: maxUnsentBytes})
 	var err error
 	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ import (
 
 const (
 	// backupMemory makes the collector work harder rather than let the heap double.
-	backupMemory = 240 << 20
+	backupMemory = 230 << 20
 	// maxNotesInJSON bounds the list in the result. Standard error has them all.
 	maxNotesInJSON = 1000
 )

@@ -19,6 +19,7 @@ func (p *pipeline) visit(n *source.Node) error {
 	}
 	switch {
 	case n.Kind != tree.File:
+		p.yield(int64(n.ListingBytes))
 		p.add(step{node: n})
 	case !p.Reread && p.parent.unchanged(old, &n.Entry):
 		n.Content, n.Xattrs = old.Content, old.Xattrs // a change of attributes shows in the change time

@@ -44,7 +44,8 @@ func blockSize(average int, bytesPerSecond int64) int {
 type pipeline struct {
 	*run
 	budgetBytes int64
-	readings    int // how often its files have been read before
+	yielded     int64 // of the budget
+	readings    int   // how often its files have been read before
 
 	open *batch
 	// carry hands the end of an unfinished step to the next batch.
@@ -99,6 +100,17 @@ func (p *pipeline) equip(plainBytes, reads int) {
 	b.buffer = getBuffer(size)
 }
 
+// yield gives up this much of the budget for good, if it is more than was given
+// up before, to make up for the names of a huge folder.
+func (p *pipeline) yield(bytes int64) {
+	if bytes = min(bytes, p.budgetBytes-rereadBudget); bytes > max(p.yielded, maxBlockBytes) {
+		p.start()
+		if p.budget.Acquire(p.ctx, bytes-p.yielded) == nil {
+			p.yielded = bytes
+		}
+	}
+}
+
 // take returns the open batch, ready to be processed.
 func (p *pipeline) take() *batch {
 	b := p.open
@@ -111,16 +123,22 @@ func (p *pipeline) take() *batch {
 	return b
 }
 
-func (p *pipeline) dispatch() {
-	if p.queue == nil {
-		p.budget, p.queue, p.recorded = semaphore.NewWeighted(p.budgetBytes), make(chan *batch, maxBatches), make(chan struct{})
-		go func() {
-			defer close(p.recorded)
-			for b := range p.queue {
-				p.check(p.recordBatch(b))
-			}
-		}()
+// start prepares for more than one batch.
+func (p *pipeline) start() {
+	if p.queue != nil {
+		return
 	}
+	p.budget, p.queue, p.recorded = semaphore.NewWeighted(p.budgetBytes), make(chan *batch, maxBatches), make(chan struct{})
+	go func() {
+		defer close(p.recorded)
+		for b := range p.queue {
+			p.check(p.recordBatch(b))
+		}
+	}()
+}
+
+func (p *pipeline) dispatch() {
+	p.start()
 	b := p.take()
 	go p.process(b)
 	p.queue <- b

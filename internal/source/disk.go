@@ -28,6 +28,9 @@ const (
 	cacheTagSignature = "Signature: 8a477f597d28d172789f06886806bc55"
 )
 
+// nameOverhead is a string's header, and what its bytes are rounded up by.
+const nameOverhead = 24
+
 // Listing waits for the disk more than for a core.
 const minWorkers, maxWorkers = 4, 16
 
@@ -296,6 +299,9 @@ func (d *Disk) List(dir *Node) (_ Listing, err error) {
 	}
 	slices.Sort(l.names)
 	l.names = slices.Compact(l.names) // a folder that changes may list a name twice
+	for _, name := range l.names {
+		dir.ListingBytes += len(name) + nameOverhead
+	}
 	return l, nil
 }
 

@@ -27,6 +27,8 @@ type Node struct {
 	Sparse bool
 	// Deserted marks a folder that the caller named, and that holds nothing at all.
 	Deserted bool
+	// ListingBytes is about what a folder's names take in memory while it is walked.
+	ListingBytes int
 
 	excluded bool
 	// waypoint marks a folder that is saved only with the named paths under it, if any.

@@ -75,7 +75,7 @@ func (r *Remote) send(ctx context.Context, method string, request Message) ([]by
 	if ctx.Err() != nil {
 		return nil, gaveUp(vault.Unavailable, r.address, context.Cause(ctx))
 	}
-	f, err := messageFrame(frameCall, 0, method, request)
+	f, err := r.pool.encode(ctx, r.address, method, request)
 	if err != nil {
 		return nil, err
 	}
