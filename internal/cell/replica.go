@@ -207,6 +207,11 @@ func (r *replica) screen(from uint64, m *Message) bool {
 	case kind == raftpb.MsgHeartbeatResp && m.Reject:
 		r.forgetProgress(from, m.Term)
 		return false
+	case kind == raftpb.MsgAppResp && m.Reject && m.Term == r.term && m.Index <= r.progress()[from].Match:
+		// Either it is late, or the follower has lost entries and Raft would offer it the
+		// same ones again at once, for ever. A heartbeat finds out which.
+		r.shareDoubt()
+		return false
 	case kind == raftpb.MsgAppResp && !m.Reject:
 		return m.Index <= r.lastIndex || m.Term > r.term
 	}
