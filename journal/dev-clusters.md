@@ -21,7 +21,22 @@ Ports from the kernel (`:0`) lie in the ephemeral range, where any of a night's 
 Trying low ports is not enough either: a cluster that is down looks free. An address in 127/8 for each cluster needs no bookkeeping, but macOS has only one.
 So blocks of 16 low ports are reserved by links in `/tmp`, which lapse when the cluster's folder goes.
 
+## Figures
+
+On a 32-core AMD EPYC shared with other work (load average about 115):
+
+| | 16 nodes, three runs | 1,000 nodes, one run |
+| --- | --- | --- |
+| `dev up`, new | 0.17 to 0.21 s | 6.6 s |
+| `dev up` after `kill all` | 0.12 to 0.14 s | |
+| `status` | 0.02 to 0.06 s | 0.10 s |
+| `dev cut` | | 0.23 s |
+| `dev down` | 0.03 to 0.06 s | 0.62 s |
+
 ## What went wrong
+
+The lock was first dropped when the node's services stopped. A node whose disk fails pauses and then replaces itself by `exec`, so for a second
+no command could find it, and it would have come back after `dev down`. The lock now lasts until the process ends, through `exec` too.
 
 A regular expression for host names, compiled at start, had nested counts that package `regexp` refuses. It compiled, passed vet, and made every
 command panic. `GODEBUG=inittrace=1` then showed a library for `/proc` costing each command 0.16 ms for one field. Both are now a few lines of plain code.

@@ -32,6 +32,7 @@ type Settings struct {
 	MaxSkew            time.Duration
 	UploadTimeout      time.Duration
 	MaxLock            time.Duration
+	MaxSourceLock      time.Duration
 	CompactionDeadline time.Duration
 	CleanupInterval    time.Duration
 	PolicyDelay        time.Duration
@@ -51,6 +52,7 @@ func (s *Settings) durations(of *site.Settings) []chosenDuration {
 		{"max-skew", s.MaxSkew, &of.MaxSkew},
 		{"upload-timeout", s.UploadTimeout, &of.UploadTimeout},
 		{"max-lock", s.MaxLock, &of.MaxLock},
+		{"max-source-lock", s.MaxSourceLock, &of.MaxSourceLock},
 		{"compaction-deadline", s.CompactionDeadline, &of.CompactionDeadline},
 		{"cleanup-interval", s.CleanupInterval, &of.CleanupInterval},
 		{"policy-delay", s.PolicyDelay, &of.PolicyDelay},

@@ -95,6 +95,7 @@ func parsePlan(raw []byte) (*Plan, error) {
 		"max-skew":            p.readDuration(&p.settings.MaxSkew),
 		"upload-timeout":      p.readDuration(&p.settings.UploadTimeout),
 		"max-lock":            p.readDuration(&p.settings.MaxLock),
+		"max-source-lock":     p.readDuration(&p.settings.MaxSourceLock),
 		"compaction-deadline": p.readDuration(&p.settings.CompactionDeadline),
 		"cleanup-interval":    p.readDuration(&p.settings.CleanupInterval),
 		"policy-delay":        p.readDuration(&p.settings.PolicyDelay),
