@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -209,4 +210,34 @@ func eraseAll(u *user) {
 		}
 		return err
 	}))
+}
+
+func TestErasedChunksLeaveLivePacksWithNoOperator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--compaction-deadline", "4s")
+	const files, fileBytes = 100, 200 << 10
+	both, half := t.TempDir(), t.TempDir()
+	for i := range uint64(files) {
+		name, data := strconv.FormatUint(i, 10), randomBytes(100+i, fileBytes)
+		if writeFile(t, filepath.Join(both, name), data); i%2 == 0 {
+			writeFile(t, filepath.Join(half, name), data)
+		}
+	}
+	erased, kept := c.backup(both, "erased"), c.backup(half, "kept")
+	before := c.status().Sites
+	c.ok("erase", erased.ID, "--yes")
+	// Whichever step the cycle has reached, new leaders must take it up.
+	leaders := []string{before[0].Leaders[0], before[1].Leaders[0]}
+	for _, step := range []string{"kill", "start"} {
+		for _, leader := range leaders {
+			c.dev(step, leader)
+		}
+	}
+	c.waitHealthy()
+	c.waitAtBothSites("the erased half has left the disks", func(s client.SiteStatus) bool {
+		const erasedWithParity = files / 2 * fileBytes * 3 / 2
+		return s.DiskBytes < min(before[0].DiskBytes, before[1].DiskBytes)-erasedWithParity*9/10
+	})
+	c.restores(kept.ID, half, "--site", "east")
+	c.restores(kept.ID, half, "--site", "west")
 }
