@@ -28,6 +28,9 @@ import (
 // maxManifestBytes leaves room under the servers' limit for the root's pointer.
 const maxManifestBytes = 60 << 10
 
+// A root under this size is mostly keys, and too small to repay compressing.
+const smallRootBytes = 16 << 10
+
 // Job is one backup to make.
 type Job struct {
 	Cluster *remote.Cluster
@@ -198,7 +201,11 @@ func (r *run) send(manifest *api.Manifest) (*api.CommitRequest, error) {
 	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.counts.Unreadable+r.counts.Torn > 0, AllowEmpty: r.AllowEmpty}
 	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
 	if root.Ref = r.parent.treeRef(&root.Key); root.Ref.IsZero() {
-		request.SealedRoot = r.Codec.Seal(nil, &root.Key, plain)
+		seal := r.Codec.Seal
+		if len(plain) < smallRootBytes {
+			seal = r.Codec.SealRaw
+		}
+		request.SealedRoot = seal(nil, &root.Key, plain)
 		r.Cache.Put(root.Key.ID(), request.SealedRoot)
 		r.sender.count(len(plain), len(request.SealedRoot))
 	}

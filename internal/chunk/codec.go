@@ -70,14 +70,22 @@ func (c *Codec) Key(plain []byte) vault.ChunkKey {
 // Seal compresses and encrypts plain, whose key is key, and appends the result to
 // dst. It adds at most len(plain)+Overhead bytes. plain must not overlap dst's spare room.
 func (c *Codec) Seal(dst []byte, key *vault.ChunkKey, plain []byte) []byte {
-	format, body := byte(formatRaw), plain
 	if worthCompressing(plain) {
 		z := compressors.Get().(*compressor)
 		defer compressors.Put(z)
 		if packed := z.compress(plain); len(packed) < len(plain) {
-			format, body = formatZstd, packed
+			return encrypt(dst, key, formatZstd, packed)
 		}
 	}
+	return c.SealRaw(dst, key, plain)
+}
+
+// SealRaw is Seal for a chunk that the caller knows to be not worth compressing.
+func (*Codec) SealRaw(dst []byte, key *vault.ChunkKey, plain []byte) []byte {
+	return encrypt(dst, key, formatRaw, plain)
+}
+
+func encrypt(dst []byte, key *vault.ChunkKey, format byte, body []byte) []byte {
 	start := len(dst)
 	dst = slices.Grow(dst, len(body)+Overhead)[:start+headerSize]
 	header := dst[start:]
