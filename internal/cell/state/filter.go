@@ -1,9 +1,6 @@
 package state
 
-import (
-	"hash/maphash"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 const (
 	firstFilterWords = 1 << 11
@@ -14,25 +11,23 @@ const (
 // filter is a Bloom filter over the keys on disk, so that looking up a new key
 // costs no disk read. It only gains keys. One goroutine adds while any may ask.
 type filter struct {
-	seed   maphash.Seed
 	levels atomic.Pointer[[][]atomic.Uint64]
 	room   int // keys that the last level still takes
 }
 
 func newFilter() *filter {
-	f := &filter{seed: maphash.MakeSeed()}
+	f := new(filter)
 	f.levels.Store(new([][]atomic.Uint64))
 	return f
 }
 
 // probe returns the hash that picks a key's word, and its five bits there.
-func (f *filter) probe(key []byte) (word, bits uint64) {
-	h := maphash.Bytes(f.seed, key)
+func probe(h uint64) (word, bits uint64) {
 	return h >> 30, 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
 }
 
-func (f *filter) mayHold(key []byte) bool {
-	word, bits := f.probe(key)
+func (f *filter) mayHold(hash uint64) bool {
+	word, bits := probe(hash)
 	for _, level := range *f.levels.Load() {
 		if level[word&uint64(len(level)-1)].Load()&bits == bits {
 			return true
@@ -41,8 +36,8 @@ func (f *filter) mayHold(key []byte) bool {
 	return false
 }
 
-func (f *filter) add(key []byte) {
-	if f.mayHold(key) {
+func (f *filter) add(hash uint64) {
+	if f.mayHold(hash) {
 		return
 	}
 	levels := *f.levels.Load()
@@ -56,7 +51,7 @@ func (f *filter) add(key []byte) {
 		levels, f.room = grown, words*keysPerWord
 	}
 	f.room--
-	word, bits := f.probe(key)
+	word, bits := probe(hash)
 	last := levels[len(levels)-1]
 	last[word&uint64(len(last)-1)].Or(bits)
 }

@@ -28,7 +28,7 @@ func (s *Store) Stage() (*Stage, error) {
 func (st *Stage) Put(keys, values [][]byte) error {
 	batch := st.store.db.NewBatch()
 	for i, key := range keys {
-		st.filter.add(key)
+		st.filter.add(hashOf(key))
 		if err := batch.Set(diskKey(st.half, key), values[i], nil); err != nil {
 			return fmt.Errorf("store a snapshot: %w", err)
 		}
@@ -47,11 +47,31 @@ func (st *Stage) Install(at Point) error {
 		s.fail(err)
 		return s.Err()
 	}
-	s.recent, s.recentBytes, s.logBytes = newOverlay(), 0, 0
-	s.rebase(st.half, st.filter, func(v *Version) { v.Point, v.recent = at, newOverlay() })
+	s.logBytes, s.commits = 0, 0
+	s.rebase(st.half, st.filter, nil, func(v *Version) { v.Point, v.recent, v.asOf = at, newLayer(), 0 })
 	s.durable.Store(at.Index)
 	<-s.disk
 	return nil
+}
+
+// save makes the batch and its point durable, together and after all earlier writes.
+func (s *Store) save(batch *pebble.Batch, half byte, at Point) error {
+	if err := batch.Set([]byte(pointKey), encodePoint(half, at), nil); err != nil {
+		return err
+	}
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.failed.Done():
+		return s.Err()
+	}
 }
 
 func otherHalf(half byte) byte { return firstHalf + secondHalf - half }

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -30,7 +33,7 @@ func TestVersionsMatchAModelThroughFlushesAndPowerLoss(t *testing.T) {
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	store, err := Open(config(fs))
 	require.NoError(t, err)
-	key := func() []byte { return fmt.Appendf(nil, "%03d", random.IntN(200)) }
+	key := func() []byte { return fmt.Append(nil, random.IntN(200)) }
 	models, old := []*kv.Mem{{}}, store.Acquire()
 	for step := range 3000 {
 		model, w := models[len(models)-1].Clone(), store.Begin()
@@ -69,6 +72,40 @@ func TestVersionsMatchAModelThroughFlushesAndPowerLoss(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
+// Each commit moves a window of ten keys on by one, so any version can be checked alone.
+func TestReadersSeeWholeVersionsWhileTheWriterRuns(t *testing.T) {
+	store, err := Open(config(vfs.NewMem()))
+	require.NoError(t, err)
+	const commits = 3000
+	key := func(n uint64) []byte { return fmt.Appendf(nil, "k%06d", n) }
+	var readers errgroup.Group
+	for range 3 {
+		readers.Go(func() error {
+			for index := uint64(0); index < commits; runtime.Gosched() {
+				v := store.Acquire()
+				var want []string
+				for index = v.Index; len(want) < int(min(index, 10)); {
+					want = slices.Insert(want, 0, string(key(index-uint64(len(want))))+"=v")
+				}
+				got, next := pairs(v, nil, nil), v.Get(key(index+1))
+				if v.Release(); !slices.Equal(want, got) || next != nil {
+					return fmt.Errorf("version %d holds %v", index, got)
+				}
+			}
+			return nil
+		})
+	}
+	for range commits {
+		w := store.Begin()
+		w.Index++
+		w.Set(key(w.Index), []byte("v"))
+		w.Delete(key(w.Index - 10))
+		w.Commit(0)
+	}
+	require.NoError(t, readers.Wait())
+	require.NoError(t, store.Close())
+}
+
 func TestShortLivedKeysNeverReachTheDisk(t *testing.T) {
 	store, err := Open(config(vfs.NewMem()))
 	require.NoError(t, err)
@@ -78,8 +115,15 @@ func TestShortLivedKeysNeverReachTheDisk(t *testing.T) {
 		w.Delete(fmt.Append(nil, i))
 		w.Commit(0)
 	}
-	require.Equal(t, 1, store.recent.Len())
-	require.Zero(t, store.db.Metrics().Flush.Count)
+	require.True(t, store.lockDisk())
+	<-store.disk
+	tables, err := store.db.SSTables(pebble.WithProperties())
+	require.NoError(t, err)
+	var written uint64
+	for _, table := range slices.Concat(tables...) {
+		written += table.Properties.NumEntries
+	}
+	require.Less(t, written, uint64(100))
 	require.NoError(t, store.Close())
 }
 
@@ -133,13 +177,13 @@ func BenchmarkBackup(b *testing.B) {
 			backup(w, uint64(i), noise[i%3000*300:][:300])
 		}
 	}
-	for _, way := range []string{"overlay", "pebble"} {
+	for _, way := range []string{"layers", "pebble"} {
 		b.Run(way, func(b *testing.B) {
 			config := Config{FS: vfs.Default, Dir: b.TempDir(), Logger: slog.Default()}
 			store, err := Open(config)
 			require.NoError(b, err)
 			for n := 0; n < b.N; n += perRound {
-				if way == "overlay" {
+				if way == "layers" {
 					w := store.Begin()
 					round(w, n)
 					w.Commit(0)

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/vault"
@@ -34,9 +35,11 @@ const (
 	secondHalf    = 2
 	folderMode    = 0o700
 
-	defaultFlushBytes = 16 << 20
-	logPerFlush       = 4 // a flush is due after this many times FlushBytes of log
+	defaultFlushBytes = 32 << 20
+	logPerFlush       = 4       // a flush is due after this many times FlushBytes of log
+	commitsPerFlush   = 1 << 14 // keeps a quiet node small
 	cacheBytes        = 32 << 20
+	blockBytes        = 8 << 10
 	memTableBytes     = 4 << 20
 	closePatience     = 5 * time.Second
 	// errorPause slows Pebble, which repeats a failed flush at once.
@@ -72,16 +75,17 @@ type Store struct {
 	failed  context.Context
 	setErr  context.CancelCauseFunc
 
+	tableOptions sstable.WriterOptions
+
 	// The writer's own.
-	recent                *overlay
-	recentBytes, logBytes int
+	logBytes, commits int
 }
 
 // Open reads the whole store, so that damage is found before anything relies on it.
 // The error is Damaged if the files are wrong, as opposed to out of reach.
 func Open(config Config) (*Store, error) {
 	config.FlushBytes = cmp.Or(config.FlushBytes, defaultFlushBytes)
-	s := &Store{config: config, disk: make(chan struct{}, 1), fatal: make(chan struct{}, 1), recent: newOverlay()}
+	s := &Store{config: config, disk: make(chan struct{}, 1), fatal: make(chan struct{}, 1)}
 	s.failed, s.setErr = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: config.FS, DisableWAL: true, CacheSize: cacheBytes, MemTableSize: memTableBytes,
@@ -92,6 +96,12 @@ func Open(config Config) (*Store, error) {
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // the failed read reports it
 		},
 	}
+	// Records are mostly IDs and ciphertext, and few reads get as far as the disk.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[0].BlockSize, options.L0CompactionThreshold, options.LBaseMaxBytes = blockBytes, 16, 1<<30
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the WAL
+	options.EnsureDefaults()
+	s.tableOptions = options.MakeWriterOptions(0, options.FormatMajorVersion.MaxTableFormat())
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Locked apart from Pebble's Open, so that a store in use is never taken for a damaged one.
@@ -136,11 +146,11 @@ func (s *Store) load() error {
 		return err
 	}
 	keys := newFilter()
-	if err := scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(key); return true }); err != nil {
+	if err := scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(hashOf(key)); return true }); err != nil {
 		return err
 	}
 	s.durable.Store(at.Index)
-	s.current.Store(&Version{Point: at, recent: newOverlay(), flushing: newOverlay(), base: s.newBase(half, keys)})
+	s.current.Store(&Version{Point: at, recent: newLayer(), base: s.newBase(half, keys, nil)})
 	return nil
 }
 
@@ -192,16 +202,16 @@ func (s *Store) publish(change func(*Version)) *Version {
 	return &next
 }
 
-func (s *Store) newBase(half byte, keys *filter) *base {
-	b := &base{store: s, snapshot: s.db.NewSnapshot(), half: half, filter: keys}
+func (s *Store) newBase(half byte, keys *filter, kept []*layer) *base {
+	b := &base{store: s, snapshot: s.db.NewSnapshot(), half: half, filter: keys, kept: kept}
 	b.refs.Store(1)
 	s.bases.Add(1)
 	return b
 }
 
 // rebase publishes a change along with the disk as it is now. The caller holds disk.
-func (s *Store) rebase(half byte, keys *filter, change func(*Version)) {
-	old, fresh := s.current.Load().base, s.newBase(half, keys)
+func (s *Store) rebase(half byte, keys *filter, kept []*layer, change func(*Version)) {
+	old, fresh := s.current.Load().base, s.newBase(half, keys, kept)
 	s.publish(func(v *Version) { v.base = fresh; change(v) })
 	old.unref()
 }
@@ -226,7 +236,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	old := s.current.Load().base
-	closed := &base{store: s, filter: old.filter}
+	closed := &base{store: s, filter: old.filter, kept: old.kept}
 	closed.refs.Store(math.MaxInt32)
 	s.publish(func(v *Version) { v.base = closed })
 	old.unref()

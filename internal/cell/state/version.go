@@ -6,24 +6,16 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/tidwall/btree"
 )
 
 const (
-	// treeDegree is small because each commit copies the nodes that it touches.
-	treeDegree = 8
-	// itemBytes is about what a key costs in memory besides its own bytes.
+	// itemBytes is about what a cached key costs besides its own bytes.
 	itemBytes      = 96
 	maxCachedBytes = 4 << 20
+	newest         = ^ref(0)
 )
-
-// overlay holds changes that are not on disk. A nil value is a deletion.
-type overlay = btree.Map[string, []byte]
-
-func newOverlay() *overlay { return btree.NewMap[string, []byte](treeDegree) }
 
 // base is the disk as it was after one flush.
 type base struct {
@@ -31,6 +23,7 @@ type base struct {
 	snapshot *pebble.Snapshot // nil once the store has closed
 	half     byte             // the first byte of its keys on disk
 	filter   *filter
+	kept     []*layer // the last ones flushed, newest first
 	refs     atomic.Int64
 
 	cache       sync.Map
@@ -60,11 +53,20 @@ func (b *base) disk() *pebble.Snapshot {
 	return b.snapshot
 }
 
-func (b *base) get(key []byte) []byte {
-	if !b.filter.mayHold(key) {
+func (b *base) get(key []byte, hash uint64) []byte {
+	if !b.filter.mayHold(hash) {
 		return nil
 	}
-	if value, ok := b.cache.Load(borrowString(key)); ok {
+	for _, l := range b.kept {
+		if r := l.find(key, hash, newest); r != 0 {
+			return l.at(r).value()
+		}
+	}
+	return b.read(key)
+}
+
+func (b *base) read(key []byte) []byte {
+	if value, ok := b.cache.Load(string(key)); ok {
 		return value.([]byte)
 	}
 	value, closer, err := b.disk().Get(diskKey(b.half, key))
@@ -86,8 +88,9 @@ func (b *base) get(key []byte) []byte {
 // Version is the state at one Point. It is a kv.Reader that never changes.
 type Version struct {
 	Point
-	recent   *overlay
-	flushing *overlay // older changes, on their way to disk
+	recent   *layer
+	asOf     ref
+	flushing *layer // older changes on their way to disk, or nil
 	base     *base
 }
 
@@ -96,18 +99,23 @@ func (v *Version) Release() { v.base.unref() }
 
 // Get implements kv.Reader.
 func (v *Version) Get(key []byte) []byte {
-	if value, ok := v.recent.Get(borrowString(key)); ok {
-		return value
+	hash := hashOf(key)
+	if r := v.recent.find(key, hash, v.asOf); r != 0 {
+		return v.recent.at(r).value()
 	}
-	if value, ok := v.flushing.Get(borrowString(key)); ok {
-		return value
+	if r := v.flushing.find(key, hash, newest); r != 0 {
+		return v.flushing.at(r).value()
 	}
-	return v.base.get(key)
+	return v.base.get(key, hash)
 }
 
 // Scan implements kv.Reader.
 func (v *Version) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
-	return layer(v.recent, from, to, layer(v.flushing, from, to, v.base.scan(from, to)))
+	pairs := v.base.scan(from, to)
+	if v.flushing != nil {
+		pairs = v.flushing.over(v.flushing.last, from, to, pairs)
+	}
+	return v.recent.over(v.asOf, from, to, pairs)
 }
 
 func (b *base) scan(from, to []byte) iter.Seq2[[]byte, []byte] {
@@ -140,41 +148,6 @@ func scanDisk(disk pebble.Reader, half byte, from, to []byte, yield func(key, va
 	return nil
 }
 
-// layer lays the changes to [from, to) over the pairs below.
-func layer(changes *overlay, from, to []byte, below iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
-	if changes.Len() == 0 {
-		return below
-	}
-	return func(yield func(key, value []byte) bool) {
-		it := changes.Iter()
-		more := it.Seek(borrowString(from))
-		pass := func() bool {
-			key, value := it.Key(), it.Value()
-			more = it.Next()
-			return value == nil || yield(borrowBytes(key), value)
-		}
-		for key, value := range below {
-			shadowed := false
-			for more && it.Key() <= string(key) {
-				if shadowed = it.Key() == string(key); !pass() {
-					return
-				}
-			}
-			if !shadowed && !yield(key, value) {
-				return
-			}
-		}
-		for more && (to == nil || it.Key() < string(to)) {
-			if !pass() {
-				return
-			}
-		}
-	}
-}
-
 func diskKey(half byte, key []byte) []byte {
 	return append(append(make([]byte, 0, 1+len(key)), half), key...)
 }
-
-func borrowString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
-func borrowBytes(s string) []byte  { return unsafe.Slice(unsafe.StringData(s), len(s)) }

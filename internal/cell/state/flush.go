@@ -1,0 +1,127 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// ownFileKeys in a table give it a file of its own. Most large tables only grow at
+	// their end, so the file overlaps no other and is never compacted.
+	ownFileKeys = 1024
+	// keptLayers stay in memory after their flush: tonight's backups read last night's.
+	keptLayers = 3
+)
+
+// lockDisk waits for the running flush, and reports false if the store has failed.
+func (s *Store) lockDisk() bool {
+	select {
+	case s.disk <- struct{}{}:
+		return true
+	case <-s.failed.Done():
+		return false
+	}
+}
+
+// startFlush takes over the disk lock. After a failure it is never released.
+func (s *Store) startFlush() {
+	s.logBytes, s.commits = 0, 0
+	v := s.publish(func(v *Version) { v.flushing, v.recent, v.asOf = v.recent, newLayer(), 0 })
+	go func() {
+		liveBytes, err := s.flush(v)
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		kept := s.keep(v.base.kept, v.flushing, liveBytes)
+		s.rebase(v.base.half, v.base.filter, kept, func(v *Version) { v.flushing = nil })
+		s.durable.Store(v.Index)
+		<-s.disk
+	}()
+}
+
+// keep adds a flushed layer to those in memory. Small ones are merged, so that a quiet
+// day does not push a busy night out.
+func (s *Store) keep(kept []*layer, flushed *layer, liveBytes int) []*layer {
+	if small := s.config.FlushBytes / 4; liveBytes < small {
+		merged := newLayer()
+		if len(kept) > 0 && kept[0].bytes < 3*small {
+			merged.absorb(kept[0])
+			kept = kept[1:]
+		}
+		merged.absorb(flushed)
+		flushed = merged
+	}
+	return slices.Concat([]*layer{flushed}, kept[:min(len(kept), keptLayers-1)])
+}
+
+// flush writes the layer as finished table files, which Pebble takes all at once.
+func (s *Store) flush(v *Version) (liveBytes int, err error) {
+	files := &tableFiles{store: s}
+	defer func() { err = errors.Join(err, files.finish()) }()
+	if err := files.add([]byte(pointKey), encodePoint(v.base.half, v.Point)); err != nil {
+		return 0, err
+	}
+	l, key, wasLarge := v.flushing, []byte{v.base.half}, false
+	for _, t := range l.tables {
+		changes := l.sorted(t, l.last)
+		large := len(changes) >= ownFileKeys
+		if large || wasLarge {
+			if err := files.finish(); err != nil {
+				return 0, err
+			}
+		}
+		wasLarge = large
+		for _, r := range changes {
+			c := l.at(r)
+			key, liveBytes = append(key[:1], c.key()...), liveBytes+changeBytes+len(c.key())+len(c.value())
+			v.base.filter.add(hashOf(c.key()))
+			if err := files.add(key, c.value()); err != nil {
+				return 0, err
+			}
+		}
+	}
+	if err := files.finish(); err != nil {
+		return 0, err
+	}
+	return liveBytes, s.db.Ingest(context.Background(), files.paths)
+}
+
+// tableFiles writes keys, in order, to a series of files.
+type tableFiles struct {
+	store *Store
+	paths []string
+	open  *sstable.Writer
+}
+
+// add writes a deletion for a nil value.
+func (f *tableFiles) add(key, value []byte) error {
+	if s := f.store; f.open == nil {
+		// Creating replaces a file that a crash left, and never writes through its links.
+		path := s.config.FS.PathJoin(s.config.Dir, fmt.Sprint("flush-", len(f.paths)))
+		file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		f.paths, f.open = append(f.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.tableOptions)
+	}
+	if value == nil {
+		return f.open.Delete(key)
+	}
+	return f.open.Set(key, value)
+}
+
+// finish syncs and closes the open file, if there is one.
+func (f *tableFiles) finish() error {
+	open := f.open
+	if f.open = nil; open == nil {
+		return nil
+	}
+	return open.Close()
+}
