@@ -148,6 +148,21 @@ func TestPromise4_CleanupIsSafe(t *testing.T) {
 		require.Empty(t, c.list("--source", "late"))
 	})
 
+	t.Run("a repeated Begin leaves no second upload to hold cleanup up", func(t *testing.T) {
+		u := beginRaw(c.in(t), "repeated")
+		u.abort()
+		request := &api.BeginRequest{Source: "repeated", Nonce: 7, AskedAt: 1}
+		first, err := api.Begin.Call(t.Context(), u.route, request)
+		require.NoError(t, err)
+		again, err := api.Begin.Call(t.Context(), u.route.Lane(1), request)
+		require.NoError(t, err)
+		require.Equal(t, first.Upload, again.Upload)
+		u.id = again.Upload
+		stored, grant := u.put(randomBytes(51, 4000))
+		require.NoError(t, u.commit([][]byte{grant}, stored))
+		require.Zero(t, c.in(t).status().Sites[0].OpenUploads)
+	})
+
 	t.Run("R10 uploads that hit condemned chunks rescue them", func(t *testing.T) {
 		var result sweep.Result
 		c.in(t).json(&result, "bench", "sweep", "--uploads", "200")

@@ -54,6 +54,10 @@ of 43. A lookup could find a new ref in the index's second copy before the prima
 that ref, and a rival then won at the primary. Such a lookup is now a miss. The loop then ran 44 rounds clean, which
 alone proves little; `TestALookupNeverNamesARefThatHasYetToReachThePrimary` fails without the change.
 
+One nightly run on an overloaded machine sat in cleanup for 90 s after its last commit, and was stopped. The cause
+was not confirmed. One that fits: a Begin whose answer was lost was repeated under a new ID, and the first upload
+then held the cycle for its whole timeout. Begin now carries a nonce, so a repeat at the same site finds its upload.
+
 ## Measurements
 
 All on one 32-core AMD EPYC machine that other work shared.

@@ -27,8 +27,12 @@ type BeginRequest struct {
 	// Start from nothing, even if the source has a backup.
 	NoParent bool `protobuf:"varint,2,opt,name=no_parent,json=noParent,proto3" json:"no_parent,omitempty"`
 	// What the commit will ask for. Checked now, so that a refusal comes early.
-	Keep          *Span `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
-	Lock          *Span `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
+	Keep *Span `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	Lock *Span `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
+	// Random, and the client's time in Unix milliseconds. A repeat with both the same finds
+	// the upload that it opened at that site, and leaves no second one to hold cleanup up.
+	Nonce         uint64 `protobuf:"fixed64,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	AskedAt       int64  `protobuf:"varint,15,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +93,20 @@ func (x *BeginRequest) GetLock() *Span {
 		return x.Lock
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *BeginRequest) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
 }
 
 type BeginReply struct {
@@ -724,12 +742,14 @@ var File_internal_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/api/upload.proto\x12\rlockvault.api\x1a\x19internal/api/backup.proto\"\x95\x01\n" +
+	"\x19internal/api/upload.proto\x12\rlockvault.api\x1a\x19internal/api/backup.proto\"\xc6\x01\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
 	"\x04keep\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04keep\x12'\n" +
-	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\"\xc0\x01\n" +
+	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x14\n" +
+	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xc0\x01\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +

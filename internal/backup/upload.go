@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,8 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		known := job.Cluster.Map()
 		cell := known.CellFor(job.Source)
 		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
-		// A Begin whose answer is lost leaves an upload that times out unseen.
+		// A Begin whose answer is lost leaves an upload that times out unseen, unless its repeat reaches the same site.
+		request.Nonce, request.AskedAt = rand.Uint64(), u.began.UnixMilli()
 		reply, err := call(ctx, u, job.Cluster.Anywhere(cell).Harmless(), api.Begin, request)
 		if err != nil {
 			return nil, nil, err

@@ -2,6 +2,8 @@ package twin
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -33,7 +35,7 @@ func (s *Service) Begin(ctx context.Context, from *vault.Identity, request *api.
 		}
 	}
 	s.renewCalendar()
-	id := vault.NewBackupID(s.cell, s.site, s.config.Clock.Now().UnixMilli(), rand.Uint64())
+	id := s.uploadID(request)
 	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: &catalog.Begin{
 		Upload:   &catalog.Upload{Source: request.Source, Keep: request.Keep, Lock: request.Lock},
 		NoParent: request.NoParent,
@@ -41,7 +43,20 @@ func (s *Service) Begin(ctx context.Context, from *vault.Identity, request *api.
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return s.Upload(ctx, id)
+	u, err := s.Upload(ctx, id)
+	if err == nil && u.Source != request.Source {
+		return nil, vault.Errorf(vault.Denied, "upload %s belongs to another source", id)
+	}
+	return u, err
+}
+
+// uploadID is the same for each repeat of a request. The hash keeps a client from choosing it.
+func (s *Service) uploadID(request *api.BeginRequest) vault.BackupID {
+	if request.Nonce == 0 {
+		return vault.NewBackupID(s.cell, s.site, s.config.Clock.Now().UnixMilli(), rand.Uint64())
+	}
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(request.Source), request.Nonce))
+	return vault.NewBackupID(s.cell, s.site, request.AskedAt, binary.BigEndian.Uint64(digest[:]))
 }
 
 // Upload returns an open upload, as this node last saw it.
