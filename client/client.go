@@ -52,7 +52,8 @@ func New(cfg *Config, options Options) (*Client, error) {
 	if c.cache == nil {
 		c.cache = cache.ForUser()
 	}
-	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: cfg.ClientTLS(), Identify: pki.Identify, MaxUnsentBytes: maxUnsentBytes})
+	tls := pki.KeepTickets(cfg.ClientTLS(), cfg.Credential, c.cache)
+	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: tls, Identify: pki.Identify, MaxUnsentBytes: maxUnsentBytes})
 	var err error
 	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
 		return nil, err

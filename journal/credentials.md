@@ -16,9 +16,9 @@ fast would refuse every client, and one that is slow would issue certificates th
 | P-256 | 421 to 469 µs | 86 KB |
 | X25519MLKEM768, Go's default | 633 to 679 µs | 131 KB |
 
-P-256 was expected to win, since Go has assembly and a table for it; the runs overlap, so X25519 stays. The hybrid costs 0.2 ms more, 7% of
+P-256 was expected to win, since Go has assembly and a table for it; the runs overlap, so X25519 stayed at first. The hybrid costs 0.2 ms more, 7% of
 the budget, and is off. That gives up protection of recorded traffic against a future quantum computer, and chunk keys do
-cross the wire. ECDSA certificates and session tickets were not measured; a machine connects once a night.
+cross the wire. [The transport](transport.md) measures further, and ends with P-256 and session tickets.
 
 Both authorities are trust anchors, so each end checks one certificate signature and not a chain of two.
 

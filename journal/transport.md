@@ -37,11 +37,18 @@ It is most of what is left: about 58% of the first row. CPU for a connection and
 | RSA 2048 | 2,809 | 3,054 | 3,252 |
 | Resumed session | 783 | 838 | |
 
-Lockvault uses Ed25519 and X25519, without resumption. P-256 is no different within the noise.
+On these figures resumption saved only a fifth, since Go always repeats the key exchange, and it was left out. That was a mistake of method: with the benchmark's tiny heap, the garbage collector was a large cost common to every row. In a profile of the whole night, handshakes were 45 of 410 core-seconds. Measured again with `GOGC=800` on 2 cores, four runs each:
 
-Resumption was expected to halve the cost, and saves a fifth: Go always repeats the key exchange, and issues a new ticket each time. A client that connects once a night would need its ticket on disk, and nodes would need shared ticket keys, each of which can forge any identity. That is a poor price for 0.2 ms.
+| | X25519 | P-256 |
+|---|---|---|
+| Full handshake and five calls | 798 to 921 µs | 768 to 924 µs |
+| Resumed from a sealed ticket, and one call | 432 to 494 µs | 419 to 508 µs, three of them under 431 |
 
-The ML-KEM hybrid, which is Go's default, costs about 0.5 ms more, a sixth of a backup's whole budget. Without it, recorded traffic is open to a future quantum computer, and that traffic includes chunk keys. This is a real loss, accepted for speed; `pki.baseTLS` is the one place to change it.
+So Lockvault uses Ed25519, P-256 and resumption. P-256 is at best a tenth cheaper: it makes a key from a table, where X25519 runs a full ladder. What remains is the key exchange (a quarter), system calls (a quarter) and the key schedule's allocations inside `crypto/tls`.
+
+A client keeps its ticket in its cache, sealed under its private key. All nodes share one ticket key, derived from the master secret, so that the client may come back to any of them. That lets a node forge a client, which it could already, since it issues certificates. It could also forge a node, so nodes may not resume. The ticket carries the certificate, whose expiry and revocation are checked on each call.
+
+The ML-KEM hybrid, which is Go's default, costs 0.2 to 0.5 ms more, on resumed connections too. Without it, recorded traffic is open to a future quantum computer, and that traffic includes chunk keys. This is a real loss, accepted for speed; `pki.baseTLS` is the one place to change it.
 
 Checking the two certificates' signatures is 11% of the first row. A cache of verified certificates would help a load generator far more than real clients, which are separate processes, so there is none.
 

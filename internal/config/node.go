@@ -73,7 +73,9 @@ func (n *Node) ListenAddress() string { return cmp.Or(n.Listen, n.Self().Address
 func (n *Node) Derive(purpose string) [32]byte { return n.MasterSecret.Derive(purpose) }
 
 // ServerTLS returns the settings for accepting connections.
-func (n *Node) ServerTLS() *tls.Config { return n.Trust.ServerTLS(n.Credential) }
+func (n *Node) ServerTLS() *tls.Config {
+	return pki.IssueTickets(n.Trust.ServerTLS(n.Credential), n.Derive("session tickets"))
+}
 
 // ClientTLS returns the settings for dialling other nodes.
 func (n *Node) ClientTLS() *tls.Config { return n.Trust.ClientTLS(n.Credential) }

@@ -93,7 +93,7 @@ func (t *Trust) ClientTLS(own *Credential) *tls.Config {
 func baseTLS(own *Credential) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		CurvePreferences:            []tls.CurveID{tls.X25519},
+		CurvePreferences:            []tls.CurveID{tls.CurveP256},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{own.Certificate}, PrivateKey: own.Key}},

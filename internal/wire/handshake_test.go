@@ -19,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
 )
@@ -86,4 +87,16 @@ func BenchmarkHandshake(b *testing.B) {
 			benchHandshake(b, config)
 		})
 	}
+}
+
+// BenchmarkReturningClient is a client as it connects each night, with its ticket on a shelf.
+func BenchmarkReturningClient(b *testing.B) {
+	c := newCluster(b, wire.TCP{})
+	s, own, kept := c.serve("127.0.0.1:0", 1), c.credential(source), &shelf{}
+	measure(b, 8, func() {
+		config := pki.KeepTickets(c.trust.ClientTLS(own), own, kept)
+		pool := wire.NewPool(wire.PoolConfig{TLS: config, Identify: pki.Identify, Patience: time.Minute})
+		defer pool.Close()
+		benchCall(b, echo, pool.At(s.address, 1), &blob{})
+	})
 }

@@ -50,7 +50,11 @@ func (s *Server) serveConn(conn net.Conn) {
 		c.linger()
 		return
 	}
-	if c.from, err = identify(c.tls, s.config.Identify); err != nil {
+	var resumed bool
+	if c.from, resumed, err = identify(c.tls, s.config.Identify); err == nil && resumed && c.from.Has(vault.RoleNode) {
+		err = errors.New("a node may not resume a session") // any node could have made the ticket
+	}
+	if err != nil {
 		c.goodbye(vault.Errorf(vault.Denied, "the certificate is refused: %s", err.Error()))
 		return
 	}
@@ -75,12 +79,13 @@ func (s *Server) serveConn(conn net.Conn) {
 	}
 }
 
-func identify(conn *tls.Conn, who Identify) (*vault.Identity, error) {
-	chain := conn.ConnectionState().PeerCertificates
-	if len(chain) == 0 {
-		return nil, errors.New("none was presented")
+func identify(conn *tls.Conn, who Identify) (peer *vault.Identity, resumed bool, err error) {
+	state := conn.ConnectionState()
+	if len(state.PeerCertificates) == 0 {
+		return nil, false, errors.New("none was presented")
 	}
-	return who(chain[0])
+	peer, err = who(state.PeerCertificates[0])
+	return peer, state.DidResume, err
 }
 
 // heard runs whenever bytes arrive.

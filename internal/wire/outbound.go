@@ -101,12 +101,13 @@ func (c *outbound) connect(ctx context.Context) error {
 		}
 		return vault.Errorf(vault.Denied, "%s is not a node of the cluster that this configuration is for: %s", c.remote.address, err.Error())
 	}
-	peer, err := identify(c.tls, config.Identify)
+	peer, resumed, err := identify(c.tls, config.Identify)
 	switch {
 	case err != nil:
 		return vault.Errorf(vault.Denied, "the certificate of %s is refused: %s", c.remote.address, err.Error())
 	case !peer.Has(vault.RoleNode):
 		return vault.Errorf(vault.Denied, "the certificate of %s is not a node's", c.remote.address)
+	case resumed: // the certificate is that of whichever node began the session
 	case c.remote.node != 0 && peer.Node != c.remote.node:
 		return c.unreachable(fmt.Errorf("node %d answers there, not node %d", peer.Node, c.remote.node))
 	}

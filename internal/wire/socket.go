@@ -11,6 +11,7 @@ import (
 const (
 	// gatherBytes is about the most that one system call reads or writes.
 	gatherBytes = 240 << 10
+	flightBytes = 3900
 	// stallTimeout ends a connection whose peer takes none of what is written to it.
 	stallTimeout = 30 * time.Second
 )
@@ -83,6 +84,9 @@ func (s *socket) flush() error {
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.ahead == nil {
+		if s.handshaking { // TLS starts with a buffer too small for a flight
+			s.expected = flightBytes
+		}
 		if s.expected <= 2*len(p) {
 			return s.read(p)
 		}

@@ -37,7 +37,7 @@ type stream struct {
 // handshake leaves its last flight gathered, to go out with the first frame.
 func (s *stream) handshake() error {
 	s.socket.handshaking = true
-	defer func() { s.socket.handshaking = false }()
+	defer func() { s.socket.handshaking, s.socket.expected = false, 0 }()
 	return s.tls.Handshake()
 }
 

@@ -42,10 +42,11 @@ func nodeIdentity(id vault.NodeID) vault.Identity {
 
 // cluster issues credentials and starts servers.
 type cluster struct {
-	tb      testing.TB
-	network wire.Network
-	trust   *pki.Trust
-	root    *pki.Authority
+	tb        testing.TB
+	network   wire.Network
+	trust     *pki.Trust
+	root      *pki.Authority
+	ticketKey [32]byte
 }
 
 func newCluster(tb testing.TB, network wire.Network) *cluster {
@@ -56,7 +57,7 @@ func newCluster(tb testing.TB, network wire.Network) *cluster {
 	require.NoError(tb, err)
 	root, err := trust.Root(rootSeed)
 	require.NoError(tb, err)
-	return &cluster{tb, network, trust, root}
+	return &cluster{tb, network, trust, root, issuerSeed}
 }
 
 func (c *cluster) credential(id vault.Identity) *pki.Credential {
@@ -76,7 +77,7 @@ type server struct {
 func (c *cluster) serve(address string, id vault.NodeID) *server {
 	s := &server{release: make(chan struct{})}
 	s.Server = wire.NewServer(wire.ServerConfig{
-		TLS: c.trust.ServerTLS(c.credential(nodeIdentity(id))),
+		TLS: pki.IssueTickets(c.trust.ServerTLS(c.credential(nodeIdentity(id))), c.ticketKey),
 		Identify: func(cert *x509.Certificate) (*vault.Identity, error) {
 			if s.refuseCertificates.Load() {
 				return nil, errors.New("it is revoked")
