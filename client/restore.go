@@ -44,3 +44,16 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
 	})
 }
+
+// DiscardErased removes from dest what interrupted restores have left of backups that
+// are now gone. It returns nil if there is nothing of the kind, and else says which.
+func (c *Client) DiscardErased(ctx context.Context, dest string) (gone error) {
+	for _, id := range restore.Staged(dest) {
+		if s, err := c.openBackup(ctx, id, ReadOptions{}); err == nil {
+			s.Close()
+		} else if KindOf(err) == NotFound {
+			gone = restore.Discard(dest, id, err)
+		}
+	}
+	return gone
+}

@@ -103,6 +103,16 @@ func TestR15_NoRestoreSucceedsAfterAnErasure(t *testing.T) {
 			require.Equal(t, describeTree(t, source), describeTree(t, dest))
 		}
 	})
+	t.Run("killed, then asked for by another name", func(t *testing.T) {
+		c := c.in(t)
+		id := c.backup(source, "renamed").ID
+		command, dest, _ := slowRestore(c, id)
+		require.NoError(t, command.Process.Kill())
+		require.Error(t, command.Wait())
+		c.ok("erase", id, "--yes")
+		c.fails(4, "restore", "latest", dest, "--source", "renamed")
+		require.Empty(t, describeTree(t, dest))
+	})
 	t.Run("cut off", func(t *testing.T) {
 		c := c.in(t)
 		id := c.backup(source, "cut-off").ID

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,8 +19,6 @@ import (
 )
 
 const (
-	// backupMemory makes the collector work harder rather than let the heap double.
-	backupMemory = 230 << 20
 	// maxNotesInJSON bounds the list in the result. Standard error has them all.
 	maxNotesInJSON = 1000
 )
@@ -167,9 +163,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(backupMemory))
-	}
+	defer limitMemory()()
 	var total atomic.Uint64
 	if f.stdinName == "" && show.IsTerminal(a.stderr) {
 		measuring, stop := context.WithCancel(ctx)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -44,7 +45,11 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
+		defer limitMemory()()
 		switch {
+		case errors.Is(err, client.NotFound) && !asTar:
+			// "latest" may have named a backup that was half restored here, and then erased.
+			return cmp.Or(c.DiscardErased(command.Context(), args[1]), err)
 		case err != nil:
 			return err
 		case asTar:

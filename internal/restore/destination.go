@@ -36,14 +36,30 @@ const stagingMark = ".lockvault-restore-"
 
 func stagingPrefix(id vault.BackupID) string { return stagingMark + id.String() }
 
-func isStaging(name string) bool {
+func stagedID(name string) (vault.BackupID, bool) {
 	rest, marked := strings.CutPrefix(name, stagingMark)
-	if !marked {
-		return false
+	text, _, hashed := strings.Cut(rest, "-")
+	if !marked || !hashed {
+		return vault.BackupID{}, false
 	}
-	id, _, hashed := strings.Cut(rest, "-")
-	_, err := vault.ParseBackupID(id)
-	return hashed && err == nil
+	id, err := vault.ParseBackupID(text)
+	return id, err == nil
+}
+
+func isStaging(name string) bool {
+	_, ok := stagedID(name)
+	return ok
+}
+
+// Staged returns the backups that have a staging in the folder at path.
+func Staged(path string) (ids []vault.BackupID) {
+	entries, _ := os.ReadDir(path) // no folder, no staging
+	for _, entry := range entries {
+		if id, ok := stagedID(entry.Name()); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // prepare opens the destination and its staging, and makes them if need be.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/tree"
 )
@@ -15,12 +17,15 @@ const streamAhead = 16
 // Visit is given an entry, and its content if it is a file. The content can be read only during the call.
 type Visit = func(e *tree.Entry, content io.Reader) error
 
+var plainBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // opened is a batch on its way to the reader.
 type opened struct {
-	done  chan struct{}
-	parts []Part[*tree.Entry]
-	plain []byte // the parts' chunks, end to end
-	err   error  // why parts stops short of what was asked for
+	done   chan struct{}
+	parts  []Part[*tree.Entry]
+	plain  []byte  // the parts' chunks, end to end
+	buffer *[]byte // that plain is in
+	err    error   // why parts stops short of what was asked for
 }
 
 // Stream visits the entries in order, reading ahead, and then makes the last check.
@@ -79,7 +84,9 @@ func (s *Snapshot) openAll(ctx context.Context, batch *opened) {
 		batch.parts, batch.err = nil, err
 		return
 	}
-	batch.plain = make([]byte, 0, chunks.PlainBytes)
+	batch.buffer = plainBuffers.Get().(*[]byte)
+	*batch.buffer = slices.Grow((*batch.buffer)[:0], int(chunks.PlainBytes))
+	batch.plain = *batch.buffer
 	for i, part := range batch.parts {
 		err := part.Lost
 		for j := 0; err == nil && j < len(part.Extents); j++ {
@@ -110,6 +117,10 @@ func (r *contentReader) nextPart() (more bool, err error) {
 	for len(r.batch.parts) == 0 {
 		if r.batch.err != nil {
 			return false, r.batch.err
+		}
+		if r.batch.buffer != nil {
+			plainBuffers.Put(r.batch.buffer)
+			r.batch = opened{}
 		}
 		next, ok := <-r.queue
 		if !ok {
