@@ -89,7 +89,11 @@ func (c *cluster) load() (stop func()) {
 
 // The seed fixes the faults. Goroutines and Raft's timeouts still vary from run to run.
 func TestR16_RandomFaultsLoseNothing(t *testing.T) {
+	all := []uint64{71, 163} // these once spun on a rolled-back follower
 	for seed := range uint64(*seeds) {
+		all = append(all, seed)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			scenario(t, []int{8, 8, 6, 10}[seed%4], nil, func(t *testing.T, c *cluster) {

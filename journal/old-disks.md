@@ -1,0 +1,52 @@
+# Old and empty disks (R16)
+
+## The problem
+
+Raft assumes that a node remembers what it acknowledged and whom it voted for. A data folder that was restored from a copy, emptied, cut short or rotted breaks that, and the node often cannot tell: a rotten last record looks like a torn write.
+
+So we stopped trying to tell. Every start is treated as a possible rollback. That made the rest simple: the log reader keeps what checks out and fits the state, and drops the remainder with no special cases.
+
+## Seven voters, not five
+
+The plan was five voters and a poll of four. Any commit is on three, four answers include two of those, and one of the two may be rolled back. But a cell of eight is meant to survive any two nodes, and after a power cut that takes two voters with it (10 of the 28 pairs), only three answer. The options:
+
+| Option | Why not |
+| --- | --- |
+| Start from three answers | They may include just one holder of a commit. If that disk is old, the commit is gone and nobody knows. |
+| Count learners' answers | They prove nothing unless commits wait for learners. Then the best log may be on a learner, which cannot stand for election, so voters would have to fetch from it. That is a second quorum system beside Raft's. |
+| Ask the twin | It knows of commits and erasures, but not of uploads, epochs or sweeps, which are each site's own. And a site must start with its twin down. |
+| Seven voters | Commit on four, poll five: two overlap. Every node syncs every entry anyway, so it adds no messages and no writes. |
+
+We chose seven. The cost is that a forced start takes four survivors.
+
+## Keeping the Raft ID after a rollback
+
+The plan was a new ID for any node that lost acknowledged entries. But three rolled-back voters, or four, would then all leave at once and take the quorum with them while the leader still had everything. The ID only matters because the leader's `Match` never goes back. It is reset by a new term, so the leader forces one, which takes a round trip. The poll's floor already makes the old ID safe. A node with no log or no state still takes a new ID, since there the loss is known.
+
+Raft's heartbeat carries a commit index that the follower takes on trust. Clamping it to the follower's last index avoids the known panic but is not enough: an old disk can hold other entries at those indexes. Our heartbeat names the index and term that the leader believes were acknowledged, and the follower checks both.
+
+A poll also waits for the leader that the voters follow. That leader may still count an acknowledgement that the node has since lost, and its answer is what puts the entry under the floor.
+
+## Other decisions
+
+- The poll is judged against the best log's committed members and its pending ones. With only the node's own list, former voters with legitimately old logs plus one rollback could form a majority.
+- The floor counts whole logs only from nodes that can stand for election. A learner's uncommitted tail would otherwise block every candidate.
+- A forced start raises the term's high 32 bits. A returning node from before may have applied entries that the cell gave up, and Raft would accept it silently, so it drops its history.
+- A store that fails to open is called damaged only if the error is not the system's own, and is moved aside, not deleted. The first version would have taken "lock held by this process" for damage.
+
+## What the tests found
+
+The random test crashes, cuts off, rolls back, empties and rots nodes under load, with lost and repeated calls. Two of the first 400 seeds hung (71 and 163). A rolled-back follower rejected an append, Raft would not go below `Match`, and it offered the same entries again at once. In real time the next heartbeat ends that; in simulated time the spin never let the clock move. The leader now keeps such a rejection from Raft and sends the heartbeat at once. Seed 163 hung again without the fix; both passed 25 runs with it.
+
+Two flaws were found by reading. A proposal that was applied inside a snapshot never got its result, because the leader dropped its repeats. And Pebble's fatal error during `Open` hung the start.
+
+## Known limits
+
+- Two unnoticed rollbacks among the five that answer can lose commits. No poll can see that.
+- A vote or an acknowledgement sent just before a rollback can still be in flight to a node that the poll missed. Closing that fully needs crash vectors in every message.
+
+## Leader loss and idleness
+
+Followers do not tick. One that needs the leader counts 100 ms ticks of silence, asks after it at two, tells the voters, and gives up at nine, or at once if its calls are refused. Ticks, not time, so that a node starved of CPU does not blame its leader. An idle cell of eight makes 3.5 calls a second.
+
+On 16 real processes, with the machine shared (load average about 100 on 32 cores), a backup begun right after the leader was killed took 558 ms, and 1,175 ms after a pause. It took about 80 ms otherwise.
