@@ -4,7 +4,8 @@ import "sync/atomic"
 
 const (
 	firstFilterWords = 1 << 11
-	filterGrowth     = 8
+	// Each level is larger than the last: eight times up to largeFilterWords, then twice.
+	largeFilterWords = 1 << 20
 	keysPerWord      = 3
 )
 
@@ -44,7 +45,8 @@ func (f *filter) add(hash uint64) {
 	if f.room == 0 {
 		words := firstFilterWords
 		if len(levels) > 0 {
-			words = filterGrowth * len(levels[len(levels)-1])
+			last := len(levels[len(levels)-1])
+			words = max(min(8*last, largeFilterWords), 2*last)
 		}
 		grown := append(levels[:len(levels):len(levels)], make([]atomic.Uint64, words))
 		f.levels.Store(&grown)

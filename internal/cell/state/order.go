@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 	"sync"
@@ -63,7 +64,7 @@ func (l *layer) sorted(t *table, asOf ref) []ref {
 	for r := ref(t.newest.Load()); r > base.asOf; {
 		c := l.at(r)
 		if r <= asOf && (len(base.changes) > 0 || !c.traceless()) && l.find(c.key(), hashOf(c.key()), asOf) == r {
-			fresh = append(fresh, keyed{c.key(), r})
+			fresh = append(fresh, keyedOf(c, r))
 		}
 		r = ref(c.number(earlierAt))
 	}
@@ -76,23 +77,40 @@ func (l *layer) sorted(t *table, asOf ref) []ref {
 	return next.changes
 }
 
+// keyed carries the start of its key, so that sorting seldom touches the chunks.
 type keyed struct {
-	key []byte
-	ref ref
+	high, low uint64
+	ref       ref
+	traceless bool
+}
+
+func keyedOf(c change, r ref) keyed {
+	var start [18]byte
+	copy(start[:], c.key())
+	return keyed{binary.BigEndian.Uint64(start[2:]), binary.BigEndian.Uint64(start[10:]), r, c.traceless()}
+}
+
+func (l *layer) compare(a, b keyed) int {
+	if order := cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low)); order != 0 {
+		return order
+	}
+	return bytes.Compare(l.at(a.ref).key(), l.at(b.ref).key())
 }
 
 func (l *layer) merge(old []ref, fresh []keyed) []ref {
 	if len(fresh) == 0 {
 		return old
 	}
-	slices.SortFunc(fresh, func(a, b keyed) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(fresh, l.compare)
 	merged := make([]ref, 0, len(old)+len(fresh))
 	for _, f := range fresh {
-		at, replaces := l.search(old, f.key)
-		if merged, old = append(merged, old[:at]...), old[at:]; replaces {
-			old = old[1:]
+		if len(old) > 0 {
+			at, replaces := l.search(old, l.at(f.ref).key())
+			if merged, old = append(merged, old[:at]...), old[at:]; replaces {
+				old = old[1:]
+			}
 		}
-		if !l.at(f.ref).traceless() {
+		if !f.traceless {
 			merged = append(merged, f.ref)
 		}
 	}
