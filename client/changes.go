@@ -65,12 +65,23 @@ func (c *Client) routeTo(id BackupID) remote.Route {
 	return c.cluster.Anywhere(id.Cell()).Prefer(id.Home())
 }
 
-// change repeats a request under one ID until some node gives its final answer.
+func newRequestID() []byte {
+	id := make([]byte, requestIDBytes)
+	rand.Read(id)
+	return id
+}
+
 func (c *Client) change(
 	ctx context.Context, method wire.Method[api.ChangeRequest, api.ChangeReply], id BackupID, request *api.ChangeRequest,
 ) (*api.ChangeReply, error) {
-	request.Backup, request.Request = id[:], make([]byte, requestIDBytes)
-	rand.Read(request.Request)
+	request.Backup, request.Request = id[:], newRequestID()
+	return finalAnswer(ctx, c, method, id, request)
+}
+
+// finalAnswer repeats a request, under its one ID, until some node says how it ended.
+func finalAnswer[Request any](
+	ctx context.Context, c *Client, method wire.Method[Request, api.ChangeReply], id BackupID, request *Request,
+) (*api.ChangeReply, error) {
 	reply, err := method.Call(ctx, c.routeTo(id).Patient(changePatience), request)
 	switch {
 	case KindOf(err) == Unknown && !strings.Contains(err.Error(), id.String()):

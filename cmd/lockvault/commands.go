@@ -21,6 +21,8 @@ func (a *app) commands() []commandGroup {
 			a.holdCommand(),
 			a.releaseCommand(),
 			a.eraseCommand(),
+			a.redactCommand(),
+			a.caseCommand(),
 			a.receiptCommand(),
 			a.verifyReceiptCommand(),
 			a.policyCommand(),

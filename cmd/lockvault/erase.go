@@ -18,11 +18,6 @@ import (
 const maxAnswerBytes = 64
 
 func (a *app) eraseCommand() *cobra.Command {
-	var (
-		source      *string
-		receiptPath string
-		yes         bool
-	)
 	command := &cobra.Command{
 		Use:   "erase ID",
 		Short: "Erase a backup for good, and get a signed receipt",
@@ -33,42 +28,52 @@ The receipt goes to $XDG_STATE_HOME/lockvault/receipts unless --receipt names a 
 		Example: `  lockvault erase 3f9c2a71
   lockvault erase 3f9c2a71 --yes --receipt request-881.json`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			ctx := command.Context()
-			c, id, err := a.chosenBackup(ctx, args[0], *source)
-			if err == nil {
-				err = checkReceiptPath(receiptPath)
-			}
-			if err == nil && !yes {
-				err = a.confirmErasure(ctx, c, id)
-			}
-			if err != nil {
-				return err
-			}
-			receipt, err := c.Erase(ctx, id)
-			if err != nil {
-				return err
-			}
-			// The backup is erased, so nothing that follows may read as a failure to erase it.
-			saved, err := saveReceipt(receiptPath, receipt)
-			if err != nil {
-				a.note("the receipt was not saved (%v): get it with \"lockvault receipt %s\"", err, id)
-			}
-			return a.print(receipt, func(w io.Writer) {
-				show.Printf(w, "Erased backup %s. Its bytes leave the disks by %s.\n", id, show.Time(receipt.BytesGoneBy))
-				if err == nil {
-					show.Printf(w, "Receipt: %s\n", show.Name(saved))
-				}
-			})
-		},
 	}
-	command.Flags().BoolVar(&yes, "yes", false, "do not ask first")
-	command.Flags().StringVar(&receiptPath, "receipt", "", "write the receipt to this new `FILE`")
-	source = sourceFlag(command)
+	receiptPath := command.Flags().String("receipt", "", "write the receipt to this new `FILE`")
+	reference, source, yes := caseFlag(command), sourceFlag(command), yesFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		ctx := command.Context()
+		c, id, err := a.chosenBackup(ctx, args[0], *source)
+		if err == nil {
+			err = checkReceiptPath(*receiptPath)
+		}
+		if err == nil && !*yes {
+			err = a.confirmErasure(ctx, c, "Erase", id)
+		}
+		if err == nil {
+			_, err = noteInCase(ctx, c, *reference, id)
+		}
+		if err != nil {
+			return err
+		}
+		receipt, err := c.Erase(ctx, id)
+		if err != nil {
+			return err
+		}
+		saved := a.keepReceipt(*receiptPath, receipt)
+		return a.print(receipt, func(w io.Writer) {
+			show.Printf(w, "Erased backup %s. Its bytes leave the disks by %s.\n%s", id, show.Time(receipt.BytesGoneBy), saved)
+		})
+	}
 	return command
 }
 
-func (a *app) confirmErasure(ctx context.Context, c *client.Client, id client.BackupID) error {
+func yesFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("yes", false, "do not ask first")
+}
+
+// keepReceipt saves a receipt, and returns a line that says where. The backup is
+// erased by now, so a failure must not read as a failure to erase it.
+func (a *app) keepReceipt(path string, receipt *client.Receipt) string {
+	path, err := saveReceipt(path, receipt)
+	if err != nil {
+		a.note("the receipt was not saved (%v): get it with \"lockvault receipt %s\"", err, receipt.Backup)
+		return ""
+	}
+	return "Receipt: " + show.Name(path) + "\n"
+}
+
+func (a *app) confirmErasure(ctx context.Context, c *client.Client, verb string, id client.BackupID) error {
 	about := ""
 	// A backup that is not listed may still be in the middle of an erasure, so its home is asked all the same.
 	if l, err := c.Describe(ctx, id); err == nil {
@@ -76,7 +81,11 @@ func (a *app) confirmErasure(ctx context.Context, c *client.Client, id client.Ba
 	} else if !errors.Is(err, client.NotFound) {
 		return err
 	}
-	show.Printf(a.stderr, "Erase backup %s%s? This cannot be undone. [y/N] ", id, about)
+	return a.confirm(ctx, fmt.Sprintf("%s backup %s%s", verb, id, about))
+}
+
+func (a *app) confirm(ctx context.Context, question string) error {
+	show.Printf(a.stderr, "%s? This cannot be undone. [y/N] ", question)
 	answered := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(io.LimitReader(a.stdin, maxAnswerBytes)).ReadString('\n') // no answer means no
@@ -91,7 +100,7 @@ func (a *app) confirmErasure(ctx context.Context, c *client.Client, id client.Ba
 		show.Printf(a.stderr, "\n")
 	}
 	if answer := strings.ToLower(strings.TrimSpace(line)); answer != "y" && answer != "yes" {
-		return vault.Errorf(vault.Failed, "backup %s was not erased: answer yes, or give --yes", id)
+		return vault.Errorf(vault.Failed, "nothing was erased: answer yes, or give --yes")
 	}
 	return nil
 }

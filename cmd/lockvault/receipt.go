@@ -2,9 +2,9 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +41,7 @@ func (a *app) verifyReceiptCommand() *cobra.Command {
 	var authorities string
 	command := &cobra.Command{
 		Use:   "verify-receipt FILE",
-		Short: "Check an erasure receipt, offline",
+		Short: "Check an erasure receipt or a case's export, offline",
 		Long: `Checks that a node of each site signed the receipt, and that nothing in it has changed.
 It calls no node: it trusts the authorities in --ca, or else those in the client's config.`,
 		Example: `  lockvault verify-receipt request-881.json
@@ -56,26 +56,44 @@ It calls no node: it trusts the authorities in --ca, or else those in the client
 			if err != nil {
 				return vault.Rekind(vault.Failed, err)
 			}
-			r, err := receipt.Parse(raw)
+			receipts, err := receipt.ParseAll(raw)
+			valid := make([]validReceipt, len(receipts))
+			for i := 0; err == nil && i < len(receipts); i++ {
+				valid[i], err = verifyReceipt(receipts[i], trust)
+			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			signers, err := r.Verify(trust)
-			if err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
+			out := a.rows()
+			for i := 0; err == nil && i < len(valid); i++ {
+				err = out.add(valid[i])
 			}
-			return a.print(map[string]any{
-				"backup": r.Backup, "requested_by": r.RequestedBy, "requested_at": r.RequestedAt,
-				"bytes_gone_by": r.BytesGoneBy, "signed_by": []string{signers[0].Name, signers[1].Name},
-			}, func(w io.Writer) {
-				show.Printf(w, "Valid. Backup %s was erased at the request of %s, made %s.\nIts bytes leave the disks by %s. Signed by %s and %s.\n",
-					r.Backup, show.Name(r.RequestedBy), show.Time(r.RequestedAt), show.Time(r.BytesGoneBy),
-					show.Name(signers[0].Name), show.Name(signers[1].Name))
-			})
+			return out.end(err)
 		},
 	}
 	command.Flags().StringVar(&authorities, "ca", "", "the PEM `FILE` with the cluster's authority certificates")
 	return command
+}
+
+type validReceipt struct {
+	Backup      client.BackupID     `json:"backup"`
+	RequestedBy string              `json:"requested_by"`
+	RequestedAt time.Time           `json:"requested_at"`
+	BytesGoneBy time.Time           `json:"bytes_gone_by"`
+	SignedBy    [vault.Sites]string `json:"signed_by"`
+}
+
+func verifyReceipt(r *client.Receipt, trust *pki.Trust) (validReceipt, error) {
+	signers, err := r.Verify(trust)
+	if err != nil {
+		return validReceipt{}, err
+	}
+	return validReceipt{r.Backup, r.RequestedBy, r.RequestedAt, r.BytesGoneBy, [...]string{signers[0].Name, signers[1].Name}}, nil
+}
+
+func (v validReceipt) String() string {
+	return fmt.Sprintf("Valid: backup %s was erased at the request of %s, made %s. Its bytes leave the disks by %s. Signed by %s and %s.",
+		v.Backup, show.Name(v.RequestedBy), show.Time(v.RequestedAt), show.Time(v.BytesGoneBy), show.Name(v.SignedBy[0]), show.Name(v.SignedBy[1]))
 }
 
 // trust loads the cluster's authorities from a PEM file, or with no path from the client's config.

@@ -66,6 +66,10 @@ func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
 		Backup: b.Id, Source: b.Source, Refused: refusal.GetReason(),
 	}
 	switch {
+	case in.Redacts:
+		if event.Action = "redact"; len(in.Replacement) == idSize {
+			event.Detail = "replaced by " + vault.BackupID(in.Replacement).String()
+		}
 	case in.Lock != nil:
 		event.Detail = "until " + dateText(in.Lock.Until)
 	case in.Hold != nil:

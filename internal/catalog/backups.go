@@ -120,6 +120,7 @@ func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	b := asked.shared()
 	b.Id, b.Sequence, b.Keep, b.Lock = id[:], FirstSequence, m.started(b.Keep), m.started(b.Lock)
 	b.Made = m.meta.now()
+	m.succeed(b)
 	m.fileRoot(b, refs)
 	m.putBackup(id, b)
 	m.schedule(b)
@@ -141,7 +142,7 @@ func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 func (b *Backup) shared() *Backup {
 	return &Backup{
 		Source: b.Source, Created: b.Created, Order: b.Order, LogicalBytes: b.LogicalBytes, Files: b.Files,
-		Incomplete: b.Incomplete, SealedManifest: b.SealedManifest, Wraps: b.Wraps, Keep: b.Keep, Lock: b.Lock,
+		Incomplete: b.Incomplete, SealedManifest: b.SealedManifest, Wraps: b.Wraps, Keep: b.Keep, Lock: b.Lock, Replaces: b.Replaces,
 	}
 }
 
@@ -160,7 +161,7 @@ func (m *machine) remove(b *Backup, intent *Intent) {
 	wrap := b.Wraps[m.at.Site]
 	gone := &Tombstone{Shred: &Wrap{Secret: wrap.GetSecret(), Nodes: wrap.GetNodes()}}
 	if intent.Action == Action_ERASE {
-		gone.Erasure = &Erasure{Request: intent.Request, By: intent.By, Date: intent.Date, BytesGoneBy: intent.BytesGoneBy}
+		gone.Erasure = &Erasure{Request: intent.Request, By: intent.By, Date: intent.Date, BytesGoneBy: intent.BytesGoneBy, Replacement: intent.Replacement}
 	}
 	m.putBackup(id, &Backup{Sequence: intent.Sequence, Gone: gone})
 	m.meta.backups--

@@ -286,7 +286,8 @@ type Upload struct {
 	// Tells a repeat of the last checkpoint from a rival.
 	CheckpointNonce uint64 `protobuf:"fixed64,12,opt,name=checkpoint_nonce,json=checkpointNonce,proto3" json:"checkpoint_nonce,omitempty"`
 	// Parts of a large refset are waiting.
-	Staged        bool `protobuf:"varint,13,opt,name=staged,proto3" json:"staged,omitempty"`
+	Staged        bool      `protobuf:"varint,13,opt,name=staged,proto3" json:"staged,omitempty"`
+	Replaces      *Replaces `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +413,67 @@ func (x *Upload) GetStaged() bool {
 	return false
 }
 
+func (x *Upload) GetReplaces() *Replaces {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
+// Replaces marks a redacted copy of a backup.
+type Replaces struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Original []byte                 `protobuf:"bytes,1,opt,name=original,proto3" json:"original,omitempty"`
+	// A keyed hash of the paths that it leaves out.
+	Tag           []byte `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replaces) Reset() {
+	*x = Replaces{}
+	mi := &file_internal_catalog_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replaces) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replaces) ProtoMessage() {}
+
+func (x *Replaces) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replaces.ProtoReflect.Descriptor instead.
+func (*Replaces) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Replaces) GetOriginal() []byte {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+func (x *Replaces) GetTag() []byte {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
+}
+
 // Backup is a committed backup or, with gone set, all that is left of an ID.
 type Backup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -425,10 +487,13 @@ type Backup struct {
 	Incomplete     bool   `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	SealedManifest []byte `protobuf:"bytes,8,opt,name=sealed_manifest,json=sealedManifest,proto3" json:"sealed_manifest,omitempty"`
 	// Indexed by site. Only this site's is kept current.
-	Wraps []*Wrap     `protobuf:"bytes,9,rep,name=wraps,proto3" json:"wraps,omitempty"`
-	Keep  *Period     `protobuf:"bytes,10,opt,name=keep,proto3" json:"keep,omitempty"`
-	Lock  *Period     `protobuf:"bytes,11,opt,name=lock,proto3" json:"lock,omitempty"`
-	Holds []*api.Hold `protobuf:"bytes,12,rep,name=holds,proto3" json:"holds,omitempty"`
+	Wraps    []*Wrap     `protobuf:"bytes,9,rep,name=wraps,proto3" json:"wraps,omitempty"`
+	Keep     *Period     `protobuf:"bytes,10,opt,name=keep,proto3" json:"keep,omitempty"`
+	Lock     *Period     `protobuf:"bytes,11,opt,name=lock,proto3" json:"lock,omitempty"`
+	Holds    []*api.Hold `protobuf:"bytes,12,rep,name=holds,proto3" json:"holds,omitempty"`
+	Replaces *Replaces   `protobuf:"bytes,24,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Its latest redacted copy.
+	ReplacedBy []byte `protobuf:"bytes,25,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// The last sequence number used (home) or decided (twin), and at the twin that decision (R5).
 	Sequence    uint64   `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	LastRefusal *Refusal `protobuf:"bytes,14,opt,name=last_refusal,json=lastRefusal,proto3" json:"last_refusal,omitempty"`
@@ -452,7 +517,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_internal_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_catalog_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +529,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_catalog_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +542,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Backup) GetId() []byte {
@@ -560,6 +625,20 @@ func (x *Backup) GetLock() *Period {
 func (x *Backup) GetHolds() []*api.Hold {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *Backup) GetReplaces() *Replaces {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
+func (x *Backup) GetReplacedBy() []byte {
+	if x != nil {
+		return x.ReplacedBy
 	}
 	return nil
 }
@@ -654,7 +733,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +745,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +758,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tombstone) GetShred() *Wrap {
@@ -698,18 +777,20 @@ func (x *Tombstone) GetErasure() *Erasure {
 
 // Erasure is what a receipt states.
 type Erasure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
-	Date          int64                  `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
-	BytesGoneBy   int64                  `protobuf:"varint,4,opt,name=bytes_gone_by,json=bytesGoneBy,proto3" json:"bytes_gone_by,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Request     []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	By          string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Date        int64                  `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
+	BytesGoneBy int64                  `protobuf:"varint,4,opt,name=bytes_gone_by,json=bytesGoneBy,proto3" json:"bytes_gone_by,omitempty"`
+	// After a redaction.
+	Replacement   []byte `protobuf:"bytes,5,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +802,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +815,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Erasure) GetRequest() []byte {
@@ -765,6 +846,13 @@ func (x *Erasure) GetBytesGoneBy() int64 {
 	return 0
 }
 
+func (x *Erasure) GetReplacement() []byte {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
 // Intent is a change that the home has logged and not yet finished (R5).
 type Intent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -783,14 +871,17 @@ type Intent struct {
 	// The removal is logged at both sites; keys and leases remain to be seen to (R15).
 	Decided bool `protobuf:"varint,10,opt,name=decided,proto3" json:"decided,omitempty"`
 	// For an expiry by a policy: how old the backup must be. Each site counts from its own commit.
-	Age           *Period `protobuf:"bytes,11,opt,name=age,proto3" json:"age,omitempty"`
+	Age *Period `protobuf:"bytes,11,opt,name=age,proto3" json:"age,omitempty"`
+	// An erasure that ends a redaction goes ahead only while this replacement is committed.
+	Redacts       bool   `protobuf:"varint,12,opt,name=redacts,proto3" json:"redacts,omitempty"`
+	Replacement   []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +893,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +906,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Intent) GetAction() Action {
@@ -895,6 +986,20 @@ func (x *Intent) GetAge() *Period {
 	return nil
 }
 
+func (x *Intent) GetRedacts() bool {
+	if x != nil {
+		return x.Redacts
+	}
+	return false
+}
+
+func (x *Intent) GetReplacement() []byte {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
 // Refusal says why a change will never take effect.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -911,7 +1016,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1028,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1041,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetKind() uint32 {
@@ -978,7 +1083,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1095,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1108,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verdict) GetRefusal() *Refusal {
@@ -1035,7 +1140,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12/\n" +
-	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\xce\x03\n" +
+	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\x87\x04\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
@@ -1050,7 +1155,11 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	" \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12/\n" +
 	"\x05heard\x18\v \x01(\v2\x19.lockvault.catalog.MomentR\x05heard\x12)\n" +
 	"\x10checkpoint_nonce\x18\f \x01(\x06R\x0fcheckpointNonce\x12\x16\n" +
-	"\x06staged\x18\r \x01(\bR\x06staged\"\xb1\x06\n" +
+	"\x06staged\x18\r \x01(\bR\x06staged\x127\n" +
+	"\breplaces\x18\x0e \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\"8\n" +
+	"\bReplaces\x12\x1a\n" +
+	"\boriginal\x18\x01 \x01(\fR\boriginal\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\fR\x03tag\"\x8b\a\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -1066,7 +1175,10 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x04keep\x18\n" +
 	" \x01(\v2\x19.lockvault.catalog.PeriodR\x04keep\x12-\n" +
 	"\x04lock\x18\v \x01(\v2\x19.lockvault.catalog.PeriodR\x04lock\x12)\n" +
-	"\x05holds\x18\f \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x1a\n" +
+	"\x05holds\x18\f \x03(\v2\x13.lockvault.api.HoldR\x05holds\x127\n" +
+	"\breplaces\x18\x18 \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\x12\x1f\n" +
+	"\vreplaced_by\x18\x19 \x01(\fR\n" +
+	"replacedBy\x12\x1a\n" +
 	"\bsequence\x18\r \x01(\x04R\bsequence\x12=\n" +
 	"\flast_refusal\x18\x0e \x01(\v2\x1a.lockvault.catalog.RefusalR\vlastRefusal\x12\x1e\n" +
 	"\n" +
@@ -1084,12 +1196,13 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"p\n" +
 	"\tTombstone\x12-\n" +
 	"\x05shred\x18\x01 \x01(\v2\x17.lockvault.catalog.WrapR\x05shred\x124\n" +
-	"\aerasure\x18\x02 \x01(\v2\x1a.lockvault.catalog.ErasureR\aerasure\"k\n" +
+	"\aerasure\x18\x02 \x01(\v2\x1a.lockvault.catalog.ErasureR\aerasure\"\x8d\x01\n" +
 	"\aErasure\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\"\n" +
-	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\"\xf0\x02\n" +
+	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\x12 \n" +
+	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xac\x03\n" +
 	"\x06Intent\x121\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x19.lockvault.catalog.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1102,7 +1215,9 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\rbytes_gone_by\x18\t \x01(\x03R\vbytesGoneBy\x12\x18\n" +
 	"\adecided\x18\n" +
 	" \x01(\bR\adecided\x12+\n" +
-	"\x03age\x18\v \x01(\v2\x19.lockvault.catalog.PeriodR\x03age\"g\n" +
+	"\x03age\x18\v \x01(\v2\x19.lockvault.catalog.PeriodR\x03age\x12\x18\n" +
+	"\aredacts\x18\f \x01(\bR\aredacts\x12 \n" +
+	"\vreplacement\x18\r \x01(\fR\vreplacement\"g\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -1136,47 +1251,50 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(Action)(0),       // 0: lockvault.catalog.Action
 	(*Wrap)(nil),      // 1: lockvault.catalog.Wrap
 	(*Moment)(nil),    // 2: lockvault.catalog.Moment
 	(*Period)(nil),    // 3: lockvault.catalog.Period
 	(*Upload)(nil),    // 4: lockvault.catalog.Upload
-	(*Backup)(nil),    // 5: lockvault.catalog.Backup
-	(*Tombstone)(nil), // 6: lockvault.catalog.Tombstone
-	(*Erasure)(nil),   // 7: lockvault.catalog.Erasure
-	(*Intent)(nil),    // 8: lockvault.catalog.Intent
-	(*Refusal)(nil),   // 9: lockvault.catalog.Refusal
-	(*Verdict)(nil),   // 10: lockvault.catalog.Verdict
-	(*api.Span)(nil),  // 11: lockvault.api.Span
-	(*api.Hold)(nil),  // 12: lockvault.api.Hold
+	(*Replaces)(nil),  // 5: lockvault.catalog.Replaces
+	(*Backup)(nil),    // 6: lockvault.catalog.Backup
+	(*Tombstone)(nil), // 7: lockvault.catalog.Tombstone
+	(*Erasure)(nil),   // 8: lockvault.catalog.Erasure
+	(*Intent)(nil),    // 9: lockvault.catalog.Intent
+	(*Refusal)(nil),   // 10: lockvault.catalog.Refusal
+	(*Verdict)(nil),   // 11: lockvault.catalog.Verdict
+	(*api.Span)(nil),  // 12: lockvault.api.Span
+	(*api.Hold)(nil),  // 13: lockvault.api.Hold
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	2,  // 0: lockvault.catalog.Period.start:type_name -> lockvault.catalog.Moment
 	1,  // 1: lockvault.catalog.Upload.parent_wraps:type_name -> lockvault.catalog.Wrap
-	11, // 2: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
-	11, // 3: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
+	12, // 2: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
+	12, // 3: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
 	2,  // 4: lockvault.catalog.Upload.heard:type_name -> lockvault.catalog.Moment
-	1,  // 5: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
-	3,  // 6: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
-	3,  // 7: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
-	12, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
-	9,  // 9: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
-	6,  // 10: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
-	2,  // 11: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
-	1,  // 12: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
-	7,  // 13: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
-	0,  // 14: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
-	3,  // 15: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
-	12, // 16: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
-	3,  // 17: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
-	9,  // 18: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 5: lockvault.catalog.Upload.replaces:type_name -> lockvault.catalog.Replaces
+	1,  // 6: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
+	3,  // 7: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
+	3,  // 8: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
+	13, // 9: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
+	5,  // 10: lockvault.catalog.Backup.replaces:type_name -> lockvault.catalog.Replaces
+	10, // 11: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
+	7,  // 12: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
+	2,  // 13: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
+	1,  // 14: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
+	8,  // 15: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
+	0,  // 16: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
+	3,  // 17: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
+	13, // 18: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
+	3,  // 19: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
+	10, // 20: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }
@@ -1190,7 +1308,7 @@ func file_internal_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

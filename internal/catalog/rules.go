@@ -72,10 +72,12 @@ func checkRemoval(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 		return Refused(vault.Locked, "backup %s is under the legal hold %q", b.ID(), b.Holds[0].Name)
 	}
 	passed := slices.Min(in.Passed)
-	if refusal := b.Lock.inForce(r, now, passed, b.ID(), "locked"); refusal != nil || in.Action == Action_ERASE {
+	if refusal := b.Lock.inForce(r, now, passed, b.ID(), "locked"); refusal != nil {
 		return refusal
 	}
 	switch {
+	case in.Action == Action_ERASE:
+		return checkReplaced(r, b, in)
 	case b.Keep != nil:
 		return b.Keep.inForce(r, now, passed, b.ID(), "kept")
 	case in.Age == nil:

@@ -64,7 +64,13 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 		return raw, err
 	}
 	u := &Upload{Id: id[:], Source: asked.Source, Epoch: m.meta.epoch, Keep: asked.Keep, Lock: asked.Lock, Heard: m.meta.now()}
-	if newest := Newest(m, u.Source); newest != nil {
+	if asked.Replaces != nil {
+		original, err := asked.Replaces.usable(m)
+		if err != nil {
+			return nil, err
+		}
+		u.Source, u.Parent, u.Replaces = original.Source, original.Id, asked.Replaces
+	} else if newest := Newest(m, u.Source); newest != nil {
 		u.ParentFiles = newest.Files
 		if !c.NoParent && newest.canParent(u.Source) {
 			u.Parent = newest.Id
@@ -186,6 +192,11 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 		return err
 	}
 	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)
+	if u.Replaces != nil {
+		if err := b.inherit(m, u.Replaces); err != nil {
+			return err
+		}
+	}
 	m.closeUpload(id, u)
 	m.add(id, b, parts)
 	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})

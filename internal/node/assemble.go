@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/cases"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/cell"
 	"github.com/lockvault/lockvault/internal/check"
@@ -28,6 +29,7 @@ import (
 const (
 	KeyWrapping  = "key wrapping"
 	grantSigning = "grants"
+	casePaths    = "case paths"
 )
 
 const settingsDir = "settings"
@@ -68,7 +70,7 @@ func (n *node) openCell() (err error) {
 		Peers: n.peers, Server: n.server, FS: vfs.Default, Dir: n.dir("cell"), Logger: n.logger,
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
-			rsm.Enrol: enrol.Apply,
+			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply,
 		},
 	})
 	if err == nil {
@@ -168,6 +170,10 @@ func (n *node) openGateway() error {
 	if err != nil {
 		return err
 	}
+	cases.Register(cases.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
+		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),
+	})
 	check.Register(check.Config{Server: n.server, Log: n.cell, Logger: n.logger, Packs: n.packs, Opener: door})
 	return nil
 }

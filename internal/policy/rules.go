@@ -41,8 +41,6 @@ func (r *Rules) Check() error {
 		return err
 	}
 	switch {
-	case len(r.Sources) == 0 || len(r.Sources) > MaxPatterns:
-		return vault.Errorf(vault.Invalid, "a policy needs from 1 to %d source patterns", MaxPatterns)
 	case r.Within <= 0 || r.Within > int64(maxAge):
 		return vault.Errorf(vault.Invalid, "a policy must keep every backup for some time, of up to 200 years")
 	case len(r.Tiers) != Tiers:
@@ -50,12 +48,7 @@ func (r *Rules) Check() error {
 	case slices.ContainsFunc(r.Tiers, func(t *Tier) bool { return t.GetKeep() > MaxKeep }):
 		return vault.Errorf(vault.Invalid, "a policy keeps at most %d periods of each kind", MaxKeep)
 	}
-	for _, pattern := range r.Sources {
-		if strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {
-			return vault.Errorf(vault.Invalid, "source pattern %q may have * only at its end", pattern)
-		}
-	}
-	return nil
+	return CheckPatterns(r.Sources)
 }
 
 func (r *Rules) location() (*time.Location, error) {
@@ -67,12 +60,7 @@ func (r *Rules) location() (*time.Location, error) {
 }
 
 // Covers reports whether the rules apply to a source.
-func (r *Rules) Covers(source string) bool {
-	return slices.ContainsFunc(r.GetSources(), func(pattern string) bool {
-		prefix, wild := strings.CutSuffix(pattern, "*")
-		return source == pattern || wild && strings.HasPrefix(source, prefix)
-	})
-}
+func (r *Rules) Covers(source string) bool { return Matches(r.GetSources(), source) }
 
 // Locks reports whether the tier locks its backups.
 func (t *Tier) Locks() bool { return t.GetLockYears() != 0 || t.GetLockNanos() != 0 }

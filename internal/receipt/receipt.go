@@ -67,6 +67,25 @@ func Parse(raw []byte) (*Receipt, error) {
 	return r, nil
 }
 
+// ParseAll reads a receipt's file, or a case's export with the receipts in it.
+func ParseAll(raw []byte) (all []*Receipt, err error) {
+	var export struct{ Receipts []json.RawMessage }
+	if json.Unmarshal(raw, &export) != nil || export.Receipts == nil {
+		export.Receipts = []json.RawMessage{raw}
+	}
+	for _, one := range export.Receipts {
+		r, err := Parse(one)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, r)
+	}
+	if len(all) == 0 {
+		return nil, vault.Errorf(vault.Failed, "the export holds no receipt")
+	}
+	return all, nil
+}
+
 // statement is what is signed. Its first line keeps it apart from all else that a node's key signs.
 func (r *Receipt) statement() []byte {
 	return fmt.Appendf(nil, "Lockvault erasure receipt %d\n%s\n%s\n%s\n%s", r.Version, r.Backup,

@@ -22,6 +22,7 @@ const (
 	Packdir  Machine = 'p'
 	Cleanup  Machine = 'g'
 	Enrol    Machine = 'e'
+	Cases    Machine = 'x'
 )
 
 // MaxCommandBytes bounds a command.

@@ -21,13 +21,13 @@ const (
 
 // Audit adds an event to this site's audit trail. The leader copies it to the other site.
 func (s *Service) Audit(ctx context.Context, event *catalog.Event) error {
-	return s.auditOnce(ctx, rand.Uint64(), event)
+	return s.AuditOnce(ctx, rand.Uint64(), event)
 }
 
-// auditOnce adds one event for each nonce.
-func (s *Service) auditOnce(ctx context.Context, nonce uint64, event *catalog.Event) error {
+// AuditOnce adds one event for each nonce.
+func (s *Service) AuditOnce(ctx context.Context, nonce uint64, event *catalog.Event) error {
 	if event.Date == 0 {
-		event.Date = s.ownDate()
+		event.Date = s.OwnDate()
 	}
 	_, err := s.config.Log.Propose(ctx, rsm.Catalog, catalog.NoteCommand(nonce, event))
 	return err

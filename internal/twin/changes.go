@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 // maxSteps bounds one try at a request. One that nothing disturbs takes four.
@@ -17,7 +18,7 @@ const maxSteps = 16
 // accept returns the handler that checks a client's request and passes it to the backup's home.
 func (s *Service) accept(action catalog.Action) func(context.Context, *vault.Identity, *api.ChangeRequest) (*api.ChangeReply, error) {
 	return func(ctx context.Context, from *vault.Identity, request *api.ChangeRequest) (*api.ChangeReply, error) {
-		id, err := vault.ID16[vault.BackupID](request.Backup)
+		home, err := s.HomeOf(request.Backup, request.Request)
 		if err != nil {
 			return nil, err
 		}
@@ -25,17 +26,25 @@ func (s *Service) accept(action catalog.Action) func(context.Context, *vault.Ide
 		if err != nil {
 			return nil, err
 		}
-		if int(id.Cell()) >= len(s.config.Peers.Map().Cells) {
-			return nil, catalog.NoSuchBackup(id)
-		}
-		return changeCall.Call(ctx, s.config.Peers.Cell(id.Home(), id.Cell()), change)
+		return changeCall.Call(ctx, home, change)
 	}
 }
 
-func newChange(action catalog.Action, from *vault.Identity, request *api.ChangeRequest) (*Change, error) {
-	if len(request.Request) != catalog.RequestIDBytes {
-		return nil, vault.Errorf(vault.Invalid, "a request ID has %d bytes, not %d", catalog.RequestIDBytes, len(request.Request))
+// HomeOf checks the IDs of a backup and of a request to change it, and returns the cell that must take that.
+func (s *Service) HomeOf(backup, request []byte) (wire.Caller, error) {
+	id, err := vault.ID16[vault.BackupID](backup)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(request) != catalog.RequestIDBytes:
+		return nil, vault.Errorf(vault.Invalid, "a request ID has %d bytes, not %d", catalog.RequestIDBytes, len(request))
+	case int(id.Cell()) >= len(s.config.Peers.Map().Cells):
+		return nil, catalog.NoSuchBackup(id)
 	}
+	return s.config.Peers.Cell(id.Home(), id.Cell()), nil
+}
+
+func newChange(action catalog.Action, from *vault.Identity, request *api.ChangeRequest) (*Change, error) {
 	change := &Change{Id: request.Backup, Intent: &catalog.Intent{Action: action, Request: request.Request, By: from.Name}}
 	switch action {
 	case catalog.Action_LOCK:
@@ -115,6 +124,9 @@ func (r request) step(ctx context.Context) (*api.ChangeReply, error) {
 func (r request) intend(ctx context.Context, progress catalog.Progress) error {
 	in, probe := r.Intent.CloneVT(), &ProbeRequest{Quorum: true, Tick: progress.Backup.Lock != nil}
 	in.Sequence = progress.Sequence
+	if r.Refusal != nil {
+		return r.refuse(ctx, in, r.Refusal)
+	}
 	if _, err := r.checkLock(r.Lock); err != nil {
 		return r.refuse(ctx, in, catalog.Refused(vault.KindOf(err), "%v", err))
 	}
@@ -158,7 +170,7 @@ func (r request) refuseOnceImpatient(ctx context.Context, in *catalog.Intent, ca
 
 func (r request) refuse(ctx context.Context, in *catalog.Intent, refusal *catalog.Refusal) error {
 	if in.Date == 0 {
-		in.Date = r.ownDate()
+		in.Date = r.OwnDate()
 	}
 	_, err := r.propose(ctx, &catalog.Command{Id: r.Id, Op: &catalog.Command_Refuse{Refuse: &catalog.Refuse{Intent: in, Refusal: refusal}}})
 	return err
@@ -172,7 +184,13 @@ func (r request) answer(ctx context.Context, progress catalog.Progress) (reply *
 		if reply.Receipt, err = r.receipt(ctx, r.id); err != nil {
 			return nil, err
 		}
-	case progress.Backup != nil:
+		r.config.Log.View(func(state kv.Reader) {
+			if by, none := vault.ID16[vault.BackupID](catalog.GetTombstone(state, r.id).GetErasure().GetReplacement()); none == nil {
+				progress.Backup = catalog.GetBackup(state, by)
+			}
+		})
+	}
+	if progress.Backup != nil {
 		reply.Backup = progress.Backup.Listing()
 	}
 	return reply, nil

@@ -28,8 +28,8 @@ func (s *Service) serveClock(context.Context, *vault.Identity, *api.Empty) (*Clo
 	return &ClockReply{Date: s.config.Clock.Now().UnixMilli()}, nil
 }
 
-// ownDate is this node's idea of the date. It is good only for the audit trail.
-func (s *Service) ownDate() int64 {
+// OwnDate is this node's idea of the date. It is good only for showing to people.
+func (s *Service) OwnDate() int64 {
 	return view(s, func(r kv.Reader) int64 { return catalog.Steady(r, s.config.Clock.Now().UnixMilli()) })
 }
 
@@ -150,8 +150,8 @@ func (s *Service) renewCalendar() {
 	}
 }
 
-// today returns the date for a new backup. It fails if the twin did not answer lately, nor does now.
-func (s *Service) today(ctx context.Context) (date int64, err error) {
+// Today returns the date that both sites agree on. It fails if the twin did not answer lately, nor does now.
+func (s *Service) Today(ctx context.Context) (date int64, err error) {
 	last := s.calendar.last.Load()
 	if !last.youngerThan(calendarLife) || s.calendar.failing.Load() {
 		if last, err = s.calendar.refreshes.Do(ctx, struct{}{}, 1); err != nil {

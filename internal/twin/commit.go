@@ -24,7 +24,7 @@ type Commit struct {
 // Commit turns an upload into a backup at both sites. It fails as Busy if u.Checkpoints is stale.
 func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api.Backup, error) {
 	id := u.ID()
-	date, err := s.today(ctx)
+	date, err := s.Today(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -48,11 +48,6 @@ func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChan
 }
 
 func (s *Service) checkRules(rules *policy.Rules) error {
-	for _, pattern := range rules.GetSources() {
-		if err := catalog.CheckName("source", pattern); err != nil {
-			return err
-		}
-	}
 	for _, tier := range rules.GetTiers() {
 		if _, err := s.checkLock(lockOf(tier)); err != nil {
 			return err
@@ -101,7 +96,7 @@ func (s *Service) servePolicyChange(ctx context.Context, from *vault.Identity, c
 	if err != nil && !errors.Is(err, errRepeat) {
 		return nil, err
 	}
-	if err := s.auditOnce(ctx, change.Request, event); err != nil {
+	if err := s.AuditOnce(ctx, change.Request, event); err != nil {
 		return nil, vault.Errorf(vault.Unknown, "policy %q was changed, but that is not yet in the audit trail: %v", change.Name, err.Error())
 	}
 	return result, nil
@@ -139,7 +134,7 @@ func (l *leader) activatePolicies(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(units.SpanText))
-		return 0, l.auditOnce(ctx, rand.Uint64(), &catalog.Event{Date: here.Date, Action: "policy", By: p.Pending.By, Detail: detail})
+		return 0, l.AuditOnce(ctx, rand.Uint64(), &catalog.Event{Date: here.Date, Action: "policy", By: p.Pending.By, Detail: detail})
 	}
 	return 0, nil
 }

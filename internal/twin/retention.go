@@ -38,7 +38,9 @@ func plan(r kv.Reader, planner *policy.Planner, source string) (orders []order) 
 	for _, id := range slices.Collect(catalog.Listed(r, source, nil)) {
 		b := catalog.GetBackup(r, id)
 		backups, facts = append(backups, b), append(facts, policy.Backup{
-			Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Doubtful: b.Damaged || b.Unconfirmed, OwnRetention: b.Keep != nil,
+			Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, OwnRetention: b.Keep != nil,
+			// Beside its original, a redacted copy would look like a spare.
+			Doubtful: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 		})
 	}
 	now := catalog.Now(r)

@@ -359,8 +359,10 @@ type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Without what the home works out: its sequence number and its dates.
-	Intent        *catalog.Intent `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
-	Lock          *api.Span       `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	Intent *catalog.Intent `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	Lock   *api.Span       `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	// Refuse it for this reason, unless another copy of it has got further.
+	Refusal       *catalog.Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *Change) GetLock() *api.Span {
 	return nil
 }
 
+func (x *Change) GetRefusal() *catalog.Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 var File_internal_twin_twin_proto protoreflect.FileDescriptor
 
 const file_internal_twin_twin_proto_rawDesc = "" +
@@ -437,11 +446,12 @@ const file_internal_twin_twin_proto_rawDesc = "" +
 	"\aUploads\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\" \n" +
 	"\x06Behind\x12\x16\n" +
-	"\x06behind\x18\x01 \x03(\bR\x06behind\"t\n" +
+	"\x06behind\x18\x01 \x03(\bR\x06behind\"\xaa\x01\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12'\n" +
-	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lockB.Z,github.com/lockvault/lockvault/internal/twinb\x06proto3"
+	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x124\n" +
+	"\arefusal\x18\x04 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusalB.Z,github.com/lockvault/lockvault/internal/twinb\x06proto3"
 
 var (
 	file_internal_twin_twin_proto_rawDescOnce sync.Once
@@ -457,25 +467,27 @@ func file_internal_twin_twin_proto_rawDescGZIP() []byte {
 
 var file_internal_twin_twin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_twin_twin_proto_goTypes = []any{
-	(*ClockReply)(nil),     // 0: lockvault.twin.ClockReply
-	(*ProbeRequest)(nil),   // 1: lockvault.twin.ProbeRequest
-	(*Reading)(nil),        // 2: lockvault.twin.Reading
-	(*Applied)(nil),        // 3: lockvault.twin.Applied
-	(*Subject)(nil),        // 4: lockvault.twin.Subject
-	(*Uploads)(nil),        // 5: lockvault.twin.Uploads
-	(*Behind)(nil),         // 6: lockvault.twin.Behind
-	(*Change)(nil),         // 7: lockvault.twin.Change
-	(*catalog.Intent)(nil), // 8: lockvault.catalog.Intent
-	(*api.Span)(nil),       // 9: lockvault.api.Span
+	(*ClockReply)(nil),      // 0: lockvault.twin.ClockReply
+	(*ProbeRequest)(nil),    // 1: lockvault.twin.ProbeRequest
+	(*Reading)(nil),         // 2: lockvault.twin.Reading
+	(*Applied)(nil),         // 3: lockvault.twin.Applied
+	(*Subject)(nil),         // 4: lockvault.twin.Subject
+	(*Uploads)(nil),         // 5: lockvault.twin.Uploads
+	(*Behind)(nil),          // 6: lockvault.twin.Behind
+	(*Change)(nil),          // 7: lockvault.twin.Change
+	(*catalog.Intent)(nil),  // 8: lockvault.catalog.Intent
+	(*api.Span)(nil),        // 9: lockvault.api.Span
+	(*catalog.Refusal)(nil), // 10: lockvault.catalog.Refusal
 }
 var file_internal_twin_twin_proto_depIdxs = []int32{
-	8, // 0: lockvault.twin.Change.intent:type_name -> lockvault.catalog.Intent
-	9, // 1: lockvault.twin.Change.lock:type_name -> lockvault.api.Span
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8,  // 0: lockvault.twin.Change.intent:type_name -> lockvault.catalog.Intent
+	9,  // 1: lockvault.twin.Change.lock:type_name -> lockvault.api.Span
+	10, // 2: lockvault.twin.Change.refusal:type_name -> lockvault.catalog.Refusal
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_twin_twin_proto_init() }

@@ -29,22 +29,24 @@ func (s *Service) Begin(ctx context.Context, from *vault.Identity, request *api.
 	if err := s.checkBegin(from, request); err != nil {
 		return nil, err
 	}
+	return s.begin(ctx, s.uploadID(request), &catalog.Begin{
+		Upload: &catalog.Upload{Source: request.Source, Keep: request.Keep, Lock: request.Lock}, NoParent: request.NoParent,
+	})
+}
+
+func (s *Service) begin(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
 	if s.calendar.failing.Load() || wire.Down(s.twin()) {
 		if _, err := s.calendar.refreshes.Do(ctx, struct{}{}, 1); err != nil {
 			return nil, unavailable(err)
 		}
 	}
 	s.renewCalendar()
-	id := s.uploadID(request)
-	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: &catalog.Begin{
-		Upload:   &catalog.Upload{Source: request.Source, Keep: request.Keep, Lock: request.Lock},
-		NoParent: request.NoParent,
-	}}})
+	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: begin}})
 	if err != nil {
 		return nil, unavailable(err)
 	}
 	u, err := s.Upload(ctx, id)
-	if err == nil && u.Source != request.Source {
+	if err == nil && u.Source != begin.Upload.Source {
 		return nil, vault.Errorf(vault.Denied, "upload %s belongs to another source", id)
 	}
 	return u, err

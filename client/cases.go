@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/receipt"
+	"github.com/lockvault/lockvault/internal/snapshot"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// Case is a request to erase some paths from every backup, within 30 days of its receipt.
+type Case struct {
+	Reference string
+	// Paths are literal, and relative to each backup's top. A closed case has none.
+	Paths []string
+	// Sources are the names to search. One that ends in * stands for all that start with the rest.
+	Sources            []string
+	OpenedBy, ClosedBy string
+	// Closed is zero while the case is open.
+	Received, Deadline, Closed time.Time
+	// Left is the time until the deadline by the cluster's clocks, and negative after it.
+	Left time.Duration
+	// Backups are those that someone set out to erase or redact for the case.
+	Backups []BackupID
+}
+
+// Finding is a backup that holds some paths, or that could not be searched for them.
+type Finding struct {
+	Backup *Listing
+	// Protected says why it cannot be erased now, and Unreadable why it could not be searched. Either may be empty.
+	Protected, Unreadable string
+}
+
+func caseOf(c *api.Case, today int64) (*Case, error) {
+	out := &Case{
+		Reference: c.Reference, Sources: c.Sources, OpenedBy: c.OpenedBy, ClosedBy: c.ClosedBy,
+		Received: dateOf(c.Received), Deadline: dateOf(c.Deadline), Closed: dateOf(c.Closed), Left: dateOf(c.Deadline).Sub(dateOf(today)),
+	}
+	for _, path := range c.Paths {
+		out.Paths = append(out.Paths, string(path))
+	}
+	for _, raw := range c.Backups {
+		id, err := vault.ID16[BackupID](raw)
+		if err != nil {
+			return nil, err
+		}
+		out.Backups = append(out.Backups, id)
+	}
+	return out, nil
+}
+
+func cleanPaths(paths []string) (clean [][]byte) {
+	for _, path := range paths {
+		clean = append(clean, []byte(snapshot.CleanPath(path)))
+	}
+	return clean
+}
+
+// OpenCase records a request at both sites. A zero received means now.
+func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (*Case, error) {
+	request := &api.Case{Reference: reference, Paths: cleanPaths(paths), Sources: sources, Nonce: rand.Uint64()}
+	if !received.IsZero() {
+		request.Received = received.UnixMilli()
+	}
+	if _, err := api.OpenCase.Call(ctx, c.cluster.Anywhere(0), request); err != nil {
+		return nil, err
+	}
+	return c.Case(ctx, reference)
+}
+
+// Case returns one case.
+func (c *Client) Case(ctx context.Context, reference string) (*Case, error) {
+	if reference == "" {
+		return nil, vault.Errorf(Invalid, "the case's reference is empty")
+	}
+	for found, err := range c.cases(ctx, &api.CasesRequest{Reference: reference}) {
+		return found, err
+	}
+	return nil, vault.Errorf(NotFound, "no case has the reference %q", reference)
+}
+
+// Cases yields every case in the order of their references, without paths and backups.
+func (c *Client) Cases(ctx context.Context) iter.Seq2[*Case, error] {
+	return func(yield func(*Case, error) bool) { c.cases(ctx, new(api.CasesRequest))(yield) }
+}
+
+func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2[*Case, error] {
+	return func(yield func(*Case, error) bool) {
+		for more := true; more; {
+			reply, err := api.ListCases.Call(ctx, c.cluster.Anywhere(0).Harmless(), request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, sent := range reply.Cases {
+				if found, err := caseOf(sent, reply.Today); !yield(found, err) || err != nil {
+					return
+				}
+				request.After = sent.Reference
+			}
+			more = reply.More
+		}
+	}
+}
+
+// AddToCase notes a backup in a case. Call it before erasing or redacting that, so that the
+// case has the receipt whatever happens to the caller.
+func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) error {
+	_, err := api.ChangeCase.Call(ctx, c.cluster.Anywhere(0).Harmless(), &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
+	return err
+}
+
+// CloseCase closes a case and drops its paths. It fails while any backup may still hold them,
+// as Locked if all of those are locked or held.
+func (c *Client) CloseCase(ctx context.Context, open *Case) error {
+	if open.Closed.IsZero() {
+		left, kind := 0, Locked
+		for finding, err := range c.Search(ctx, open.Paths, open.Sources) {
+			if err != nil {
+				return err
+			}
+			if left++; finding.Protected == "" {
+				kind = Failed
+			}
+		}
+		if left > 0 {
+			return vault.Errorf(kind, "case %q stays open: its paths may still be in %d of the backups", open.Reference, left)
+		}
+	}
+	_, err := api.ChangeCase.Call(ctx, c.cluster.Anywhere(0), &api.CaseChange{Reference: open.Reference, Close: true})
+	return err
+}
+
+// Search yields the backups of the sources that hold any of the paths, cell by cell.
+// The servers read the backups' lists of files, so it needs no right to restore.
+func (c *Client) Search(ctx context.Context, paths, sources []string) iter.Seq2[*Finding, error] {
+	return func(yield func(*Finding, error) bool) {
+		m, err := c.cluster.Refresh(ctx)
+		for cell := 0; err == nil && cell < len(m.Cells); cell++ {
+			request := &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources}
+			for more := true; more && err == nil; more = len(request.After) > 0 {
+				var reply *api.SearchReply
+				reply, err = api.Search.Call(ctx, c.cluster.Anywhere(vault.CellID(cell)).Harmless(), request)
+				for _, found := range reply.GetFindings() {
+					listing, err := listingOf(found.Backup)
+					if !yield(&Finding{listing, found.Protected, found.Unreadable}, err) || err != nil {
+						return
+					}
+				}
+				request.After = reply.GetNext()
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// Redact replaces a backup by one without the paths, with the same date and retention, and erases
+// the original. It fails as Locked under a lock or a hold, and as NotFound if the backup holds
+// none of the paths. The replacement is nil if it has gone already.
+func (c *Client) Redact(ctx context.Context, id BackupID, paths []string) (replacement *Listing, erased *Receipt, err error) {
+	request := &api.RedactRequest{Backup: id[:], Request: newRequestID(), Paths: cleanPaths(paths)}
+	reply, err := finalAnswer(ctx, c, api.Redact, id, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	if erased, err = receipt.From(reply.Receipt); err == nil {
+		replacement, err = changed(reply, nil)
+	}
+	return replacement, erased, err
+}
