@@ -16,14 +16,8 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-const (
-	// stripeBytes is the least that goes to the next gateway in turn, so that a
-	// small job never pays for a second connection.
-	stripeBytes = 256 << 10
-	maxLanes    = 8
-	// spareRest is how long a site that could not stand in for the other is left alone.
-	spareRest = 30 * time.Second
-)
+// spareRest is how long a site that could not stand in for the other is left alone.
+const spareRest = 30 * time.Second
 
 // Reader reads the chunks of one backup, or of an open upload's parent.
 // It is safe for concurrent use, and must not be copied once used.
@@ -38,7 +32,7 @@ type Reader struct {
 	// Enter, if set, runs before each call: a restore must be open at the site that it reads.
 	Enter func(ctx context.Context, s vault.Site, node wire.Caller) error
 
-	stripes     atomic.Uint32
+	window      window
 	spareFailed [vault.Sites]atomic.Pointer[time.Time] // when a site last could not stand in
 }
 
@@ -60,11 +54,7 @@ func (r *Reader) Get(ctx context.Context, pointers []vault.Pointer) (*Batch, err
 		size += uint64(p.Size)
 	}
 	slices.SortFunc(refs, vault.Ref.Compare)
-	var lane uint32
-	if size >= stripeBytes {
-		lane = (r.stripes.Add(1) - 1) % maxLanes
-	}
-	b, err := r.read(ctx, r.Route.Lane(int(lane)), slices.Compact(refs))
+	b, err := r.readStriped(ctx, slices.Compact(refs), size)
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +71,18 @@ func (r *Reader) Get(ctx context.Context, pointers []vault.Pointer) (*Batch, err
 		}
 	}
 	return b, context.Cause(ctx)
+}
+
+func (r *Reader) readStriped(ctx context.Context, refs []vault.Ref, size uint64) (*Batch, error) {
+	if size < stripeBytes {
+		return r.read(ctx, r.Route, refs)
+	}
+	lane, err := r.window.enter(ctx, r.Critical)
+	if err != nil {
+		return nil, err
+	}
+	defer r.window.leave(lane)
+	return r.read(ctx, r.Route.Lane(lane), refs)
 }
 
 func (r *Reader) read(ctx context.Context, route remote.Route, refs []vault.Ref) (*Batch, error) {

@@ -189,7 +189,7 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node) (*site.Node, 
 			dial(1)
 		}
 	}
-	return nil, fmt.Errorf("cannot reach the cluster: %w", failure)
+	return nil, fmt.Errorf("no node of the cluster can be used: %w", failure)
 }
 
 // passOver remembers that the winner connected before the nodes that were ahead of it.

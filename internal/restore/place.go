@@ -48,6 +48,10 @@ func (j *job) syncRest(staging handle) error {
 
 // fill moves everything into an empty destination, or nothing.
 func (j *job) fill() error {
+	if e := j.folders[""]; j.created && e != nil && !e.Implied {
+		// Its own mode comes last, and may be all that keeps others from its files.
+		_ = target{in: j.root, name: ".", self: j.root}.chmod(ownerAll)
+	}
 	names, err := j.staging.names()
 	moved := 0
 	for err == nil {

@@ -1,0 +1,46 @@
+# Staging a restore
+
+R15 says that files are put in place only after a last check, that an erasure removes the staging, and
+that an interrupted restore resumes. `--overwrite` must also work on a destination in any state.
+These choices were reasoned, and then tested; only the figures given were measured.
+
+## Where the staging is
+A sibling of the destination could be renamed into place in one call. It was rejected because it touches the
+parent, and fails when the destination is a mount point, which it usually is after a disaster. So the
+staging is inside the destination, and its top-level entries are renamed one by one. The cost is a rename for
+each of them, which matters only for a million files directly in the top folder.
+
+The first version gave `EXDEV` for any file system mounted under the destination, such as `/var` under a
+server's root. Copying across would need the space twice, on the wrong disk. Now each such file system gets a
+staging of its own, and an empty folder in the staging above marks it, so a later process can find and
+remove it with no other record.
+
+## Resuming with no journal
+A list of finished files is only true after an fsync, and a restore should not pay for 58,000 of those.
+Instead a resume hashes each staged chunk against its key, and fetches those that differ. That is right after a
+kill, a power cut or a stray edit, and a first try pays nothing for it. The resume pays one read of the staging.
+
+## Handles, not `os.Root`
+`os.Root` follows links that stay inside the root, and has no call for attributes or devices. The restore
+holds each folder open and uses the `*at` calls with `O_NOFOLLOW`, which also makes depth irrelevant
+(tested at 18,000 bytes). A folder counts its unfinished entries; whoever finishes the last gives the folder its
+mode, time and default ACL. So nothing inherits an ACL, and memory does not grow with the number of folders.
+Only `--overwrite` keeps each folder's entry, because a folder that already exists is merged and not renamed.
+It also keeps a small record for each inode that has several names.
+
+## Syncing
+Into an empty folder nothing is synced: the backup is still there. With `--overwrite`, good files must not
+give way to unsynced ones. One `syncfs` did that cheaply for many files, but it waits for everybody's writes: a
+test of two small overwrites took 3.8 s beside other work, and 0.2 s after the change below (a shared machine, with
+different neighbours). Now the first 64 files are synced one by one, and `syncfs` is only for more.
+
+## Lost data
+A file with a lost chunk is removed and named. Zeros under the right name would be a bad restore called good.
+A lost leaf of the tree at first ended the walk, which lost every later file. The reader now skips to the next
+readable leaf, and folders whose entries were lost are made with mode 0700.
+
+## A wrong guess about rate limits
+All 32 workers shared one token bucket and paid after each reply. The average was right, but they took
+turns in small steps, so at 32 KiB/s no batch finished for over 30 s, and an interrupted restore had nothing to
+resume from. The erasure tests took 200 s for it. With four calls at most under a limit they take 56 s, most of that
+waiting for leases and timeouts.
