@@ -198,24 +198,3 @@ func BenchmarkBackup(b *testing.B) {
 		})
 	}
 }
-
-// BenchmarkOpen reports the time to open and verify a million records.
-func BenchmarkOpen(b *testing.B) {
-	config := Config{FS: vfs.Default, Dir: b.TempDir(), Logger: slog.Default()}
-	store, err := Open(config)
-	require.NoError(b, err)
-	random := rand.NewChaCha8([32]byte{})
-	for n := range uint64(1_000_000) {
-		value := make([]byte, 300)
-		_, _ = random.Read(value)
-		w := store.Begin()
-		w.Set(binary.BigEndian.AppendUint64(nil, n), value)
-		w.Commit(0)
-	}
-	require.NoError(b, store.Close())
-	for b.Loop() {
-		store, err := Open(config)
-		require.NoError(b, err)
-		require.NoError(b, store.Close())
-	}
-}
