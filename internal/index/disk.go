@@ -57,6 +57,8 @@ func openDisk(fs vfs.FS, dir string, logger *slog.Logger, corrupt func(error)) (
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
+	// The default scheduler wakes ten times a second, only to notice a change in a limit that is fixed here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err != nil {

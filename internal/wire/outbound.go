@@ -297,6 +297,33 @@ func (c *outbound) failLocked(end ending) {
 		c.dialErr = end.cause
 		close(c.dialled)
 	}
+	end.tell(waiting, round)
+}
+
+// failCalls ends what waits on the connection, and leaves it open. It releases mu.
+func (c *outbound) failCalls(end ending) {
+	waiting, round := c.waiting, c.round
+	c.waiting = map[uint32]*pending{}
+	c.load.Store(0)
+	var sent []uint32
+	for call, p := range waiting {
+		if p.round == round {
+			c.withdraw(p.frame)
+		} else {
+			sent = append(sent, call)
+		}
+	}
+	c.mu.Unlock()
+	c.remote.failed(end)
+	end.tell(waiting, round)
+	for _, call := range sent {
+		c.mu.Lock()
+		c.push(newFrame(header{typ: frameCancel, call: call}, ""), false)
+	}
+}
+
+// tell fails the calls. Those queued in the given round were never written.
+func (end ending) tell(waiting map[uint32]*pending, round uint64) {
 	for _, p := range waiting {
 		if p.err = (unanswered{end.cause}); !end.nothingRan && p.round != round {
 			p.err = unanswered{vault.Rekind(vault.Unknown, end.cause)}

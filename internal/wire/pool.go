@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,8 @@ type Pool struct {
 	sent    atomic.Uint64
 	closed  atomic.Bool
 	// bulkReplies holds the methods that have had a large reply.
-	bulkReplies sync.Map
+	bulkReplies atomic.Pointer[[]string]
+	leeway      leeway
 	unsent      *semaphore.Weighted // nil without MaxUnsentBytes
 
 	mu      sync.Mutex
@@ -103,6 +105,20 @@ func (p *Pool) Connect(ctx context.Context, address string, node vault.NodeID) e
 		return c.dialErr
 	case <-ctx.Done():
 		return gaveUp(vault.Unavailable, address, context.Cause(ctx))
+	}
+}
+
+func (p *Pool) bulkMethods() []string {
+	if methods := p.bulkReplies.Load(); methods != nil {
+		return *methods
+	}
+	return nil
+}
+
+// noteBulk may lose a race, and is then called again.
+func (p *Pool) noteBulk(method string) {
+	if known := p.bulkMethods(); !slices.Contains(known, method) {
+		p.bulkReplies.Store(new(append(slices.Clip(known), method)))
 	}
 }
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,8 +43,7 @@ type Remote struct {
 	state     atomic.Int32  // a health; written under mu
 	reads     atomic.Uint64 // grows whenever any lane receives bytes
 	lastHeard atomic.Int64  // by the pool's clock
-	extra     atomic.Int64  // patience earned by slowness,
-	extraAt   atomic.Int64  // and when
+	leeway    leeway
 
 	mu         sync.Mutex
 	lanes      [lanes]*outbound
@@ -63,7 +63,7 @@ func (r *Remote) Call(ctx context.Context, method string, request, reply Message
 		return err
 	}
 	if len(body) >= bulkBytes {
-		r.pool.bulkReplies.LoadOrStore(method, true)
+		r.pool.noteBulk(method)
 	}
 	if err := reply.UnmarshalVTUnsafe(body); err != nil {
 		return vault.Errorf(vault.Unknown, "%s: malformed reply from %s: %w", method, r.address, err)
@@ -79,7 +79,7 @@ func (r *Remote) send(ctx context.Context, method string, request Message) ([]by
 	if err != nil {
 		return nil, err
 	}
-	_, bulk := r.pool.bulkReplies.Load(method)
+	bulk := slices.Contains(r.pool.bulkMethods(), method)
 	c, err := r.connection(len(f.bytes), bulk)
 	if err != nil {
 		f.release()
@@ -170,10 +170,16 @@ func (r *Remote) CalledUs() {
 // lost learns from a connection's end.
 func (r *Remote) lost(c *outbound, end ending) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	if r.lanes[c.lane] == c {
 		r.lanes[c.lane] = nil
 	}
+	r.mu.Unlock()
+	r.failed(end)
+}
+
+func (r *Remote) failed(end ending) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if end.state == healthy || r.pool.closed.Load() {
 		return
 	}
@@ -223,18 +229,35 @@ func (r *Remote) close() {
 	}
 }
 
-// wasSlow records a silence that ended well. A node that is short of CPU shows
-// such silences before a long one, and a node that is paused or dead does not.
-func (r *Remote) wasSlow(silence time.Duration) {
-	if extra := min(4*silence, maxExtraPatience); extra > 0 && r.pool.config.Patience+extra >= r.patience() {
-		r.extra.Store(int64(extra))
-		r.extraAt.Store(int64(r.pool.now()))
+// wasSlow records a silence that ended well. A node that is short of CPU shows short
+// silences before a long one, and so do its neighbours. One that has already been
+// given up on may have been paused instead, so it earns less, and only for itself.
+func (r *Remote) wasSlow(silence time.Duration, givenUp bool) {
+	if now := r.pool.now(); givenUp {
+		r.leeway.raise(now, r.leeway.at(now)+time.Second)
+	} else if silence > 0 {
+		r.pool.leeway.raise(now, 4*silence)
 	}
 }
 
 func (r *Remote) patience() time.Duration {
-	if r.pool.now()-time.Duration(r.extraAt.Load()) > slowMemory {
-		return r.pool.config.Patience
+	now := r.pool.now()
+	return r.pool.config.Patience + max(r.leeway.at(now), r.pool.leeway.at(now))
+}
+
+// leeway is patience earned by slowness, which lapses. Times are by the pool's clock.
+type leeway struct{ extra, earned atomic.Int64 }
+
+func (l *leeway) at(now time.Duration) time.Duration {
+	if now-time.Duration(l.earned.Load()) > slowMemory {
+		return 0
 	}
-	return r.pool.config.Patience + time.Duration(r.extra.Load())
+	return time.Duration(l.extra.Load())
+}
+
+func (l *leeway) raise(now, extra time.Duration) {
+	if extra = min(extra, maxExtraPatience); extra >= l.at(now) {
+		l.extra.Store(int64(extra))
+		l.earned.Store(int64(now))
+	}
 }

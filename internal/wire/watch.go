@@ -12,6 +12,9 @@ const (
 	// paused. The answer may then be here and unread, so the tick counts for little.
 	lateTick       = 40 * time.Millisecond
 	lateTickWeight = tickInterval / 8
+	// lastChance is how long a connection outlives its calls. If the remote is only
+	// overloaded, a new handshake would be the worst thing to ask of it.
+	lastChance = 4 * time.Second
 	// pingAnyway keeps the server sure of a caller that only listens.
 	pingAnyway = 10 * time.Second
 	// idleTimeout closes a connection that nobody uses, well before the server would.
@@ -25,6 +28,7 @@ type watch struct {
 	due      time.Time
 	ticking  bool // else the timer is the idle timeout
 	doubt    bool // no call waits, but the remote still owes a sign of life
+	givenUp  bool // the silence has already failed the calls
 	reads    uint64
 	silence  time.Duration // of the remote, on all of its connections
 	quiet    time.Duration // of this connection
@@ -37,7 +41,7 @@ func (c *outbound) startWatch() {
 	if w.ticking {
 		return
 	}
-	w.ticking, w.silence, w.quiet, w.reads = true, 0, 0, c.remote.reads.Load()
+	w.ticking, w.givenUp, w.silence, w.quiet, w.reads = true, false, 0, 0, c.remote.reads.Load()
 	c.heard.Store(false)
 	c.tickAfter(tickInterval)
 }
@@ -66,13 +70,17 @@ func (c *outbound) tick() {
 	heard := c.heard.Swap(false)
 	w.doubt = w.doubt && !heard
 	c.count(heard, late)
-	switch {
+	switch patience := c.remote.patience(); {
 	case c.established && len(c.waiting) == 0 && !w.doubt:
 		w.ticking = false
 		c.tickAfter(idleTimeout)
 		c.mu.Unlock()
-	case w.silence >= c.remote.patience():
-		c.failLocked(ending{cause: c.unreachable(errors.New("it does not answer")), state: silent})
+	case w.silence >= patience+lastChance || w.silence >= patience && c.socket.Conn == nil:
+		c.failLocked(c.silenceEnding())
+	case w.silence >= patience && (!w.givenUp || len(c.waiting) > 0):
+		w.givenUp, w.doubt = true, true
+		c.tickAfter(tickInterval)
+		c.failCalls(c.silenceEnding())
 	case w.quiet >= stallTimeout:
 		c.failLocked(ending{cause: c.unreachable(errors.New("the connection has stalled"))})
 	case c.established && (!heard || w.unpinged >= pingAnyway):
@@ -83,6 +91,10 @@ func (c *outbound) tick() {
 		c.tickAfter(tickInterval)
 		c.mu.Unlock()
 	}
+}
+
+func (c *outbound) silenceEnding() ending {
+	return ending{cause: c.unreachable(errors.New("it does not answer")), state: silent}
 }
 
 // count adds one tick to the silences, or ends them.
@@ -96,8 +108,8 @@ func (c *outbound) count(heard bool, late time.Duration) {
 		w.quiet = 0
 	}
 	if reads := c.remote.reads.Load(); reads != w.reads {
-		c.remote.wasSlow(w.silence - tickInterval) // the first silent tick comes before any ping
-		w.reads, w.silence = reads, 0
+		c.remote.wasSlow(w.silence-tickInterval, w.givenUp) // the first silent tick comes before any ping
+		w.reads, w.silence, w.givenUp = reads, 0, false
 	} else {
 		w.silence += weight
 	}

@@ -259,6 +259,21 @@ func TestASlowNodeEarnsPatience(t *testing.T) {
 	})
 }
 
+func TestAStarvedNodeIsNotAskedForANewHandshake(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
+		pool := c.pool(source)
+		done := start(t, block, pool.At("a", 1))
+		resume, handshake := network.Pause("a"), pool.Sent()
+		requireKind(t, vault.Unknown, <-done)
+		time.Sleep(2 * time.Second)
+		resume()
+		synctest.Wait()
+		require.NoError(t, call(t, echo, pool.At("a", 1)))
+		require.Zero(t, a.blocked.Load(), "the call that was given up has been cancelled")
+		require.Less(t, pool.Sent()-handshake, handshake)
+	})
+}
+
 func TestACallThatNeverLeftIsUnavailable(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
 		requireKind(t, vault.Unavailable, call(t, echo, c.pool(source).At("nowhere", 1)))

@@ -126,6 +126,8 @@ func Open(config Config) (*Store, error) {
 }
 
 func (s *Store) open(options *pebble.Options) (err error) {
+	// The default scheduler wakes ten times a second, only to notice a change in a limit that is fixed here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if s.db, err = pebble.Open(s.config.Dir, options); err != nil {
 		return err
 	}
