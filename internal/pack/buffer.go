@@ -28,7 +28,8 @@ func (b *Buffer) Release() {
 	buffers.Put(b)
 }
 
-func (b *Buffer) take(size int) []byte {
+// Take returns bytes that hold anything.
+func (b *Buffer) Take(size int) []byte {
 	if b != nil {
 		if b.used += size; b.used <= len(b.block) {
 			return b.block[b.used-size : b.used : b.used]

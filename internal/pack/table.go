@@ -70,7 +70,7 @@ func newDraft(from *Buffer, id vault.PackID, index int, slots refset.Slots, allP
 	head = slots.Append(append(head, id[:]...))
 	table := len(head) + slots.Len()*entryBytes + sumBytes
 	binary.BigEndian.PutUint32(head[4:], uint32(table))
-	raw := from.take(table + allPieceBytes)
+	raw := from.Take(table + allPieceBytes)
 	copy(raw, head)
 	return draft{raw: raw, entries: raw[len(head) : table-sumBytes], pieces: raw[table:]}
 }

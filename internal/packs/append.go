@@ -20,9 +20,8 @@ const (
 	maxFlushBytes = 192 << 20
 	// chunkOverhead is about what a chunk takes in memory beside its bytes.
 	chunkOverhead = 192
-	// A shared pack stays open for gapStep for each that is being flushed, up to maxGap.
-	gapStep = 2 * time.Millisecond
-	maxGap  = 20 * time.Millisecond
+	// sharedGap is how long a shared pack stays open, from the start of the last, while others are being flushed.
+	sharedGap = 25 * time.Millisecond
 )
 
 // Class keeps chunks that will die at different times in different packs.
@@ -85,12 +84,15 @@ func (p *newPack) add(chunks []pack.Chunk, to *Pending) {
 
 func weight(bytes, chunks int) int64 { return int64(bytes + chunks*chunkOverhead) }
 
-// group is one class's shared pack.
-type group struct {
-	mu        sync.Mutex
-	open      *newPack
-	flushing  int
-	lastStart time.Time
+// sharing holds the packs that small appends share.
+type sharing struct {
+	mu       sync.Mutex
+	flushing int
+	classes  [classes]struct {
+		open      *newPack
+		timer     *time.Timer // flushes open
+		lastStart time.Time
+	}
 }
 
 // Append starts to store the chunks. It keeps their Sealed bytes, which must not change afterwards.
@@ -114,7 +116,7 @@ func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
 	case total >= ownPackBytes || len(chunks) > vault.MaxSlots/4:
 		s.appendOwn(chunks, total, pending)
 	case len(chunks) > 0:
-		s.appendShared(&s.groups[class], chunks, pending)
+		s.appendShared(class, chunks, pending)
 	}
 	return pending, nil
 }
@@ -134,30 +136,40 @@ func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
 	}
 }
 
-// appendShared adds to the open pack. With nothing being flushed, a pack leaves at once.
-func (s *Service) appendShared(g *group, chunks []pack.Chunk, pending *Pending) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+// appendShared adds to the open pack. It leaves as soon as nothing is being flushed, or after the gap.
+func (s *Service) appendShared(class Class, chunks []pack.Chunk, pending *Pending) {
+	s.shared.mu.Lock()
+	defer s.shared.mu.Unlock()
+	g := &s.shared.classes[class]
 	if g.open == nil || g.open.bytes >= packBytes || len(g.open.chunks)+len(chunks) > vault.MaxSlots {
-		p := s.newPack(s.self.CellID())
-		g.open = p
-		time.AfterFunc(min(time.Duration(g.flushing)*gapStep, maxGap)-time.Since(g.lastStart), func() { s.flushShared(g, p) })
+		p, wait := s.newPack(s.self.CellID()), time.Duration(0)
+		if s.shared.flushing > 0 {
+			wait = sharedGap - time.Since(g.lastStart)
+		}
+		g.open, g.timer = p, time.AfterFunc(wait, func() { s.flushShared(class, p) })
 	}
 	g.open.add(chunks, pending)
 }
 
-func (s *Service) flushShared(g *group, p *newPack) {
-	g.mu.Lock()
+func (s *Service) flushShared(class Class, p *newPack) {
+	shared := &s.shared
+	shared.mu.Lock()
+	g := &shared.classes[class]
 	if g.open == p {
 		g.open = nil
 	}
-	g.flushing++
+	shared.flushing++
 	g.lastStart = time.Now()
-	g.mu.Unlock()
+	shared.mu.Unlock()
 	p.cycles, p.err = s.storeTwice(p)
-	g.mu.Lock()
-	g.flushing--
-	g.mu.Unlock()
+	shared.mu.Lock()
+	shared.flushing--
+	for _, other := range shared.classes {
+		if shared.flushing == 0 && other.open != nil && other.timer.Stop() {
+			other.timer.Reset(0)
+		}
+	}
+	shared.mu.Unlock()
 	s.finish(p)
 }
 

@@ -87,10 +87,9 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	// Listed after the snapshot, so a shard that is being written is never taken for missing.
-	held, found := s.held(), findings{missing: map[vault.PackID]struct{}{}}
-	for p := range packdir.All(state) {
-		kept := p.KeptSlots().Len()
-		if kept == 0 {
+	held, found := s.store.List(), findings{missing: map[vault.PackID]struct{}{}}
+	for p, shards := range pair(state, held) {
+		if p == nil || p.KeptSlots().Empty() {
 			continue
 		}
 		var stranded []int
@@ -103,7 +102,7 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 		found.stranded += len(stranded)
 		todo := job{pack: p, index: -1, gone: len(stranded)}
 		if own >= 0 {
-			if h := held[shard.Key{Pack: p.PackID(), Index: uint8(own)}]; h.Damaged || h.Slots < kept {
+			if !slices.ContainsFunc(shards, func(h shard.Held) bool { return s.isMine(p, h) && !h.Damaged && h.Slots >= p.KeptSlots().Len() }) {
 				found.missing[p.PackID()] = struct{}{}
 				todo.index, todo.gone = own, todo.gone+1
 			} else if p.Lost && own < vault.DataShards-1 {

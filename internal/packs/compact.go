@@ -3,10 +3,13 @@ package packs
 import (
 	"context"
 	"errors"
+	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
@@ -22,7 +25,8 @@ const (
 	// restFactor keeps a routine scan of the directory to a small share of one core.
 	restFactor = 30
 	// orphanAge is how long a shard may wait for its place before its writer is made to start again.
-	orphanAge = 5 * time.Second
+	orphanAge = 3 * time.Second
+	strayPoll = 20 * time.Millisecond
 )
 
 var compactMethod = wire.NewMethod[CompactRequest, CompactReply]("packs.compact", vault.RoleNode)
@@ -80,63 +84,94 @@ func (s *Service) keepCompact(ctx context.Context) {
 // compactDisk drops from this node what the log says is dead, and tells how long finding it took.
 func (s *Service) compactDisk(ctx context.Context, thorough bool) (scan time.Duration, err error) {
 	start := time.Now()
-	keep, orphans, strays := s.findDead()
+	found := s.findDead(s.store.List())
 	scan = time.Since(start)
-	if len(strays) > 0 {
-		fence := &packdir.Fence{}
-		for _, h := range strays {
+	if thorough {
+		found.strays = s.outwait(ctx, found.strays)
+	}
+	fence := &packdir.Fence{}
+	for _, h := range found.strays {
+		if h.Age+time.Since(start) >= orphanAge {
 			fence.Before = max(fence.Before, h.Begun+1)
 		}
+	}
+	if fence.Before > 0 {
 		if _, err = (&packdir.Command{Fence: fence}).Propose(ctx, s.config.Log); err == nil {
-			keep, orphans, _ = s.findDead() // a stray may have got its place just before
+			found = s.findDead(s.store.List()) // a stray may have got its place just before
 		}
 	}
-	s.store.Remove(orphans)
-	clean, rewriteErr := s.store.Rewrite(ctx, keep, thorough)
+	s.store.Remove(found.orphans)
+	clean, rewriteErr := s.store.Rewrite(ctx, found.keep, thorough)
 	return scan, errors.Join(err, rewriteErr, s.dead.note(clean))
 }
 
-// findDead returns what stays of the shards that hold trimmed slots, the shards that can never have a
-// place, and those that have waited too long for one.
-func (s *Service) findDead() (keep map[shard.Key]refset.Slots, orphans, strays []shard.Held) {
-	held, keep := s.held(), map[shard.Key]refset.Slots{}
+// outwait returns the strays that have no place by the time they are all old enough to be given up.
+func (s *Service) outwait(ctx context.Context, strays []shard.Held) []shard.Held {
+	start := time.Now()
+	young := func(h shard.Held) bool { return h.Age+time.Since(start) < orphanAge }
+	for slices.ContainsFunc(strays, young) && retry.Sleep(ctx, strayPoll) {
+		strays = slices.DeleteFunc(strays, func(h shard.Held) bool { return s.isMine(s.record(h.Pack), h) })
+	}
+	return strays
+}
+
+func (s *Service) isMine(p *packdir.Pack, h shard.Held) bool {
+	return slices.Index(p.GetStripe().GetNodes(), s.self.Id) == int(h.Index)
+}
+
+// deadShards sorts out the shards that hold bytes which nothing uses.
+type deadShards struct {
+	keep    map[shard.Key]refset.Slots // what stays of those with trimmed slots
+	orphans []shard.Held               // can never have a place
+	strays  []shard.Held               // have none yet
+}
+
+func (s *Service) findDead(held []shard.Held) deadShards {
+	found := deadShards{keep: map[shard.Key]refset.Slots{}}
 	if len(held) == 0 {
-		return nil, nil, nil
+		return found
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	for p := range packdir.All(state) {
-		for index, node := range p.Stripe.Nodes {
-			key := shard.Key{Pack: p.PackID(), Index: uint8(index)}
-			switch h, here := held[key]; {
-			case !here:
-			case node == s.self.Id:
-				if slots := p.AllSlots().AndNot(p.TrimmedSlots()); slots.Len() < h.Slots {
-					keep[key] = slots
+	fence := packdir.FencedBefore(state)
+	for p, shards := range pair(state, held) {
+		for _, h := range shards {
+			switch {
+			case s.isMine(p, h):
+				if len(p.Trimmed) == 0 {
+					continue
 				}
-				delete(held, key)
-			case h.Begun < p.Stripe.Begun: // it lost to a spare, or its shard has moved since
-				orphans = append(orphans, h)
-				delete(held, key)
+				if slots := p.AllSlots().AndNot(p.TrimmedSlots()); slots.Len() < h.Slots {
+					found.keep[h.Key] = slots
+				}
+			case h.Begun < max(fence, p.GetStripe().GetBegun()):
+				found.orphans = append(found.orphans, h)
+			default:
+				found.strays = append(found.strays, h)
 			}
 		}
 	}
-	fence := packdir.FencedBefore(state)
-	for _, h := range held {
-		if h.Begun < fence {
-			orphans = append(orphans, h)
-		} else if h.Age >= orphanAge {
-			strays = append(strays, h)
-		}
-	}
-	return keep, orphans, strays
+	return found
 }
 
-func (s *Service) held() map[shard.Key]shard.Held {
-	list := s.store.List()
-	held := make(map[shard.Key]shard.Held, len(list))
-	for _, h := range list {
-		held[h.Key] = h
+// pair yields each pack of the directory with those of the sorted shards that are its own, and
+// the other shards with a nil pack.
+func pair(state kv.Reader, held []shard.Held) iter.Seq2[*packdir.Pack, []shard.Held] {
+	return func(yield func(*packdir.Pack, []shard.Held) bool) {
+		for p := range packdir.All(state) {
+			id, from := p.PackID(), 0
+			for from < len(held) && held[from].Pack.Compare(id) < 0 {
+				from++
+			}
+			to := from
+			for to < len(held) && held[to].Pack == id {
+				to++
+			}
+			if from > 0 && !yield(nil, held[:from]) || !yield(p, held[from:to]) {
+				return
+			}
+			held = held[to:]
+		}
+		yield(nil, held)
 	}
-	return held
 }

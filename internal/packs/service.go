@@ -54,7 +54,7 @@ type Service struct {
 	life context.Context
 	stop context.CancelFunc
 
-	groups             [classes]group
+	shared             sharing
 	sending, receiving *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
 	gate               gate

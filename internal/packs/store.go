@@ -131,8 +131,25 @@ func (s *Service) storeHere(ctx context.Context, id vault.PackID, chunks []pack.
 	return s.place(ctx, &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}, chunks)
 }
 
-// place stores the chunks of the record's slots that are not trimmed.
+// place stores the chunks of the record's slots that are not trimmed. It starts again if it was
+// so slow that a fence overtook it.
 func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk) (*StoreReply, error) {
+	for i := range chunks {
+		record.Bytes += uint64(len(chunks[i].Sealed))
+	}
+	for {
+		reply, err := s.placeOnce(ctx, record, chunks)
+		fenced := false
+		if vault.KindOf(err) == vault.Busy && record.Stripe != nil {
+			s.config.Log.View(func(r kv.Reader) { fenced = record.Stripe.Begun < packdir.FencedBefore(r) })
+		}
+		if record.Stripe = nil; !fenced {
+			return reply, err
+		}
+	}
+}
+
+func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk) (*StoreReply, error) {
 	id := record.PackID()
 	// Read in this order, begun is before any registration of the pack, so removing it fences this write.
 	begun := s.config.Log.Applied()
@@ -144,9 +161,6 @@ func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack
 		return nil, err
 	}
 	record.Stripe = &packdir.Stripe{Nodes: nodes, DataShards: vault.DataShards, ParityShards: vault.ParityShards, Begun: begun}
-	for i := range chunks {
-		record.Bytes += uint64(len(chunks[i].Sealed))
-	}
 	result, err := (&packdir.Command{Register: &packdir.Register{Pack: record}}).Propose(ctx, s.config.Log)
 	if err != nil {
 		return nil, err

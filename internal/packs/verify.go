@@ -113,7 +113,6 @@ func (s *Service) keepScrubbed(ctx context.Context) {
 	pace := rate.NewLimiter(scrubRate, scrubRate)
 	for live := true; live; live = retry.Sleep(ctx, scrubRest) {
 		held := s.store.List()
-		slices.SortFunc(held, func(a, b shard.Held) int { return a.Pack.Compare(b.Pack) })
 		first := rand.N(len(held) + 1)
 		for i := range held {
 			h := held[(first+i)%len(held)]

@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,8 +26,12 @@ const (
 	rewriters = 4
 	// groupBytes is how much a rewrite copies at a time: little enough to stay in the processor's cache.
 	groupBytes = 256 << 10
-	// A routine rewrite rests after each segment for as long as it took, up to longestRest.
-	longestRest = 50 * time.Millisecond
+	// A rewrite during which more than fewRequests were served rests restFactor times as long as
+	// it took, up to longestRest: restores and backups go first.
+	fewRequests = 4
+	restFactor  = 8
+	restStep    = 20 * time.Millisecond
+	longestRest = 2 * time.Second
 )
 
 // Remove forgets shards that were not put again since they were listed. Rewrite takes their bytes away.
@@ -41,7 +48,7 @@ func (s *Store) Remove(held []Held) {
 }
 
 // Rewrite takes off the disk the bytes of removed shards, and of the slots that keep leaves out of
-// those that it names. Unless it is thorough, it goes slowly and only where enough is dead. It
+// those that it names. Unless it is thorough, it goes only where enough is dead. It
 // reports whether no dead bytes are left.
 func (s *Store) Rewrite(ctx context.Context, keep map[Key]refset.Slots, thorough bool) (clean bool, err error) {
 	if thorough {
@@ -49,36 +56,53 @@ func (s *Store) Rewrite(ctx context.Context, keep map[Key]refset.Slots, thorough
 	}
 	s.rewriting.Lock()
 	defer s.rewriting.Unlock()
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(1)
+	workers := int64(1)
 	if thorough {
 		s.hurried.Add(-1)
 		// Each rewriter holds a second copy of its segment for a moment.
 		space := s.Space()
-		all.SetLimit(int(min(max((space.Free+space.Headroom)/(2*segmentBytes), 1), rewriters)))
+		workers = min(max((space.Free+space.Headroom)/(2*segmentBytes), 1), rewriters)
 	}
 	plans, clean := s.plan(keep, thorough)
-	for _, p := range plans {
-		if ctx.Err() != nil || !thorough && s.hurried.Load() > 0 {
-			clean = false
-			break
-		}
+	all, ctx := errgroup.WithContext(ctx)
+	var next, done atomic.Int64
+	for range workers {
 		all.Go(func() error {
-			start := time.Now()
-			err := s.rewriteSegment(p, keep)
-			if !thorough && s.hurried.Load() == 0 {
-				retry.Sleep(ctx, min(time.Millisecond+time.Since(start), longestRest))
+			var rest time.Duration
+			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
+				if !s.rest(ctx, rest, thorough) {
+					break
+				}
+				start, served := time.Now(), s.served.Load()
+				if err := s.rewriteSegment(plans[i-1], keep); err != nil {
+					return err
+				}
+				done.Add(1)
+				if rest = 0; s.served.Load()-served > fewRequests && s.Space().Free > 0 {
+					rest = min(time.Since(start)*restFactor*time.Duration(workers), longestRest)
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	if err = all.Wait(); err == nil && len(plans) > 0 {
 		err = s.syncDir(s.Dir)
 	}
-	if err == nil && thorough && !clean {
+	if clean = clean && done.Load() == int64(len(plans)); err == nil && thorough && !clean {
 		err = vault.Errorf(vault.Unavailable, "compaction was interrupted")
 	}
 	return clean && err == nil, err
+}
+
+// rest pauses, and reports whether the rewrite should go on. A routine one gives way to a thorough one.
+func (s *Store) rest(ctx context.Context, pause time.Duration, thorough bool) bool {
+	for ; ctx.Err() == nil && (thorough || s.hurried.Load() == 0); pause -= restStep {
+		if pause <= 0 {
+			return true
+		}
+		retry.Sleep(ctx, min(pause, restStep))
+	}
+	return false
 }
 
 // plan is a segment to rewrite and the shards in it.
@@ -133,39 +157,57 @@ func (s *Store) plan(keep map[Key]refset.Slots, thorough bool) (plans []*plan, e
 
 // copyOut yields, in groups, what stays of the plan's shards. A group is valid until the next.
 func (s *Store) copyOut(p *plan, keep map[Key]refset.Slots, yield func([]put) error) error {
-	slices.SortFunc(p.shards, func(a, b put) int { return cmp.Compare(a.from.offset, b.from.offset) })
-	reader := s.NewReader()
-	defer reader.Close()
-	reader.into = pack.NewBuffer()
-	defer reader.into.Release()
-	var group []put
-	size := 0
-	for _, one := range p.shards {
-		want, edited := keep[one.key]
-		if !edited {
-			want = everySlot
-		}
-		raw, sound, err := reader.readAt(one.key, *one.from, want, false)
-		if err != nil {
-			return err
-		}
-		if !sound {
+	file, err := s.FS.Open(s.path(p.segment.number))
+	if errors.Is(err, fs.ErrNotExist) {
+		for _, one := range p.shards {
 			s.markDamaged(one.key, *one.from)
 		}
-		// What is sound of a damaged shard moves too, since a repair may need it.
-		if table, err := pack.ParseTable(raw); err == nil {
-			one.raw, one.slots = raw, uint16(table.Slots.Len())
-			group, size = append(group, one), size+len(raw)
-		}
-		if size >= groupBytes {
-			if err := yield(group); err != nil {
-				return err
-			}
-			group, size = group[:0], 0
-			reader.into.Reset()
-		}
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return yield(group)
+	defer closeQuietly(file)
+	buffer := pack.NewBuffer()
+	defer buffer.Release()
+	slices.SortFunc(p.shards, func(a, b put) int { return cmp.Compare(a.from.offset, b.from.offset) })
+	for rest := p.shards; len(rest) > 0; buffer.Reset() {
+		start, count := rest[0].from.offset, 1
+		for count < len(rest) && rest[count].from.offset+rest[count].from.length-start <= groupBytes {
+			count++
+		}
+		span := buffer.Take(int(rest[count-1].from.offset + rest[count-1].from.length - start))
+		n, _ := file.ReadAt(span, int64(start)) // what cannot be read fails its checks
+		clear(span[n:])
+		group := make([]put, 0, count)
+		for _, one := range rest[:count] {
+			one.raw, one.slots = span[one.from.offset-start:][:one.from.length], one.from.slots
+			if want, edited := keep[one.key]; !edited && n == len(span) || s.narrow(&one, want, buffer) {
+				group = append(group, one)
+			}
+		}
+		if err := yield(group); err != nil {
+			return err
+		}
+		rest = rest[count:]
+	}
+	return nil
+}
+
+// narrow cuts a shard down to the wanted slots, nil meaning all, and reports whether anything is
+// left. What is sound of a damaged shard stays, since a repair may need it.
+func (s *Store) narrow(one *put, want refset.Slots, buffer *pack.Buffer) bool {
+	if want == nil {
+		want = everySlot
+	}
+	raw, rotten, _ := pack.Select(buffer, io.NewSectionReader(bytes.NewReader(one.raw), 0, int64(len(one.raw))), want, false)
+	table, err := pack.ParseTable(raw)
+	if rotten || err != nil {
+		s.markDamaged(one.key, *one.from)
+	}
+	if err == nil {
+		one.raw, one.slots = raw, uint16(table.Slots.Len())
+	}
+	return err == nil
 }
 
 func (s *Store) rewriteSegment(p *plan, keep map[Key]refset.Slots) error {

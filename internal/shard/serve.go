@@ -19,6 +19,7 @@ var (
 // Serve lets the cell's other nodes write and read the store.
 func (s *Store) Serve(on wire.Registrar) {
 	putMethod.Handle(on, func(ctx context.Context, _ *vault.Identity, request *PutRequest) (*PutReply, error) {
+		s.served.Add(1)
 		err := s.Put(ctx, request.Shard, request.Begun, false)
 		return &PutReply{FreeBytes: s.Space().Free}, err
 	})
@@ -26,6 +27,9 @@ func (s *Store) Serve(on wire.Registrar) {
 }
 
 func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*GetReply, error) {
+	if len(request.Gets) > 0 && !request.Gets[0].IdsOnly {
+		s.served.Add(1)
+	}
 	reader := s.NewReader()
 	defer reader.Close()
 	reply, size := &GetReply{Shards: make([][]byte, 0, len(request.Gets))}, 0

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,7 +36,8 @@ type StoreConfig struct {
 type Store struct {
 	StoreConfig
 	small, bulk, moved *lane
-	hurried            atomic.Int32 // thorough rewrites waiting for their turn
+	hurried            atomic.Int32  // thorough rewrites waiting for their turn
+	served             atomic.Uint64 // counts the puts and the reads of data
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
 	rewriting          sync.Mutex   // one rewrite at a time
@@ -63,12 +65,12 @@ type place struct {
 	segment        *segment
 	begun          uint64
 	offset, length uint32
-	stored         int32 // seconds after the store was opened
+	stored         time.Duration // after the store was opened
 	slots          uint16
 }
 
 func (s *Store) placeOf(seg *segment, r record) place {
-	return place{seg, r.begun, r.offset, r.length, int32(time.Since(s.opened) / time.Second), r.slots}
+	return place{seg, r.begun, r.offset, r.length, time.Since(s.opened), r.slots}
 }
 
 // OpenStore finds the shards in the folder, which it makes if need be.
@@ -167,7 +169,7 @@ func readFooter(file io.ReaderAt, size int64) []record {
 // which has every live slot; the one that passes its checks stays.
 func (s *Store) adopt(seg *segment, r record, whole bool) {
 	found := s.placeOf(seg, r)
-	found.stored = math.MinInt32
+	found.stored = math.MinInt64 / 2
 	if old, twice := s.shards[r.key]; twice {
 		old.begun = max(old.begun, r.begun)
 		s.shards[r.key] = old
@@ -223,20 +225,21 @@ type Held struct {
 	Key
 	Begun        uint64
 	Bytes, Slots int
-	// Age is how long, at least, it has been here. One found at the start counts as very old.
+	// Age is how long it has been here. One found at the start counts as very old.
 	Age     time.Duration
 	Damaged bool
 }
 
-// List returns every shard, in no order.
+// List returns every shard, in the order of their packs.
 func (s *Store) List() []Held {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
 	held, open := make([]Held, 0, len(s.shards)), time.Since(s.opened)
 	for key, p := range s.shards {
 		_, damaged := s.damaged[key]
-		held = append(held, Held{key, p.begun, int(p.length), int(p.slots), open - time.Duration(p.stored+1)*time.Second, damaged})
+		held = append(held, Held{key, p.begun, int(p.length), int(p.slots), open - p.stored, damaged})
 	}
+	s.mu.RUnlock()
+	slices.SortFunc(held, func(a, b Held) int { return a.Pack.Compare(b.Pack) })
 	return held
 }
 

@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	smallLane = batch.Limits{InFlight: 2, BatchWeight: 2 << 20, QueueWeight: 64 << 20, Gap: 5 * time.Millisecond}
+	smallLane = batch.Limits{InFlight: 2, BatchWeight: 2 << 20, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond}
 	bulkLane  = batch.Limits{InFlight: 3, BatchWeight: 8 << 20, QueueWeight: 256 << 20}
 )
 
