@@ -33,6 +33,7 @@ func (a *app) commands() []commandGroup {
 			a.statusCommand(),
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			a.checkCommand(),
+			a.quotaCommand(),
 			a.nodeCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{

@@ -142,7 +142,7 @@ func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 func (b *Backup) shared() *Backup {
 	return &Backup{
 		Source: b.Source, Created: b.Created, Order: b.Order, LogicalBytes: b.LogicalBytes, Files: b.Files,
-		Incomplete: b.Incomplete, SealedManifest: b.SealedManifest, Wraps: b.Wraps, Keep: b.Keep, Lock: b.Lock, Replaces: b.Replaces,
+		Incomplete: b.Incomplete, SealedManifest: b.SealedManifest, Wraps: b.Wraps, Keep: b.Keep, Lock: b.Lock, Replaces: b.Replaces, Charge: b.Charge,
 	}
 }
 

@@ -494,6 +494,8 @@ type Backup struct {
 	Replaces *Replaces   `protobuf:"bytes,24,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// Its latest redacted copy.
 	ReplacedBy []byte `protobuf:"bytes,25,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	// Only for a source with a quota.
+	Charge *Charge `protobuf:"bytes,26,opt,name=charge,proto3" json:"charge,omitempty"`
 	// The last sequence number used (home) or decided (twin), and at the twin that decision (R5).
 	Sequence    uint64   `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	LastRefusal *Refusal `protobuf:"bytes,14,opt,name=last_refusal,json=lastRefusal,proto3" json:"last_refusal,omitempty"`
@@ -643,6 +645,13 @@ func (x *Backup) GetReplacedBy() []byte {
 	return nil
 }
 
+func (x *Backup) GetCharge() *Charge {
+	if x != nil {
+		return x.Charge
+	}
+	return nil
+}
+
 func (x *Backup) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
@@ -720,6 +729,67 @@ func (x *Backup) GetMade() *Moment {
 	return nil
 }
 
+// Charge is the sealed size of a backup's distinct chunks: all, and those that its parent lacks.
+type Charge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Whole         uint64                 `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	Added         uint64                 `protobuf:"varint,2,opt,name=added,proto3" json:"added,omitempty"`
+	Parent        []byte                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charge) Reset() {
+	*x = Charge{}
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charge) ProtoMessage() {}
+
+func (x *Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charge.ProtoReflect.Descriptor instead.
+func (*Charge) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Charge) GetWhole() uint64 {
+	if x != nil {
+		return x.Whole
+	}
+	return 0
+}
+
+func (x *Charge) GetAdded() uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *Charge) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
 // Tombstone keeps late messages from bringing an ID back.
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -733,7 +803,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +815,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +828,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstone) GetShred() *Wrap {
@@ -790,7 +860,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +872,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +885,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Erasure) GetRequest() []byte {
@@ -881,7 +951,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +963,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +976,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Intent) GetAction() Action {
@@ -1016,7 +1086,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1098,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1111,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetKind() uint32 {
@@ -1083,7 +1153,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1165,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1178,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Verdict) GetRefusal() *Refusal {
@@ -1159,7 +1229,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\breplaces\x18\x0e \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\"8\n" +
 	"\bReplaces\x12\x1a\n" +
 	"\boriginal\x18\x01 \x01(\fR\boriginal\x12\x10\n" +
-	"\x03tag\x18\x02 \x01(\fR\x03tag\"\x8b\a\n" +
+	"\x03tag\x18\x02 \x01(\fR\x03tag\"\xbe\a\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -1178,7 +1248,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x05holds\x18\f \x03(\v2\x13.lockvault.api.HoldR\x05holds\x127\n" +
 	"\breplaces\x18\x18 \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\x12\x1f\n" +
 	"\vreplaced_by\x18\x19 \x01(\fR\n" +
-	"replacedBy\x12\x1a\n" +
+	"replacedBy\x121\n" +
+	"\x06charge\x18\x1a \x01(\v2\x19.lockvault.catalog.ChargeR\x06charge\x12\x1a\n" +
 	"\bsequence\x18\r \x01(\x04R\bsequence\x12=\n" +
 	"\flast_refusal\x18\x0e \x01(\v2\x1a.lockvault.catalog.RefusalR\vlastRefusal\x12\x1e\n" +
 	"\n" +
@@ -1193,7 +1264,11 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x120\n" +
 	"\x04gone\x18\x16 \x01(\v2\x1c.lockvault.catalog.TombstoneR\x04gone\x12-\n" +
-	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"p\n" +
+	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"L\n" +
+	"\x06Charge\x12\x14\n" +
+	"\x05whole\x18\x01 \x01(\x04R\x05whole\x12\x14\n" +
+	"\x05added\x18\x02 \x01(\x04R\x05added\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\fR\x06parent\"p\n" +
 	"\tTombstone\x12-\n" +
 	"\x05shred\x18\x01 \x01(\v2\x17.lockvault.catalog.WrapR\x05shred\x124\n" +
 	"\aerasure\x18\x02 \x01(\v2\x1a.lockvault.catalog.ErasureR\aerasure\"\x8d\x01\n" +
@@ -1251,7 +1326,7 @@ func file_internal_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_catalog_records_proto_goTypes = []any{
 	(Action)(0),       // 0: lockvault.catalog.Action
 	(*Wrap)(nil),      // 1: lockvault.catalog.Wrap
@@ -1260,41 +1335,43 @@ var file_internal_catalog_records_proto_goTypes = []any{
 	(*Upload)(nil),    // 4: lockvault.catalog.Upload
 	(*Replaces)(nil),  // 5: lockvault.catalog.Replaces
 	(*Backup)(nil),    // 6: lockvault.catalog.Backup
-	(*Tombstone)(nil), // 7: lockvault.catalog.Tombstone
-	(*Erasure)(nil),   // 8: lockvault.catalog.Erasure
-	(*Intent)(nil),    // 9: lockvault.catalog.Intent
-	(*Refusal)(nil),   // 10: lockvault.catalog.Refusal
-	(*Verdict)(nil),   // 11: lockvault.catalog.Verdict
-	(*api.Span)(nil),  // 12: lockvault.api.Span
-	(*api.Hold)(nil),  // 13: lockvault.api.Hold
+	(*Charge)(nil),    // 7: lockvault.catalog.Charge
+	(*Tombstone)(nil), // 8: lockvault.catalog.Tombstone
+	(*Erasure)(nil),   // 9: lockvault.catalog.Erasure
+	(*Intent)(nil),    // 10: lockvault.catalog.Intent
+	(*Refusal)(nil),   // 11: lockvault.catalog.Refusal
+	(*Verdict)(nil),   // 12: lockvault.catalog.Verdict
+	(*api.Span)(nil),  // 13: lockvault.api.Span
+	(*api.Hold)(nil),  // 14: lockvault.api.Hold
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	2,  // 0: lockvault.catalog.Period.start:type_name -> lockvault.catalog.Moment
 	1,  // 1: lockvault.catalog.Upload.parent_wraps:type_name -> lockvault.catalog.Wrap
-	12, // 2: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
-	12, // 3: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
+	13, // 2: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
+	13, // 3: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
 	2,  // 4: lockvault.catalog.Upload.heard:type_name -> lockvault.catalog.Moment
 	5,  // 5: lockvault.catalog.Upload.replaces:type_name -> lockvault.catalog.Replaces
 	1,  // 6: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
 	3,  // 7: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
 	3,  // 8: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
-	13, // 9: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
+	14, // 9: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
 	5,  // 10: lockvault.catalog.Backup.replaces:type_name -> lockvault.catalog.Replaces
-	10, // 11: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
-	7,  // 12: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
-	2,  // 13: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
-	1,  // 14: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
-	8,  // 15: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
-	0,  // 16: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
-	3,  // 17: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
-	13, // 18: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
-	3,  // 19: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
-	10, // 20: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 11: lockvault.catalog.Backup.charge:type_name -> lockvault.catalog.Charge
+	11, // 12: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
+	8,  // 13: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
+	2,  // 14: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
+	1,  // 15: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
+	9,  // 16: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
+	0,  // 17: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
+	3,  // 18: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
+	14, // 19: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
+	3,  // 20: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
+	11, // 21: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }
@@ -1308,7 +1385,7 @@ func file_internal_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_records_proto_rawDesc), len(file_internal_catalog_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,6 +87,9 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
+	if err := g.Quotas.Admit(u.Upload, len(request.Sealed)); err != nil {
+		return nil, err
+	}
 	chunks, err := g.verifyAll(request)
 	if err != nil {
 		return nil, err

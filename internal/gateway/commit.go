@@ -89,6 +89,10 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err := g.claimAll(ctx, u, unheld, joined.Epochs); err != nil {
 		return commit, err
 	}
+	charge, err := g.Quotas.Charge(ctx, u.Upload, summary.Refs, rights.parent)
+	if err != nil {
+		return commit, err
+	}
 	wraps, err := key.writing.Wait(ctx)
 	if err != nil {
 		return commit, err
@@ -98,7 +102,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	return twin.Commit{
 		Refs: summary.Refs, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key.key, u.id, plain),
-		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty,
+		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge,
 	}, err
 }
 
@@ -120,6 +124,9 @@ func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot
 		return root, nil
 	}
 	if root.plain, err = g.openSent(nil, &root.Key, request.SealedRoot); err != nil {
+		return root, err
+	}
+	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {
 		return root, err
 	}
 	root.flush, err = g.Packs.Append([]pack.Chunk{{Sealed: request.SealedRoot}}, u.class())

@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/index"
 	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/quota"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
@@ -42,6 +43,7 @@ type Config struct {
 	Packs  *packs.Service
 	Claims *claim.Service
 	Index  *index.Service
+	Quotas *quota.Service
 
 	DedupSecret [32]byte
 	GrantSecret [32]byte

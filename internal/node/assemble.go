@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/packs"
+	"github.com/lockvault/lockvault/internal/quota"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/settings"
 	"github.com/lockvault/lockvault/internal/site"
@@ -162,9 +163,15 @@ func (n *node) openGateway() error {
 	if err != nil {
 		return err
 	}
+	quotas, err := quota.New(quota.Config{
+		Peers: n.peers, Server: n.server, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
+	})
+	if err != nil {
+		return err
+	}
 	door, err := gateway.New(gateway.Config{
 		Peers: n.peers, Server: n.server, Log: n.cell, Logger: n.logger,
-		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Index: n.index,
+		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning),
 	})
 	if err != nil {

@@ -591,6 +591,95 @@ func (x *DescribeRequest) GetPack() []byte {
 	return nil
 }
 
+type SizeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded refset.
+	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SizeRequest) Reset() {
+	*x = SizeRequest{}
+	mi := &file_internal_packs_packs_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SizeRequest) ProtoMessage() {}
+
+func (x *SizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packs_packs_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SizeRequest.ProtoReflect.Descriptor instead.
+func (*SizeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SizeRequest) GetRefs() []byte {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+type SizeReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SizeReply) Reset() {
+	*x = SizeReply{}
+	mi := &file_internal_packs_packs_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SizeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SizeReply) ProtoMessage() {}
+
+func (x *SizeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packs_packs_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SizeReply.ProtoReflect.Descriptor instead.
+func (*SizeReply) Descriptor() ([]byte, []int) {
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SizeReply) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_internal_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_packs_packs_proto_rawDesc = "" +
@@ -628,7 +717,11 @@ const file_internal_packs_packs_proto_rawDesc = "" +
 	"\aaudited\x18\x03 \x01(\bR\aaudited\x12/\n" +
 	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\"%\n" +
 	"\x0fDescribeRequest\x12\x12\n" +
-	"\x04pack\x18\x01 \x01(\fR\x04packB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
+	"\x04pack\x18\x01 \x01(\fR\x04pack\"!\n" +
+	"\vSizeRequest\x12\x12\n" +
+	"\x04refs\x18\x01 \x01(\fR\x04refs\"!\n" +
+	"\tSizeReply\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytesB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
 
 var (
 	file_internal_packs_packs_proto_rawDescOnce sync.Once
@@ -642,7 +735,7 @@ func file_internal_packs_packs_proto_rawDescGZIP() []byte {
 	return file_internal_packs_packs_proto_rawDescData
 }
 
-var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_packs_packs_proto_goTypes = []any{
 	(*StoreRequest)(nil),    // 0: lockvault.packs.StoreRequest
 	(*StoreReply)(nil),      // 1: lockvault.packs.StoreReply
@@ -655,6 +748,8 @@ var file_internal_packs_packs_proto_goTypes = []any{
 	(*HealthRequest)(nil),   // 8: lockvault.packs.HealthRequest
 	(*HealthReply)(nil),     // 9: lockvault.packs.HealthReply
 	(*DescribeRequest)(nil), // 10: lockvault.packs.DescribeRequest
+	(*SizeRequest)(nil),     // 11: lockvault.packs.SizeRequest
+	(*SizeReply)(nil),       // 12: lockvault.packs.SizeReply
 }
 var file_internal_packs_packs_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -675,7 +770,7 @@ func file_internal_packs_packs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_packs_packs_proto_rawDesc), len(file_internal_packs_packs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,6 +88,7 @@ func New(config Config) (*Service, error) {
 	storeMethod.Handle(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
 	verifyMethod.Handle(config.Server, s.serveVerify)
+	sizeMethod.Handle(config.Server, s.serveSize)
 	compactMethod.Handle(config.Server, s.serveCompact)
 	healthMethod.Handle(config.Server, s.serveHealth)
 	describeMethod.Handle(config.Server, s.serveDescribe)

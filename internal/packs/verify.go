@@ -34,10 +34,30 @@ var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("packs.verify", va
 // Verify returns the refs that this site cannot give back. It reads the packs' tables, and with
 // readData every piece of the refs on all six shards; nodes repair the damage that this finds.
 func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (refset.Set, error) {
-	byCell, lost := map[vault.CellID]refset.Set{}, refset.Set{}
+	var mu sync.Mutex
+	lost := refset.Set{}
+	strays, err := s.inParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
+		reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), &VerifyRequest{Refs: part, ReadData: readData})
+		if err != nil {
+			return vault.Errorf(vault.Unavailable, "checking cell %d: %v", cell, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		return lost.MergeEncoded(reply.Lost)
+	})
+	if err != nil {
+		return nil, err
+	}
+	lost.Merge(strays)
+	return lost, nil
+}
+
+// inParts gives ask each cell's refs in encoded parts, several at once. It returns the refs of cells that do not exist.
+func (s *Service) inParts(ctx context.Context, refs refset.Set, ask func(context.Context, vault.CellID, []byte) error) (refset.Set, error) {
+	byCell, strays := map[vault.CellID]refset.Set{}, refset.Set{}
 	for id, slots := range refs {
 		if int(id.Cell()) >= len(s.config.Peers.Map().Cells) {
-			lost[id] = slices.Clone(slots)
+			strays[id] = slices.Clone(slots)
 			continue
 		}
 		if byCell[id.Cell()] == nil {
@@ -45,26 +65,14 @@ func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (r
 		}
 		byCell[id.Cell()][id] = slots
 	}
-	var mu sync.Mutex
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(verifyParts)
 	for cell, set := range byCell {
 		for _, part := range set.EncodeParts(verifyPartBytes) {
-			all.Go(func() error {
-				reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), &VerifyRequest{Refs: part, ReadData: readData})
-				if err != nil {
-					return vault.Errorf(vault.Unavailable, "checking cell %d: %v", cell, err)
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				return lost.MergeEncoded(reply.Lost)
-			})
+			all.Go(func() error { return ask(ctx, cell, part) })
 		}
 	}
-	if err := all.Wait(); err != nil {
-		return nil, err
-	}
-	return lost, nil
+	return strays, all.Wait()
 }
 
 func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *VerifyRequest) (*VerifyReply, error) {

@@ -37,6 +37,7 @@ type Map struct {
 	Nodes         []*Node      `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Settings      *Settings    `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	Policies      *policy.Set  `protobuf:"bytes,13,opt,name=policies,proto3" json:"policies,omitempty"`
+	Quotas        []*Quota     `protobuf:"bytes,12,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Credentials   *Credentials `protobuf:"bytes,14,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -117,6 +118,13 @@ func (x *Map) GetSettings() *Settings {
 func (x *Map) GetPolicies() *policy.Set {
 	if x != nil {
 		return x.Policies
+	}
+	return nil
+}
+
+func (x *Map) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
 	}
 	return nil
 }
@@ -538,11 +546,64 @@ func (x *Revocation) GetUntil() int64 {
 	return 0
 }
 
+// Quota limits each source that a pattern stands for: a name, or the start of several followed by *.
+type Quota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sources       string                 `protobuf:"bytes,1,opt,name=sources,proto3" json:"sources,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_internal_site_map_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_site_map_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_internal_site_map_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Quota) GetSources() string {
+	if x != nil {
+		return x.Sources
+	}
+	return ""
+}
+
+func (x *Quota) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_internal_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_site_map_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/site/map.proto\x12\x0elockvault.site\x1a\x1cinternal/policy/policy.proto\"\xee\x02\n" +
+	"\x17internal/site/map.proto\x12\x0elockvault.site\x1a\x1cinternal/policy/policy.proto\"\x9d\x03\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -551,7 +612,8 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\x05cells\x18\x04 \x03(\v2\x14.lockvault.site.CellR\x05cells\x12*\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x14.lockvault.site.NodeR\x05nodes\x124\n" +
 	"\bsettings\x18\x06 \x01(\v2\x18.lockvault.site.SettingsR\bsettings\x121\n" +
-	"\bpolicies\x18\r \x01(\v2\x15.lockvault.policy.SetR\bpolicies\x12=\n" +
+	"\bpolicies\x18\r \x01(\v2\x15.lockvault.policy.SetR\bpolicies\x12-\n" +
+	"\x06quotas\x18\f \x03(\v2\x15.lockvault.site.QuotaR\x06quotas\x12=\n" +
 	"\vcredentials\x18\x0e \x01(\v2\x1b.lockvault.site.CredentialsR\vcredentials\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -582,7 +644,10 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05untilB.Z,github.com/lockvault/lockvault/internal/siteb\x06proto3"
+	"\x05until\x18\x02 \x01(\x03R\x05until\"7\n" +
+	"\x05Quota\x12\x18\n" +
+	"\asources\x18\x01 \x01(\tR\asources\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytesB.Z,github.com/lockvault/lockvault/internal/siteb\x06proto3"
 
 var (
 	file_internal_site_map_proto_rawDescOnce sync.Once
@@ -596,7 +661,7 @@ func file_internal_site_map_proto_rawDescGZIP() []byte {
 	return file_internal_site_map_proto_rawDescData
 }
 
-var file_internal_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_site_map_proto_goTypes = []any{
 	(*Map)(nil),         // 0: lockvault.site.Map
 	(*SiteInfo)(nil),    // 1: lockvault.site.SiteInfo
@@ -605,21 +670,23 @@ var file_internal_site_map_proto_goTypes = []any{
 	(*Settings)(nil),    // 4: lockvault.site.Settings
 	(*Credentials)(nil), // 5: lockvault.site.Credentials
 	(*Revocation)(nil),  // 6: lockvault.site.Revocation
-	(*policy.Set)(nil),  // 7: lockvault.policy.Set
+	(*Quota)(nil),       // 7: lockvault.site.Quota
+	(*policy.Set)(nil),  // 8: lockvault.policy.Set
 }
 var file_internal_site_map_proto_depIdxs = []int32{
 	1, // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
 	2, // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
 	3, // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
 	4, // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
-	7, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
-	5, // 5: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
-	6, // 6: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
+	7, // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
+	5, // 6: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
+	6, // 7: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_site_map_proto_init() }
@@ -633,7 +700,7 @@ func file_internal_site_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_site_map_proto_rawDesc), len(file_internal_site_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

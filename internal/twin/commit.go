@@ -19,6 +19,7 @@ type Commit struct {
 	SealedManifest         []byte
 	LogicalBytes, Files    uint64
 	Incomplete, AllowEmpty bool
+	Charge                 *catalog.Charge
 }
 
 // Commit turns an upload into a backup at both sites. It fails as Busy if u.Checkpoints is stale.
@@ -35,7 +36,7 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{
 		Backup: &catalog.Backup{
 			Created: date, LogicalBytes: c.LogicalBytes, Files: c.Files, Incomplete: c.Incomplete,
-			SealedManifest: c.SealedManifest, Wraps: c.Wraps[:],
+			SealedManifest: c.SealedManifest, Wraps: c.Wraps[:], Charge: c.Charge,
 			Keep: catalog.NewPeriod(date, u.Keep), Lock: catalog.NewPeriod(date, u.Lock),
 		},
 		Refs: refs, Checkpoints: u.Checkpoints, AllowEmpty: c.AllowEmpty,

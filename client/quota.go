@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+)
+
+// Quota limits each of the sources that a pattern stands for.
+type Quota struct {
+	// Sources is a name, or the start of several followed by *.
+	Sources string `json:"sources"`
+	Bytes   uint64 `json:"bytes"`
+}
+
+// Usage is what a source is charged for.
+type Usage struct {
+	// Quota is 0 for none.
+	Quota   uint64 `json:"quota"`
+	Bytes   uint64 `json:"bytes"`
+	Backups uint64 `json:"backups"`
+}
+
+// SetQuota sets a quota, or with 0 bytes removes it. It removes no backup.
+func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
+	_, err := api.SetQuota.Call(ctx, c.cluster.Anywhere(0), &api.QuotaChange{Sources: quota.Sources, Bytes: quota.Bytes})
+	return err
+}
+
+// Quotas returns all quotas.
+func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
+	m, err := c.cluster.RefreshFrom(ctx, c.cluster.Anywhere(0).Prefer(0))
+	if err != nil {
+		return nil, err
+	}
+	all := []Quota{}
+	for _, q := range m.Quotas {
+		all = append(all, Quota{q.Sources, q.Bytes})
+	}
+	return all, nil
+}
+
+// Usage returns what a source is charged for, and its quota.
+func (c *Client) Usage(ctx context.Context, source string) (*Usage, error) {
+	m, err := c.cluster.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	used, err := api.GetUsage.Call(ctx, c.cluster.Anywhere(m.CellFor(source)).Harmless(), &api.UsageRequest{Source: source})
+	if err != nil {
+		return nil, err
+	}
+	return &Usage{Quota: used.Limit, Bytes: used.Bytes, Backups: used.Backups}, nil
+}

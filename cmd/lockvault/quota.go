@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func (a *app) quotaCommand() *cobra.Command {
+	command := &cobra.Command{Use: "quota", Short: "Limit how much each source may store"}
+	add := func(use, short, example string, args int, run func(context.Context, *client.Client, []string) error) {
+		command.AddCommand(&cobra.Command{
+			Use: use, Short: short, Example: "  lockvault quota " + example, Args: cobra.ExactArgs(args),
+			RunE: func(command *cobra.Command, args []string) error {
+				c, err := a.connect()
+				if err != nil {
+					return err
+				}
+				return run(command.Context(), c, args)
+			},
+		})
+	}
+	add("set PATTERN SIZE", "Give each source that matches a quota of its own", "set 'laptop-*' 2TiB", 2, a.setQuota)
+	add("remove PATTERN", "Remove a quota", "remove 'laptop-*'", 1, a.removeQuota)
+	add("list", "List the quotas", "list", 0, a.listQuotas)
+	add("show SOURCE", "Show how much of its quota a source uses", "show laptop-0042", 1, a.showUsage)
+	return command
+}
+
+func (a *app) setQuota(ctx context.Context, c *client.Client, args []string) error {
+	var size units.Size
+	if err := size.Set(args[1]); err != nil || size == 0 {
+		return vault.Errorf(vault.Invalid, "%q is not a size above zero, such as 500GiB", args[1])
+	}
+	if err := c.SetQuota(ctx, client.Quota{Sources: args[0], Bytes: uint64(size)}); err != nil {
+		return err
+	}
+	return a.listQuotas(ctx, c, nil)
+}
+
+func (a *app) removeQuota(ctx context.Context, c *client.Client, args []string) error {
+	quotas, err := c.Quotas(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(quotas, func(q client.Quota) bool { return q.Sources == args[0] }) {
+		return vault.Errorf(vault.NotFound, "no quota has the pattern %q", args[0])
+	}
+	if err := c.SetQuota(ctx, client.Quota{Sources: args[0]}); err != nil {
+		return err
+	}
+	return a.listQuotas(ctx, c, nil)
+}
+
+func (a *app) listQuotas(ctx context.Context, c *client.Client, _ []string) error {
+	quotas, err := c.Quotas(ctx)
+	if err != nil {
+		return err
+	}
+	return a.print(quotas, func(w io.Writer) {
+		if len(quotas) == 0 {
+			show.Printf(w, "No quotas.\n")
+			return
+		}
+		var rows [][]string
+		for _, q := range quotas {
+			rows = append(rows, []string{q.Sources, show.Bytes(q.Bytes)})
+		}
+		show.Table(w, []string{"SOURCES", "QUOTA FOR EACH"}, rows)
+	})
+}
+
+func (a *app) showUsage(ctx context.Context, c *client.Client, args []string) error {
+	used, err := c.Usage(ctx, args[0])
+	if err != nil {
+		return err
+	}
+	return a.print(used, func(w io.Writer) {
+		quota := "no quota"
+		if used.Quota > 0 {
+			quota = "a quota of " + show.Bytes(used.Quota)
+		}
+		show.Printf(w, "%s is charged %s for %s, and has %s.\n", show.Name(args[0]), show.Bytes(used.Bytes), show.Count(used.Backups, "backup"), quota)
+	})
+}

@@ -1,0 +1,94 @@
+package quota
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// Chunks take space before any commit, and an upload need never commit. So each
+// gateway also counts what a source has sent through it.
+const (
+	// recountAfter is how long a count is trusted while it says that there is room.
+	recountAfter = time.Second
+	// Uploads that came to nothing may have sent wasteAllowed quotas in wasteFor, by when cleanup has caught up.
+	wasteAllowed = 4
+	wasteFor     = time.Hour
+)
+
+type sender struct {
+	mu      sync.Mutex
+	uploads map[vault.BackupID]*sent
+	counted time.Time
+	// As of counted, and since then for open.
+	stored, open, wasted uint64
+}
+
+type sent struct {
+	bytes uint64
+	last  time.Time
+}
+
+// Admit fails as Full if an upload may not store this many more bytes.
+func (s *Service) Admit(u *catalog.Upload, bytes int) error {
+	limit := s.limitOf(u)
+	if limit == 0 {
+		return nil
+	}
+	if err := s.checkCell(u); err != nil {
+		return err
+	}
+	from, known := s.senders.Get(u.Source)
+	if !known {
+		from = &sender{uploads: map[vault.BackupID]*sent{}}
+		if rival, lost, _ := s.senders.PeekOrAdd(u.Source, from); lost {
+			from = rival
+		}
+	}
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	fits := func() bool { return from.stored+from.open+uint64(bytes) <= limit }
+	if time.Since(from.counted) > recountAfter || !fits() {
+		s.recount(u.Source, from)
+	}
+	switch {
+	case !fits():
+		return overQuota(u.Source, limit, from.stored)
+	case from.wasted/wasteAllowed >= limit:
+		return vault.Errorf(vault.Full, "source %q has lately sent %d times its quota in backups that failed: try again in an hour", u.Source, wasteAllowed)
+	}
+	if from.uploads[u.ID()] == nil {
+		from.uploads[u.ID()] = new(sent)
+	}
+	*from.uploads[u.ID()] = sent{from.uploads[u.ID()].bytes + uint64(bytes), time.Now()}
+	from.open += uint64(bytes)
+	return nil
+}
+
+func (s *Service) recount(source string, from *sender) {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	from.counted, from.stored, from.open, from.wasted = time.Now(), usage(state, source).Bytes, 0, 0
+	for id, upload := range from.uploads {
+		switch {
+		case catalog.GetUpload(state, id) != nil:
+			from.open += upload.bytes
+			continue
+		case time.Since(upload.last) > wasteFor:
+			delete(from.uploads, id)
+			continue
+		}
+		// What a backup sent beyond its own chunks is waste too.
+		kept := uint64(0)
+		if b := catalog.GetBackup(state, id); b != nil {
+			kept = 2*b.Charge.GetWhole() + recordBytes // a batch may have been sent twice
+		}
+		if upload.bytes <= kept {
+			delete(from.uploads, id)
+			continue
+		}
+		from.wasted += upload.bytes - kept
+	}
+}
