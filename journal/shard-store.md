@@ -1,0 +1,89 @@
+# The shard store on a node
+
+All figures come from one ext4 disk on a machine shared with other heavy work, so processor time is
+more telling than wall time.
+
+## Writing
+
+A night writes shards of a few KiB by the tens of thousands, so they are appended to segment files and
+synced in groups. Small and large shards have separate files, so that a small one never waits for a
+large one's sync.
+
+48 writers of 1 MiB pieces, syncing every 2 MiB, 1.6 GB in all; two runs:
+
+| | MB/s | Processor seconds |
+| --- | --- | --- |
+| Buffered | 3,758 and 4,596 | 0.78, 0.72 |
+| Buffered, preallocated | 5,630 and 5,580 | 0.62, 0.60 |
+| Buffered, with early writeback | 4,433 and 4,481 | 0.96, 0.91 |
+| `O_DIRECT` | 2,729 and 2,071 | 0.43, 0.48 |
+| `O_DIRECT`, preallocated | 2,551 and 2,612 | 0.38, 0.41 |
+
+We guessed that `O_DIRECT` would win. It halves the rate here, and the first read then misses the
+page cache.
+
+16 writers of 20 KB, syncing each write:
+
+| | Time for a write | Processor time for a write |
+| --- | --- | --- |
+| Growing file | 1.4 ms | 173 µs |
+| Preallocated | 1.2 to 1.3 ms | 139 to 152 µs |
+| Zeroed beforehand | 0.6 to 0.8 ms | 106 to 125 µs |
+
+Zeroing writes every byte twice to save under a millisecond of a 200 ms budget. The count of syncs
+matters more, so a busy node syncs small shards at most every 10 ms.
+
+## Taking dead bytes off the disk
+
+Pieces of dead chunks are scattered, so changing files in place looked far cheaper than copying what
+lives. It is not. 2 GiB in 128 files, 64 at once, each synced:
+
+| | Seconds | Processor seconds |
+| --- | --- | --- |
+| Copy every file and remove the old one | 0.88 and 0.74 | 1.45, 1.47 |
+| Zero 500 bytes in each 128 KiB (0.4%) | 0.73 | 2.84 |
+| Zero 500 bytes in each 32 KiB (1.5%) | 3.86 | 8.89 |
+| Zero 5,000 bytes in each 40 KiB (12%) | 2.32 | 9.33 |
+| Punch out 5,000 bytes in each 40 KiB | 3.72 | 11.73 |
+| Only remove the files | 0.17 | 0.27 |
+
+One node after five nights had a hole for each 28 KB. Copying wins there fivefold, frees the space,
+and needs no rule for a torn write. So segments are only ever rewritten. The limit that remains: a
+`gc --wait` that finds dead chunks in every segment writes all that lives again, three times its size
+over both sites.
+
+## Orphans
+
+A shard that is written but never logged must go, but only once its writer can no longer log it. Each
+shard records the log index at which it was begun. A node that finds one without a place raises the
+log's fence past it, and the log then refuses that writer, which starts again.
+
+## Bugs that tests found
+
+- A node that restarted every ten minutes never compacted: the deadline was checked only after the
+  first wait.
+- A pack stayed lost after its lost chunk was reclaimed, because no shard was missing to prompt a look.
+- After repairs, `gc --wait` left one segment behind on a real cluster. The likely cause is a repair's
+  copy that had no place and was too young to fence. A thorough compaction now waits for such shards,
+  three seconds at most, and the test passes.
+- Files removed or cut short under a running node went unseen until a read or the weekly scrub. Health
+  reports now compare file sizes. This one was found by reading the code.
+
+## The nightly window
+
+At a fifth of the night's size, on a machine with a load of about 200, one run each (e24ad85 against
+the same tree without it):
+
+| | Before | After |
+| --- | --- | --- |
+| Shards on one node after five nights | 16,578 | 8,221 |
+| All nodes' processor seconds in night 5 | 44.8 | 39.9 |
+| Of those, writing and syncing shards | 1.23 | 0.91 |
+| Of those, rewriting segments | 1.49 | under 0.2 |
+
+- A shared pack used to stay open 2 ms for each flush under way, which left under two backups in a
+  pack. It now stays open up to 25 ms, and leaves at once when nothing else is being flushed.
+- One dead chunk in fifty still puts a hole in nearly every segment, so a `gc --wait` during the
+  window rewrote the whole store. Compaction now rests eight times as long as it works while the node
+  serves backups or restores. That work is put off, not saved: chunks are reclaimed inside the window,
+  and most of their bytes leave the disks just after it.
