@@ -14,9 +14,6 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// maxUnsentBytes keeps a slow link from holding a second copy of all that waits for it.
-const maxUnsentBytes = 16 << 20
-
 // Options adjust a Client. The zero value is right for most.
 type Options struct {
 	// Site names the only site to talk to. If it is empty, the client picks one and fails over.
@@ -53,7 +50,7 @@ func New(cfg *Config, options Options) (*Client, error) {
 		c.cache = cache.ForUser()
 	}
 	tls := pki.KeepTickets(cfg.ClientTLS(), cfg.Credential, c.cache)
-	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: tls, Identify: pki.Identify, MaxUnsentBytes: maxUnsentBytes})
+	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: tls, Identify: pki.Identify})
 	var err error
 	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package backup
 import (
 	"math/bits"
 	"sync"
-	"weak"
 )
 
 // Buffers come in four sizes for each doubling, from 4 KiB to 32 MiB.
@@ -13,20 +12,36 @@ const (
 	sizesPerBit     = 4
 )
 
-// largeBuffer is the size from which a sync.Pool wastes too much: it keeps a spare
-// for each core that no other core can take.
+// From this size on, a pipeline keeps its buffers itself. A sync.Pool would keep a
+// spare for each core, which no other core can take.
 const largeBuffer = 512 << 10
 
-// shelves are shared by all backups of a process, which may make thousands at once.
-var shelves [(mostBufferBits - leastBufferBits + 1) * sizesPerBit]struct {
-	small sync.Pool
-	mu    sync.Mutex
-	large []weak.Pointer[buffer] // so that the collector takes the unused ones
-}
+// buffers are shared by all backups of a process, which may make thousands at once.
+var buffers [(mostBufferBits - leastBufferBits + 1) * sizesPerBit]sync.Pool
 
 type buffer struct {
 	bytes []byte
 	class int
+	home  shelf // if it is not from the pools
+}
+
+// shelf holds unused buffers of one size.
+type shelf chan *buffer
+
+func (s shelf) get(size int) *buffer {
+	select {
+	case b := <-s:
+		return b
+	default:
+		return &buffer{bytes: make([]byte, size), home: s}
+	}
+}
+
+// clear lets go of the buffers. Only get's caller may call it.
+func (s shelf) clear() {
+	for len(s) > 0 {
+		<-s
+	}
 }
 
 // bufferClass returns the smallest class that holds size, and its size.
@@ -38,30 +53,21 @@ func bufferClass(size int) (class, rounded int) {
 	return (top-leastBufferBits)*sizesPerBit + steps - sizesPerBit, steps * step
 }
 
-func getBuffer(size int) (b *buffer) {
+func getBuffer(size int) *buffer {
 	class, rounded := bufferClass(size)
-	if shelf := &shelves[class]; rounded < largeBuffer {
-		b, _ = shelf.small.Get().(*buffer)
-	} else {
-		shelf.mu.Lock()
-		for last := len(shelf.large) - 1; b == nil && last >= 0; last-- {
-			b, shelf.large = shelf.large[last].Value(), shelf.large[:last]
-		}
-		shelf.mu.Unlock()
+	if b, ok := buffers[class].Get().(*buffer); ok {
+		return b
 	}
-	if b == nil {
-		b = &buffer{make([]byte, rounded), class}
-	}
-	return b
+	return &buffer{bytes: make([]byte, rounded), class: class}
 }
 
 func (b *buffer) free() {
-	shelf := &shelves[b.class]
-	if len(b.bytes) < largeBuffer {
-		shelf.small.Put(b)
+	if b.home == nil {
+		buffers[b.class].Put(b)
 		return
 	}
-	shelf.mu.Lock()
-	defer shelf.mu.Unlock()
-	shelf.large = append(shelf.large, weak.Make(b))
+	select {
+	case b.home <- b:
+	default:
+	}
 }

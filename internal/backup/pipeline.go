@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lockvault/lockvault/internal/chunk"
 	"github.com/lockvault/lockvault/internal/source"
 	"github.com/lockvault/lockvault/internal/tree"
 )
@@ -13,14 +12,14 @@ import (
 const (
 	// bufferBudget bounds the bytes between reading and being durable. With the
 	// time of a Put, it sets the top speed.
-	bufferBudget = 104 << 20
+	bufferBudget = 108 << 20
 	// A file that is read again has a budget of its own, as the first may be used up.
 	rereadBudget = 32 << 20
 	// maxBatches bounds those between the walk and the tree.
 	maxBatches = 64
 
 	// Limits of one batch. They keep it within one Put.
-	maxBlockBytes  = 4 << 20
+	maxBlockBytes  = 3 << 20
 	minBlockBytes  = 64 << 10
 	maxBlockChunks = 1024 // of average size
 	maxSteps       = 1024
@@ -31,9 +30,6 @@ const (
 // blockSize is how many bytes of files go in one batch.
 func blockSize(average int, bytesPerSecond int64) int {
 	size := min(maxBlockBytes, average*maxBlockChunks)
-	if average == chunk.MaxAverage {
-		size -= average // the largest chunk may be carried over from the last batch, on top
-	}
 	if bytesPerSecond > 0 {
 		size = int(min(int64(size), max(bytesPerSecond/4, minBlockBytes)))
 	}
@@ -53,6 +49,7 @@ type pipeline struct {
 
 	// These are made when there is more than one batch.
 	budget   *semaphore.Weighted
+	shelf    shelf
 	queue    chan *batch
 	recorded chan struct{}
 
@@ -89,15 +86,31 @@ func (p *pipeline) equip(plainBytes, reads int) {
 	if p.carry != nil {
 		carried = p.cutter.Max()
 	}
-	b.maxPieces = (carried+plainBytes)/p.cutter.Min() + reads
-	b.start = sealingRoom(min(p.cutter.Max(), carried+plainBytes), b.maxPieces) + carried
+	b.maxPieces, b.start = p.layout(carried, plainBytes, reads)
 	_, size := bufferClass(b.start + plainBytes)
-	if p.budget != nil {
-		// Every holder gives its share back soon, also after a failure.
-		b.budget, b.share = p.budget, int64(size)
-		_ = p.budget.Acquire(context.WithoutCancel(p.ctx), b.share)
+	if p.budget == nil {
+		b.buffer = getBuffer(size)
+		return
 	}
-	b.buffer = getBuffer(size)
+	large := size >= largeBuffer
+	if large {
+		// With one size for all, the same buffers go round and none is garbage.
+		_, start := p.layout(p.cutter.Max(), p.blockBytes, maxReads)
+		size = start + p.blockBytes
+	}
+	// Every holder gives its share back soon, also after a failure.
+	b.budget, b.share = p.budget, int64(size)
+	if _ = p.budget.Acquire(context.WithoutCancel(p.ctx), b.share); large {
+		b.buffer = p.shelf.get(size)
+	} else {
+		b.buffer = getBuffer(size)
+	}
+}
+
+// layout returns the most pieces that a batch may have, and where its files' bytes start.
+func (p *pipeline) layout(carried, plainBytes, reads int) (maxPieces, start int) {
+	maxPieces = (carried+plainBytes)/p.cutter.Min() + reads
+	return maxPieces, sealingRoom(min(p.cutter.Max(), carried+plainBytes), maxPieces) + carried
 }
 
 // yield gives up this much of the budget for good, if it is more than was given
@@ -107,6 +120,7 @@ func (p *pipeline) yield(bytes int64) {
 		p.start()
 		if p.budget.Acquire(p.ctx, bytes-p.yielded) == nil {
 			p.yielded = bytes
+			p.shelf.clear()
 		}
 	}
 }
@@ -129,6 +143,7 @@ func (p *pipeline) start() {
 		return
 	}
 	p.budget, p.queue, p.recorded = semaphore.NewWeighted(p.budgetBytes), make(chan *batch, maxBatches), make(chan struct{})
+	p.shelf = make(shelf, maxBatches)
 	go func() {
 		defer close(p.recorded)
 		for b := range p.queue {

@@ -61,11 +61,11 @@ type parcel struct {
 	share  int64
 }
 
-// shrink returns the sealed bytes in a buffer that fits them, to make room for
-// other parcels while these become durable.
+// shrink moves a few sealed chunks out of a large buffer, which others can then
+// use while these become durable.
 func (p *parcel) shrink(sealed []byte) []byte {
 	_, size := bufferClass(len(sealed))
-	if p.budget == nil || int64(size) > p.share*3/4 {
+	if p.buffer.home == nil || size >= largeBuffer {
 		return sealed
 	}
 	fitting := getBuffer(size)
@@ -77,8 +77,8 @@ func (p *parcel) shrink(sealed []byte) []byte {
 }
 
 // finish gives the buffer back, and lets those go on who wait for refs.
-func (p *parcel) finish() {
-	if p.buffer != nil {
+func (p *parcel) finish(ctx context.Context) {
+	if p.buffer != nil && ctx.Err() == nil { // a Put that was given up may still read it
 		p.buffer.free()
 	}
 	if p.buffer = nil; p.budget != nil {
@@ -117,7 +117,7 @@ func (s *sender) count(plain, sealed int) {
 
 // send gets a ref for each piece that has none, or fails the run.
 func (s *sender) send(p *parcel) {
-	defer p.finish()
+	defer p.finish(s.run.ctx)
 	wanted, lane := s.adopt(p)
 	wanted, err := s.query(wanted, lane)
 	if err == nil && len(wanted) > 0 {

@@ -66,6 +66,7 @@ func parseHeader(raw *[headerBytes]byte) (header, error) {
 // frame is an encoded frame in a pooled buffer.
 type frame struct {
 	bytes []byte
+	lent  []byte // follows bytes, and is the caller's
 	gone  func() // if set, runs once the frame is written or dropped
 }
 
@@ -84,8 +85,10 @@ func allocate(size int) *frame {
 	return f
 }
 
+func (f *frame) size() int { return len(f.bytes) + len(f.lent) }
+
 func (f *frame) release() {
-	if f.gone != nil {
+	if f.lent = nil; f.gone != nil {
 		f.gone()
 		f.gone = nil
 	}
@@ -93,13 +96,14 @@ func (f *frame) release() {
 }
 
 func (f *frame) setCall(call uint32) { binary.BigEndian.PutUint32(f.bytes[4:], call) }
+func (f *frame) setSize(size int)    { binary.BigEndian.PutUint32(f.bytes[8:], uint32(size)) }
 
 // newFrame writes the header and the method's name, and leaves room for the body.
 func newFrame(h header, method string) *frame {
 	f := allocate(headerBytes + len(method) + h.size)
 	f.bytes[0], f.bytes[1], f.bytes[2], f.bytes[3] = protocolVersion, byte(h.typ), h.detail, 0
 	f.setCall(h.call)
-	binary.BigEndian.PutUint32(f.bytes[8:], uint32(h.size))
+	f.setSize(h.size)
 	copy(f.bytes[headerBytes:], method)
 	return f
 }
@@ -110,11 +114,18 @@ func messageFrame(typ frameType, call uint32, method string, message Message) (*
 		return nil, err
 	}
 	f := newFrame(header{typ, uint8(len(method)), call, size}, method)
-	if _, err := message.MarshalToSizedBufferVT(f.bytes[headerBytes+len(method):]); err != nil {
+	if err := marshal(message, f.bytes[headerBytes+len(method):]); err != nil {
 		f.release()
-		return nil, vault.Errorf(vault.Invalid, "encode a message: %w", err)
+		return nil, err
 	}
 	return f, nil
+}
+
+func marshal(message Message, into []byte) error {
+	if _, err := message.MarshalToSizedBufferVT(into); err != nil {
+		return vault.Errorf(vault.Invalid, "encode a message: %w", err)
+	}
+	return nil
 }
 
 func checkSize(method string, size int) error {

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -24,9 +22,6 @@ type PoolConfig struct {
 	Identify Identify
 	// Patience replaces DefaultPatience. It grows by itself for a remote that has been slow lately.
 	Patience time.Duration
-	// MaxUnsentBytes, if set, makes a large call wait before it is encoded while that
-	// many bytes of such calls are still to be written. It is at least MaxMessageBytes.
-	MaxUnsentBytes int64
 }
 
 // Pool holds connections to nodes. It dials them when needed and closes them when idle.
@@ -38,7 +33,6 @@ type Pool struct {
 	// bulkReplies holds the methods that have had a large reply.
 	bulkReplies atomic.Pointer[[]string]
 	leeway      leeway
-	unsent      *semaphore.Weighted // nil without MaxUnsentBytes
 
 	mu      sync.Mutex
 	remotes map[remoteKey]*Remote
@@ -55,32 +49,7 @@ func NewPool(config PoolConfig) *Pool {
 		config.Network = TCP{}
 	}
 	config.Patience = cmp.Or(config.Patience, DefaultPatience)
-	p := &Pool{config: config, started: time.Now(), remotes: map[remoteKey]*Remote{}}
-	if config.MaxUnsentBytes > 0 {
-		p.unsent = semaphore.NewWeighted(max(config.MaxUnsentBytes, MaxMessageBytes))
-	}
-	return p
-}
-
-// encode makes a call's frame, when there is room for it.
-func (p *Pool) encode(ctx context.Context, address, method string, request Message) (*frame, error) {
-	var size int64
-	if p.unsent != nil {
-		size = int64(min(request.SizeVT(), MaxMessageBytes))
-	}
-	if size < bulkBytes {
-		return messageFrame(frameCall, 0, method, request)
-	}
-	if p.unsent.Acquire(ctx, size) != nil {
-		return nil, gaveUp(vault.Unavailable, address, context.Cause(ctx))
-	}
-	f, err := messageFrame(frameCall, 0, method, request)
-	if err != nil {
-		p.unsent.Release(size)
-		return nil, err
-	}
-	f.gone = func() { p.unsent.Release(size) }
-	return f, nil
+	return &Pool{config: config, started: time.Now(), remotes: map[remoteKey]*Remote{}}
 }
 
 // At returns the way to the node at an address. A node of 0 accepts any node of the cluster.

@@ -75,12 +75,13 @@ func (r *Remote) send(ctx context.Context, method string, request Message) ([]by
 	if ctx.Err() != nil {
 		return nil, gaveUp(vault.Unavailable, r.address, context.Cause(ctx))
 	}
-	f, err := r.pool.encode(ctx, r.address, method, request)
+	f, settle, err := callFrame(method, request)
 	if err != nil {
 		return nil, err
 	}
+	defer settle(ctx)
 	bulk := slices.Contains(r.pool.bulkMethods(), method)
-	c, err := r.connection(len(f.bytes), bulk)
+	c, err := r.connection(f.size(), bulk)
 	if err != nil {
 		f.release()
 		return nil, unanswered{err}

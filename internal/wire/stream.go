@@ -73,8 +73,8 @@ func (s *stream) push(f *frame, mayWait bool) {
 		return
 	}
 	s.queue = append(s.queue, f)
-	s.queued += len(f.bytes)
-	idle, small := !s.writing, len(f.bytes) < bulkBytes
+	s.queued += f.size()
+	idle, small := !s.writing, f.size() < bulkBytes
 	s.writing = true
 	s.mu.Unlock()
 	if idle && (!mayWait || !small || s.writeQueue()) {
@@ -86,7 +86,7 @@ func (s *stream) push(f *frame, mayWait bool) {
 func (s *stream) withdraw(f *frame) {
 	at := slices.Index(s.queue, f)
 	s.queue = slices.Delete(s.queue, at, at+1)
-	s.queued -= len(f.bytes)
+	s.queued -= f.size()
 	f.release()
 }
 
@@ -127,9 +127,11 @@ func (s *stream) write(frames []*frame, size int) error {
 	s.socket.expectWrite(min(size, gatherBytes))
 	room := gatherBytes
 	for _, f := range frames {
-		for rest := f.bytes; len(rest) > 0; {
+		for rest, then := f.bytes, f.lent; len(rest) > 0; {
 			n, err := s.tls.Write(rest[:min(len(rest), room)])
-			rest, room = rest[n:], room-n
+			if rest, room = rest[n:], room-n; len(rest) == 0 {
+				rest, then = then, nil
+			}
 			if room == 0 && err == nil {
 				room, err = gatherBytes, s.socket.flush()
 			}
