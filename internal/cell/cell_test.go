@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -163,6 +164,79 @@ func TestFullDiskIsNeverAcknowledged(t *testing.T) {
 		full.Store(false)
 		c.crash(c.hosts...)
 		c.start(c.hosts...)
+	})
+}
+
+// slowLog delays each sync of a node's log.
+func slowLog(delay func(node uint32) time.Duration) func(*Config) {
+	return func(config *Config) {
+		node := config.Peers.Self().Id
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") && strings.Contains(op.Path, "/log/") {
+				time.Sleep(delay(node))
+			}
+			return nil
+		}))
+	}
+}
+
+func TestSlowDisksElectOnceAndKeepTheirLeader(t *testing.T) {
+	for _, sync := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond} {
+		var slow atomic.Int64
+		scenario(t, 8, slowLog(func(uint32) time.Duration { return time.Duration(slow.Load()) }), func(t *testing.T, c *cluster) {
+			slow.Store(int64(sync))
+			old := c.leader()
+			c.crash(old)
+			leader := c.leader()
+			_, elected := leader.cell().Leader()
+			c.write(10)
+			_, term := leader.cell().Leader()
+			require.Equal(t, elected, term)
+			slow.Store(0)
+		})
+	}
+}
+
+func TestLeaderWithAStuckDiskHandsOver(t *testing.T) {
+	var stuck atomic.Uint32
+	delay := func(node uint32) time.Duration {
+		if node == stuck.Load() {
+			return time.Minute
+		}
+		return 0
+	}
+	scenario(t, 8, slowLog(delay), func(t *testing.T, c *cluster) {
+		old := c.leader()
+		stuck.Store(old.node.Id)
+		require.NoError(t, c.try(without(c.hosts, old)[0].cell()))
+		time.Sleep(2 * time.Second)
+		require.NotEqual(t, old.node.Id, c.leader().node.Id)
+		stuck.Store(0)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestOverloadIsRefusedAsBusy(t *testing.T) {
+	scenario(t, 3, nil, func(t *testing.T, c *cluster) {
+		cutOff, command := c.hosts[2], make([]byte, rsm.MaxCommandBytes)
+		cutOff.side.Store(1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		kinds := make(chan vault.Kind)
+		const commands = 100
+		for range commands {
+			go func() {
+				_, err := cutOff.cell().Propose(ctx, rsm.Catalog, command)
+				kinds <- vault.KindOf(err)
+			}()
+		}
+		count := map[vault.Kind]int{}
+		for range commands {
+			count[<-kinds]++
+		}
+		require.Greater(t, count[vault.Busy], commands/2)
+		require.Equal(t, commands, count[vault.Busy]+count[vault.Unknown])
+		c.crash(cutOff)
 	})
 }
 

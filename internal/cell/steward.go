@@ -12,6 +12,8 @@ import (
 const (
 	// deadAfter is how long a member leaves heartbeats unanswered before it is replaced.
 	deadAfter = 1500 * time.Millisecond
+	// A leader's disk may take slowDiskFactor times as long as the majority's, and a second.
+	slowDiskFactor = 3
 	// maxLagEntries is how far behind a member may be and still count as current.
 	maxLagEntries = 2048
 )
@@ -19,6 +21,38 @@ const (
 // steward is a leader's work on the roster, during one term.
 type steward struct {
 	changeIndex uint64 // of the last change that it proposed
+
+	// An entry that its own disk lacks, for how many ticks, and how many its commit took.
+	unwritten                   uint64
+	unwrittenTicks, commitTicks int
+}
+
+// watchDisk hands the leadership on if this node's disk is far behind the majority's.
+// The log would go on, but a leader that cannot apply it does none of a leader's jobs.
+func (r *replica) watchDisk() {
+	if r.unwrittenTicks++; r.unwritten <= r.disk.lastIndex() {
+		r.unwritten, r.unwrittenTicks, r.commitTicks = r.lastIndex, 0, 0
+	}
+	if r.commit < r.unwritten {
+		r.commitTicks++
+	}
+	if r.unwrittenTicks > giveUpTicks+slowDiskFactor*r.commitTicks {
+		r.abdicate()
+	}
+}
+
+// abdicate passes the leadership to the voter with the longest log.
+func (r *replica) abdicate() {
+	var heir, longest uint64
+	for id, p := range r.progress() {
+		if id != r.id && !p.IsLearner && p.Match > longest && r.healthOf(id, p) == current && r.member(nodeOf(id)) != nil {
+			heir, longest = id, p.Match
+		}
+	}
+	if heir != 0 && r.raft.BasicStatus().LeadTransferee == 0 {
+		r.config.Logger.Info("handing the cell's leadership on", "member", nodeOf(heir))
+		r.raft.TransferLeader(heir)
+	}
 }
 
 func (r *replica) healthOf(id uint64, p tracker.Progress) health {
@@ -56,8 +90,7 @@ func (r *replica) tend() {
 		self: r.id, nodes: r.config.Peers.Members(),
 		health: map[uint64]health{}, latest: map[vault.NodeID]uint64{},
 	}
-	progress := r.progress()
-	for id, p := range progress {
+	for id, p := range r.progress() {
 		plan.health[id] = r.healthOf(id, p)
 	}
 	for node, l := range r.links {
@@ -67,12 +100,7 @@ func (r *replica) tend() {
 	switch id {
 	case 0:
 	case r.id:
-		for _, heir := range r.roster.Voters {
-			if heir != r.id && plan.health[heir] == current && plan.node(heir) != nil {
-				r.raft.TransferLeader(heir)
-				return
-			}
-		}
+		r.abdicate()
 	default:
 		kinds := [...]raftpb.ConfChangeType{
 			outside: raftpb.ConfChangeRemoveNode, learner: raftpb.ConfChangeAddLearnerNode, voter: raftpb.ConfChangeAddNode,

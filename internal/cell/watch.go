@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -72,7 +71,8 @@ func (r *replica) schedule() {
 }
 
 func (r *replica) waits() bool {
-	return r.lead == 0 || r.doubted || r.silentTicks > 0 || len(r.proposals)+len(r.reads) > 0 || r.leading() && r.commit < r.lastIndex
+	return r.lead == 0 || r.doubted || r.silentTicks > 0 || len(r.proposals)+len(r.reads) > 0 ||
+		r.leading() && min(r.commit, r.disk.lastIndex()) < r.lastIndex
 }
 
 func (r *replica) tick() {
@@ -82,6 +82,7 @@ func (r *replica) tick() {
 	switch {
 	case r.leading():
 		r.tickLeader()
+		r.watchDisk()
 	case r.waits() || time.Since(r.lastHeard) > idleSilence:
 		r.tickFollower()
 	}
@@ -118,6 +119,9 @@ func (r *replica) tickFollower() {
 	if r.silentTicks%lostTicks == 0 {
 		nudge(r.lost)
 	}
+	if r.appends.busy() {
+		return // a vote that is not on this disk yet may not be on the others' either
+	}
 	if r.campaignTicks--; r.campaignTicks <= 0 {
 		r.campaign()
 	}
@@ -149,9 +153,6 @@ func (r *replica) shareDoubt() {
 func (r *replica) campaign() {
 	r.campaigns++
 	r.campaignTicks = 1 + rand.N(min(r.campaigns+1, maxCampaignTicks))
-	if r.role == raft.StateCandidate && r.campaigns%giveUpTicks != 0 && r.appends.busy() {
-		return // its own vote is not on disk yet, so the others' may not be either
-	}
 	if r.floor == nil && r.roster.votes(r.id) {
 		_ = r.raft.Campaign() // it cannot fail on a follower or a candidate
 	}

@@ -1,12 +1,14 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -125,6 +127,33 @@ func TestShortLivedKeysNeverReachTheDisk(t *testing.T) {
 	}
 	require.Less(t, written, uint64(100))
 	require.NoError(t, store.Close())
+}
+
+func TestR16_RotFoundWhileRunningFailsTheStoreAndGivesNoAnswer(t *testing.T) {
+	fs := vfs.NewMem()
+	store, err := Open(config(fs))
+	require.NoError(t, err)
+	w := store.Begin()
+	for n := range 100 {
+		w.Set(fmt.Append(nil, "key", n), bytes.Repeat([]byte("value"), 1000))
+	}
+	w.Commit(0)
+	require.True(t, store.lockDisk())
+	names, err := fs.List("/state")
+	require.NoError(t, err)
+	table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	raw, err := fs.UnsafeGetFileDataBuffer("/state/" + table)
+	require.NoError(t, err)
+	raw[len(raw)/2]++ // the first and last blocks are cached since the flush
+
+	answered := make(chan []string, 1)
+	go func() { answered <- pairs(store.Acquire(), nil, nil) }()
+	select {
+	case got := <-answered:
+		t.Fatal("the scan returned", len(got), "pairs")
+	case <-store.Failed():
+	}
+	require.Equal(t, vault.Damaged, vault.KindOf(store.Err()))
 }
 
 func TestStoreInUseIsNotCalledDamaged(t *testing.T) {
