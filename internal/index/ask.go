@@ -3,49 +3,31 @@ package index
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// batcher joins the rows of many uploads into one call of run.
-func (s *Service) batcher(limits batch.Limits, o op, run func(op, []byte) answers) *batch.Batcher[[]byte, answers] {
-	return batch.New(limits, func(parts [][]byte) ([]answers, error) {
-		all, each := run(o, slices.Concat(parts...)), make([]answers, len(parts))
-		for i, rows := range parts {
-			size := len(rows) / o.rowBytes() * answerBytes
-			each[i], all = all[:size], all[size:]
-		}
-		return each, nil
-	})
-}
+// askTimeout ends the wait for an index that is stuck in a way that no stage's own timeout covers.
+const askTimeout = 4 * stageTimeout
 
 // ask overwrites each of refs for which the index has an answer.
-func ask(ctx context.Context, b *batch.Batcher[[]byte, answers], o op, rows []byte, refs []vault.Ref) []vault.Ref {
-	var tickets []batch.Ticket[[]byte, answers]
+func ask(ctx context.Context, run func(context.Context, op, []byte) answers, o op, rows []byte, refs []vault.Ref) []vault.Ref {
+	done := 0
 	for part := range slices.Chunk(rows, maxRows*o.rowBytes()) {
-		tickets = append(tickets, b.Add(part, len(part)/o.rowBytes()))
-	}
-	// A disk that hangs under this node's own partitions heeds no timeout but this one.
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
-	defer cancel()
-	for part, ticket := range tickets {
-		got, _ := ticket.Wait(ctx)
+		got := run(ctx, o, part)
 		for i := range len(got) / answerBytes {
 			if ref := got.ref(i); !ref.IsZero() {
-				refs[part*maxRows+i] = ref
+				refs[done+i] = ref
 			}
 		}
+		done += maxRows
 	}
 	return refs
 }
 
 func (s *Service) send(ctx context.Context, at vault.Site, o op, rows []byte) answers {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return s.route(ctx, at, o, rows, false)
+	return s.start(at, o, rows).wait(ctx)
 }
 
 // raceTime is how long after the making of its pack a ref may still be losing a race.
@@ -53,9 +35,11 @@ const raceTime = time.Second
 
 // find asks this site, and the other about whatever this one cannot rule out. A
 // very new ref is checked with the primary: an upload that used a loser would keep it for good.
-func (s *Service) find(o op, rows []byte) answers {
+func (s *Service) find(ctx context.Context, o op, rows []byte) answers {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
 	here, now := s.peers.Self().SiteID(), s.clock.Now()
-	got := s.send(s.life, here, o, rows)
+	got := s.send(ctx, here, o, rows)
 	var again share
 	for i := range len(rows) / idBytes {
 		id, ref := rows[i*idBytes:][:idBytes], got.ref(i)
@@ -68,7 +52,7 @@ func (s *Service) find(o op, rows []byte) answers {
 		}
 	}
 	if len(again.from) > 0 {
-		far := s.send(s.life, here.Other(), o, again.rows)
+		far := s.send(ctx, here.Other(), o, again.rows)
 		for i, from := range again.from {
 			// A new ref that the primary has not heard of may yet lose there, so it is a miss.
 			if !far.ref(i).IsZero() || far.status(i) == sure {
@@ -81,15 +65,12 @@ func (s *Service) find(o op, rows []byte) answers {
 
 // settle offers rows to both sites at once. The primary's answer counts, unless
 // the other's is better founded; a site that disagrees is corrected afterwards.
-func (s *Service) settle(o op, rows []byte) answers {
-	var (
-		got  [vault.Sites]answers
-		both sync.WaitGroup
-	)
-	both.Go(func() { got[1] = s.send(s.life, 1, o, rows) })
-	got[0] = s.send(s.life, 0, o, rows)
-	both.Wait()
-
+func (s *Service) settle(_ context.Context, o op, rows []byte) answers {
+	first, second := s.start(0, o, rows), s.start(1, o, rows)
+	// A caller that gives up must not look like an owner that missed something.
+	ctx, cancel := context.WithTimeout(s.life, askTimeout)
+	defer cancel()
+	got := [vault.Sites]answers{first.wait(ctx), second.wait(ctx)}
 	size := o.rowBytes()
 	out := newAnswers(len(rows) / size)
 	var corrections [vault.Sites][]byte
@@ -111,7 +92,7 @@ func (s *Service) settle(o op, rows []byte) answers {
 	}
 	for at, rows := range corrections {
 		if len(rows) > 0 { // if this is lost, the site only points to another good copy
-			go s.send(s.life, vault.Site(at), opPrefer, rows)
+			s.start(vault.Site(at), opPrefer, rows)
 		}
 	}
 	return out

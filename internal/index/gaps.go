@@ -124,6 +124,9 @@ func (s *Service) nudge(ctx context.Context, at vault.Site, owed map[creditor]de
 			}
 		}
 	}
+	if len(sent) == 0 {
+		return
+	}
 	got := s.send(ctx, at, opNudge, rows)
 	for i, d := range sent {
 		if got.status(i) == unreached {

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,16 +23,6 @@ import (
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
-)
-
-// callTimeout is the longest that an owner which is alive but stuck holds up a request.
-const callTimeout = 4 * time.Second
-
-// Weights are rows. A batch goes to every owner, so the gaps set the rate of messages.
-// A lookup is on a backup's path; a publish has the flush of its pack to hide behind.
-var (
-	lookupLimits = batch.Limits{InFlight: 16, BatchWeight: maxRows / 4, QueueWeight: 4 << 20, Gap: 8 * time.Millisecond}
-	changeLimits = batch.Limits{InFlight: 32, BatchWeight: maxRows / 4, QueueWeight: 4 << 20, Gap: 16 * time.Millisecond}
 )
 
 // Config is what a Service needs.
@@ -61,7 +50,7 @@ type Service struct {
 	lookups   atomic.Uint64
 	tables    atomic.Pointer[Tables]
 
-	lookup, publish, replace *batch.Batcher[[]byte, answers]
+	lanes                    sync.Map // of *lane, by hop
 	rebuildSite, rebuildCell *batch.Batcher[int64, struct{}]
 
 	gaps   gaps
@@ -91,9 +80,6 @@ func New(config Config) (*Service, error) {
 	s.life, s.end = context.WithCancel(context.Background())
 	s.gaps.init(wholeUntil)
 	s.debts.wake, s.recent.wake = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.lookup = s.batcher(lookupLimits, opLookup, s.find)
-	s.publish = s.batcher(changeLimits, opAdd, s.settle)
-	s.replace = s.batcher(changeLimits, opReplace, s.settle)
 	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
 	rowsMethod.Handle(config.Server, s.serveRows)
 	pullMethod.Handle(config.Server, s.servePull)
@@ -158,18 +144,18 @@ func (s *Service) Report(report *api.NodeReport) {
 // Lookup returns each chunk's ref, or the zero Ref if it is absent or no copy of the index answers.
 func (s *Service) Lookup(ctx context.Context, ids []vault.ChunkID) []vault.Ref {
 	s.lookups.Add(uint64(len(ids)))
-	return ask(ctx, s.lookup, opLookup, encodeRows(ids), make([]vault.Ref, len(ids)))
+	return ask(ctx, s.find, opLookup, encodeRows(ids), make([]vault.Ref, len(ids)))
 }
 
 // Publish offers a ref for each chunk, and returns the refs that won. If no copy
 // of the index answers, the caller's own win.
 func (s *Service) Publish(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) []vault.Ref {
-	return ask(ctx, s.publish, opAdd, encodeRows(ids, refs), slices.Clone(refs))
+	return ask(ctx, s.settle, opAdd, encodeRows(ids, refs), slices.Clone(refs))
 }
 
 // Replace is Publish, but a fresh ref also wins if the stale one has won so far.
 func (s *Service) Replace(ctx context.Context, ids []vault.ChunkID, stale, fresh []vault.Ref) []vault.Ref {
-	return ask(ctx, s.replace, opReplace, encodeRows(ids, fresh, stale), slices.Clone(fresh))
+	return ask(ctx, s.settle, opReplace, encodeRows(ids, fresh, stale), slices.Clone(fresh))
 }
 
 // Drop forgets refs at this site. It fails only if ctx ends: an owner that is down purges them when it is back.

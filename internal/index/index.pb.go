@@ -27,8 +27,8 @@ type Rows struct {
 	Op    uint32                 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
 	// Of a fixed size for each operation. Each starts with a chunk ID.
 	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	// The receiver passes each row on to its owner in the receiver's cell.
-	Relay         bool `protobuf:"varint,3,opt,name=relay,proto3" json:"relay,omitempty"`
+	// 0: the receiver owns the rows. 1: it passes them to its cell's members. 2: to other cells.
+	Stage         uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,11 +77,11 @@ func (x *Rows) GetRows() []byte {
 	return nil
 }
 
-func (x *Rows) GetRelay() bool {
+func (x *Rows) GetStage() uint32 {
 	if x != nil {
-		return x.Relay
+		return x.Stage
 	}
-	return false
+	return 0
 }
 
 type Answers struct {
@@ -467,7 +467,7 @@ const file_internal_index_index_proto_rawDesc = "" +
 	"\x04Rows\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x14\n" +
-	"\x05relay\x18\x03 \x01(\bR\x05relay\"#\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\"#\n" +
 	"\aAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\"s\n" +
 	"\vPullRequest\x12\x14\n" +

@@ -378,6 +378,23 @@ func TestPartitionsFollowTheMap(t *testing.T) {
 	})
 }
 
+func TestALargeSiteRoutesAroundDeadRoutersAndHubs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 9, 2)
+		synctest.Wait()
+		for _, dead := range []int{4, 5, 13} { // the first node's router and all of its cell, and a hub
+			c.nodes[dead].Down.Store(true)
+		}
+		ids, refs := c.store(2000)
+		c.requireFound(ids, refs)
+		for _, n := range c.nodes {
+			n.Down.Store(false)
+		}
+		settle()
+		c.requireCounts(2000, 0)
+	})
+}
+
 func TestALargeRefillComesInPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1)

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -42,7 +43,9 @@ type layout struct {
 	self    *site.Node
 	members [vault.Sites][][]vault.NodeID // by cell
 	cells   [partitions]vault.CellID
+	owners  [partitions]vault.NodeID // 0 outside this cell
 	owned   [partitions]bool
+	callers sync.Map // of wire.Caller, by hop
 }
 
 func newLayout(m *site.Map, self *site.Node) *layout {
@@ -63,7 +66,10 @@ func newLayout(m *site.Map, self *site.Node) *layout {
 	}
 	for p := range partition(partitions) {
 		l.cells[p] = highest(uint64(p), open)
-		l.owned[p] = l.cells[p] == self.CellID() && l.owner(self.SiteID(), p) == self.NodeID()
+		if l.cells[p] == self.CellID() {
+			l.owners[p] = l.owner(self.SiteID(), p)
+		}
+		l.owned[p] = l.owners[p] == self.NodeID()
 	}
 	return l
 }

@@ -2,91 +2,212 @@ package index
 
 import (
 	"context"
-	"sync"
+	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/lockvault/lockvault/internal/batch"
+	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
+// stage is a step on a row's way. An upload has a row or two for each of very many
+// owners, so rows meet at a few nodes first, and leave them in shared messages.
+// Routers and hubs hold nothing, and any node can stand in for one.
+type stage uint32
+
+// No value may change.
+const (
+	atOwner  stage = 0
+	atHub    stage = 1 // one node of each cell, which passes rows to its members
+	atRouter stage = 2 // a few nodes of a site, which pass rows to the hubs
+)
+
+const (
+	// directCells is the most cells that a site has without routers.
+	directCells = 8
+	// stageTimeout is how long an owner that is alive but stuck is waited for.
+	// Each earlier stage waits that much longer, so that it gets the others' answers.
+	stageTimeout = 5 * time.Second
+	// shunFor is how long such an owner is then passed over.
+	shunFor = 10 * time.Second
+)
+
 var rowsMethod = wire.NewMethod[Rows, Answers]("index.rows", vault.RoleNode)
 
-// hop is the next stop for a row: a node of this cell, or else any node of another.
+// hop is a next stop for rows of one op.
 type hop struct {
-	cell vault.CellID
-	node vault.NodeID
+	op    op
+	stage stage
+	site  vault.Site
+	cell  vault.CellID // for atHub
+	node  vault.NodeID // for atOwner
 }
 
-// share is the rows that go to one hop, and where each stood.
+// lane joins all the rows that take one hop.
+type lane struct {
+	*batch.Batcher[[]byte, answers]
+	shunned atomic.Bool
+}
+
+// limits has weights in rows. With few batches in flight, they grow when CPU is short.
+// A lookup is on a backup's path; a publish has the flush of its pack to hide behind.
+func (s *Service) limits(to hop) batch.Limits {
+	limits := batch.Limits{InFlight: 2, BatchWeight: maxRows / 4, QueueWeight: 1 << 20, Gap: 8 * time.Millisecond}
+	if to.op == opLookup {
+		limits.Gap /= 2
+	}
+	if to.site != s.peers.Self().SiteID() {
+		limits.InFlight = 16
+	} else if to.stage != atOwner {
+		limits.InFlight = 4
+	}
+	return limits
+}
+
+func (s *Service) lane(to hop) *lane {
+	if found, ok := s.lanes.Load(to); ok {
+		return found.(*lane)
+	}
+	l := &lane{}
+	l.Batcher = batch.New(s.limits(to), func(parts [][]byte) ([]answers, error) {
+		each := make([]answers, len(parts))
+		if l.shunned.Load() {
+			return each, nil
+		}
+		ctx, cancel := context.WithTimeout(s.life, time.Duration(to.stage+1)*stageTimeout)
+		defer cancel()
+		rows := parts[0]
+		if len(parts) > 1 {
+			rows = slices.Concat(parts...)
+		}
+		reply, err := rowsMethod.Call(ctx, s.caller(to), &Rows{Op: uint32(to.op), Rows: rows, Stage: uint32(to.stage)})
+		if err != nil && ctx.Err() != nil && to.stage == atOwner && !l.shunned.Swap(true) {
+			time.AfterFunc(shunFor, func() { l.shunned.Store(false) })
+		}
+		if all := reply.GetAnswers(); len(all) == len(rows)/to.op.rowBytes()*answerBytes {
+			for i, part := range parts {
+				size := len(part) / to.op.rowBytes() * answerBytes
+				each[i], all = all[:size:size], all[size:]
+			}
+		}
+		return each, nil
+	})
+	found, _ := s.lanes.LoadOrStore(to, l)
+	return found.(*lane)
+}
+
+func (s *Service) caller(to hop) wire.Caller {
+	if to.stage == atOwner {
+		return s.peers.Node(to.node)
+	}
+	l := s.layout()
+	if found, ok := l.callers.Load(to); ok {
+		return found.(wire.Caller)
+	}
+	var choices []wire.Caller
+	if to.stage == atHub { // from the end, since the first members tend to lead
+		for _, member := range slices.Backward(l.siteMap.Members(to.site, to.cell)) {
+			choices = append(choices, s.peers.Node(member.NodeID()))
+		}
+	} else { // the nodes of one ordinal share a router, in a cell of its own
+		const spareCells = 2
+		ordinal := slices.IndexFunc(s.peers.Members(), func(n *site.Node) bool { return n.Id == l.self.Id })
+		for i := range 1 + spareCells {
+			choices = append(choices, s.peers.Cell(to.site, vault.CellID((ordinal+1+i)%len(l.siteMap.Cells))))
+		}
+	}
+	found, _ := l.callers.LoadOrStore(to, wire.Failover(choices...))
+	return found.(wire.Caller)
+}
+
+// share is the rows that take one hop, and where each stood.
 type share struct {
-	rows []byte
-	from []int32
+	rows   []byte
+	from   []int32
+	ticket batch.Ticket[[]byte, answers]
 }
 
-// route takes rows to their owners at one site. It never fails: a row that gets
-// no answer is unreached. A relay passes rows on inside its own cell only.
-func (s *Service) route(ctx context.Context, at vault.Site, o op, rows []byte, relaying bool) answers {
+// journey is rows on their way.
+type journey struct {
+	count  int
+	whole  batch.Ticket[[]byte, answers] // if all take one hop
+	shares map[hop]*share
+}
+
+// start sends up to maxRows rows towards their owners at a site.
+func (s *Service) start(at vault.Site, o op, rows []byte) journey {
+	switch cells := len(s.peers.Map().Cells); {
+	case cells == 1:
+		return s.together(hop{op: o, stage: atHub, site: at}, rows)
+	case cells > directCells:
+		return s.together(hop{op: o, stage: atRouter, site: at}, rows)
+	}
+	return s.deal(at, o, atHub, rows)
+}
+
+func (s *Service) together(to hop, rows []byte) journey {
+	count := len(rows) / to.op.rowBytes()
+	return journey{count: count, whole: s.lane(to).Add(rows, count)}
+}
+
+// deal splits rows among hubs, or among the members of this cell.
+func (s *Service) deal(at vault.Site, o op, next stage, rows []byte) journey {
 	l, size := s.layout(), o.rowBytes()
-	count, shares := len(rows)/size, map[hop]*share{}
-	for i := range count {
+	j := journey{count: len(rows) / size, shares: map[hop]*share{}}
+	ways := len(l.siteMap.Cells)
+	if next == atOwner {
+		ways = max(len(l.members[at][l.self.Cell]), 1)
+	}
+	for i := range j.count {
 		row := rows[i*size:][:size]
 		p := partitionOf(row)
-		next := hop{cell: l.cells[p]}
-		if at == l.self.SiteID() && next.cell == l.self.CellID() {
-			next.node = l.owner(at, p)
-		} else if relaying {
-			continue
-		}
-		sh := shares[next]
-		if sh == nil {
-			expected := count/len(l.siteMap.Cells) + 1
-			if next.node != 0 {
-				expected = 2 * count / len(l.members[at][next.cell])
+		to := hop{op: o, stage: next, site: at, cell: l.cells[p]}
+		if next == atOwner {
+			if to.node = l.owners[p]; to.node == 0 {
+				continue
 			}
-			sh = &share{make([]byte, 0, expected*size), make([]int32, 0, expected)}
-			shares[next] = sh
+		}
+		sh := j.shares[to]
+		if sh == nil {
+			expected := j.count/ways + j.count/ways/4 + 2
+			sh = &share{rows: make([]byte, 0, expected*size), from: make([]int32, 0, expected)}
+			j.shares[to] = sh
 		}
 		sh.rows, sh.from = append(sh.rows, row...), append(sh.from, int32(i))
 	}
-	out := newAnswers(count)
-	var all sync.WaitGroup
-	for next, sh := range shares {
-		all.Go(func() {
-			got := s.forward(ctx, at, next, o, sh.rows)
-			if len(got) == len(sh.from)*answerBytes {
-				for i, from := range sh.from {
-					copy(out.at(int(from)), got.at(i))
-				}
-			}
-		})
+	for to, sh := range j.shares {
+		sh.ticket = s.lane(to).Add(sh.rows, len(sh.from))
 	}
-	all.Wait()
+	return j
+}
+
+// wait never fails: a row that gets no answer is unreached.
+func (j journey) wait(ctx context.Context) answers {
+	if j.shares == nil {
+		if got, _ := j.whole.Wait(ctx); got != nil {
+			return got
+		}
+	}
+	out := newAnswers(j.count)
+	for _, sh := range j.shares {
+		if got, _ := sh.ticket.Wait(ctx); got != nil {
+			for i, from := range sh.from {
+				copy(out.at(int(from)), got.at(i))
+			}
+		}
+	}
 	return out
 }
 
-func (s *Service) forward(ctx context.Context, at vault.Site, next hop, o op, rows []byte) answers {
-	var to wire.Caller
-	switch next.node {
-	case s.peers.Self().NodeID():
-		return s.apply(o, rows)
-	case 0:
-		to = s.peers.Cell(at, next.cell)
-	default:
-		to = s.peers.Node(next.node)
-	}
-	reply, _ := rowsMethod.Call(ctx, to, &Rows{Op: uint32(o), Rows: rows, Relay: next.node == 0})
-	return reply.GetAnswers()
-}
-
 func (s *Service) serveRows(ctx context.Context, _ *vault.Identity, request *Rows) (*Answers, error) {
-	o := op(request.Op)
-	if size := o.rowBytes(); size == 0 || len(request.Rows)%size != 0 || len(request.Rows) > maxRows*size {
-		return nil, vault.Errorf(vault.Invalid, "index operation %d cannot have %d bytes of rows", o, len(request.Rows))
+	o, here := op(request.Op), stage(request.Stage)
+	if size := o.rowBytes(); size == 0 || len(request.Rows)%size != 0 || len(request.Rows) > maxRows*size || here > atRouter {
+		return nil, vault.Errorf(vault.Invalid, "index operation %d cannot have %d bytes of rows at stage %d", o, len(request.Rows), here)
 	}
-	if !request.Relay {
+	if here == atOwner {
 		return &Answers{Answers: s.apply(o, request.Rows)}, nil
 	}
-	// One slow owner must not cost the caller the others' answers.
-	ctx, cancel := context.WithTimeout(ctx, callTimeout*3/4)
-	defer cancel()
-	return &Answers{Answers: s.route(ctx, s.peers.Self().SiteID(), o, request.Rows, true)}, nil
+	return &Answers{Answers: s.deal(s.peers.Self().SiteID(), o, here-1, request.Rows).wait(ctx)}, nil
 }
