@@ -16,6 +16,8 @@ site, and each later wave doubles. In simulated time, a restore whose home site 
 
 A failed node or site goes to the back of the line for 30 s and is never dropped, so stale knowledge costs time only.
 Patience counts from the first failure and not from the start of the call, so a slow call still gets its retries.
+At first the same held for dialling, and a paused site took 9.5 s of simulated time to report: the transport's wait for a
+handshake, and then all the patience. Time spent dialling silent nodes now counts.
 
 A restore prefers its backup's home. Only the home lists an unconfirmed backup (R6), so asking the twin
 first could report as missing a backup that is there. It also spreads a storm as the backups were spread.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/cache"
 	"github.com/lockvault/lockvault/internal/chunk"
@@ -16,8 +18,12 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// spareRest is how long a site that could not stand in for the other is left alone.
-const spareRest = 30 * time.Second
+const (
+	// callBytes is the plain size at which a call takes no more chunks.
+	callBytes = 2 << 20
+	// spareRest is how long a site that could not stand in for the other is left alone.
+	spareRest = 30 * time.Second
+)
 
 // Reader reads the chunks of one backup, or of an open upload's parent.
 // It is safe for concurrent use, and must not be copied once used.
@@ -38,27 +44,42 @@ type Reader struct {
 
 // Batch holds chunks that have been fetched but not yet opened. One goroutine uses it.
 type Batch struct {
-	PlainBytes uint64 // of all that was asked for
-
 	reader *Reader
 	refs   []vault.Ref // sorted, each once
 	sealed [][]byte    // empty where lost
 	from   []vault.Site
 }
 
-// Get fetches chunks in the order of their packs. The caller bounds their size.
-func (r *Reader) Get(ctx context.Context, pointers []vault.Pointer) (*Batch, error) {
-	refs, size := make([]vault.Ref, len(pointers)), uint64(0)
-	for i, p := range pointers {
-		refs[i] = p.Ref
-		size += uint64(p.Size)
+// Clone returns a batch of the same chunks for another goroutine.
+func (b *Batch) Clone() *Batch {
+	return &Batch{reader: b.reader, refs: b.refs, sealed: slices.Clone(b.sealed), from: slices.Clone(b.from)}
+}
+
+// Want is a chunk to fetch, and its plain size.
+type Want struct {
+	Ref  vault.Ref
+	Size uint32
+}
+
+// Get fetches chunks, whose total size the caller bounds. It sorts wants, and divides
+// them among its calls in that order, so a pack is read once however they were mixed.
+func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
+	slices.SortFunc(wants, func(a, b Want) int { return a.Ref.Compare(b.Ref) })
+	wants = slices.CompactFunc(wants, func(a, b Want) bool { return a.Ref == b.Ref })
+	b := r.newBatch(make([]vault.Ref, len(wants)))
+	calls, callCtx := errgroup.WithContext(ctx)
+	for start, end := 0, 0; start < len(wants); start = end {
+		var size uint64
+		for ; end < len(wants) && size < callBytes; end++ {
+			b.refs[end] = wants[end].Ref
+			size += uint64(wants[end].Size)
+		}
+		part := &Batch{refs: b.refs[start:end], sealed: b.sealed[start:end], from: b.from[start:end]}
+		calls.Go(func() error { return r.readStriped(callCtx, part, size) })
 	}
-	slices.SortFunc(refs, vault.Ref.Compare)
-	b, err := r.readStriped(ctx, slices.Compact(refs), size)
-	if err != nil {
+	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	b.PlainBytes = size
 	var lost [vault.Sites][]int
 	for i, sealed := range b.sealed {
 		if len(sealed) == 0 {
@@ -73,22 +94,25 @@ func (r *Reader) Get(ctx context.Context, pointers []vault.Pointer) (*Batch, err
 	return b, context.Cause(ctx)
 }
 
-func (r *Reader) readStriped(ctx context.Context, refs []vault.Ref, size uint64) (*Batch, error) {
+func (r *Reader) newBatch(refs []vault.Ref) *Batch {
+	return &Batch{reader: r, refs: refs, sealed: make([][]byte, len(refs)), from: make([]vault.Site, len(refs))}
+}
+
+func (r *Reader) readStriped(ctx context.Context, into *Batch, size uint64) error {
 	if size < stripeBytes {
-		return r.read(ctx, r.Route, refs)
+		return r.read(ctx, r.Route, into)
 	}
 	lane, err := r.window.enter(ctx, r.Critical)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.window.leave(lane)
-	return r.read(ctx, r.Route.Lane(lane), refs)
+	return r.read(ctx, r.Route.Lane(lane), into)
 }
 
-func (r *Reader) read(ctx context.Context, route remote.Route, refs []vault.Ref) (*Batch, error) {
-	b := &Batch{reader: r, refs: refs, sealed: make([][]byte, 0, len(refs)), from: make([]vault.Site, 0, len(refs))}
-	for len(b.sealed) < len(refs) {
-		rest := refs[len(b.sealed):]
+func (r *Reader) read(ctx context.Context, route remote.Route, into *Batch) error {
+	for got := 0; got < len(into.refs); {
+		rest := into.refs[got:]
 		rest = rest[:min(len(rest), api.MaxBatchChunks)]
 		var reply *api.ReadReply
 		var from vault.Site
@@ -97,14 +121,15 @@ func (r *Reader) read(ctx context.Context, route remote.Route, refs []vault.Ref)
 			return len(reply.GetSealed()), err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		sealed := reply.Sealed
 		for _, length := range reply.Lengths {
-			b.sealed, b.from, sealed = append(b.sealed, sealed[:length:length]), append(b.from, from), sealed[length:]
+			into.sealed[got], into.from[got], sealed = sealed[:length:length], from, sealed[length:]
+			got++
 		}
 	}
-	return b, nil
+	return nil
 }
 
 func (r *Reader) call(ctx context.Context, route remote.Route, refs []vault.Ref) (reply *api.ReadReply, from vault.Site, err error) {
@@ -144,8 +169,8 @@ func (b *Batch) reread(ctx context.Context, s vault.Site, which []int) {
 	for i, at := range which {
 		refs[i] = b.refs[at]
 	}
-	spare, err := r.read(ctx, r.Route.At(s).Patient(remote.Patience), refs)
-	if err != nil {
+	spare := r.newBatch(refs)
+	if r.read(ctx, r.Route.At(s).Patient(remote.Patience), spare) != nil {
 		r.spareFailed[s].Store(new(time.Now()))
 		return
 	}
@@ -196,12 +221,12 @@ func (r *Reader) verify(dst []byte, p *vault.Pointer, sealed []byte) ([]byte, bo
 // Tree returns the plain bytes of tree chunks, through the cache. It is a tree.Fetch.
 func (r *Reader) Tree(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 	plains := make([][]byte, len(pointers))
-	var missing []vault.Pointer
+	var missing []Want
 	for i := range pointers {
 		if plain, ok := r.verify(nil, &pointers[i], r.Cache.Get(pointers[i].Key.ID())); ok {
 			plains[i] = plain
 		} else {
-			missing = append(missing, pointers[i])
+			missing = append(missing, Want{pointers[i].Ref, pointers[i].Size})
 		}
 	}
 	if len(missing) == 0 {

@@ -84,9 +84,11 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 	var givenUp error
 	var unknown bool
 	err := retry.For(ctx, max(busyPatience, r.patience), func() error {
+		began := time.Now()
 		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()))
 		if err == nil {
 			err = try(node.SiteID(), r.cluster.pool.At(node.Address, node.NodeID()))
+			began = time.Now() // a call may rightly be slow, but a wait for silent nodes uses up patience
 		}
 		if !vault.Transient(err) || vault.KindOf(err) == vault.Busy || ctx.Err() != nil {
 			failures = 0
@@ -94,7 +96,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		}
 		unknown = unknown || vault.KindOf(err) == vault.Unknown
 		if failures++; failures == 1 {
-			failingSince = time.Now()
+			failingSince = began
 		} else if time.Since(failingSince) >= r.patience {
 			givenUp = err
 			return nil

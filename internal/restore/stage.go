@@ -20,8 +20,8 @@ import (
 // Each worker holds one batch, so their number bounds memory. Even one core needs
 // several, to keep the network busy.
 const (
-	minWorkers = 8
-	maxWorkers = 32
+	minWorkers = 2 * snapshot.GroupBatches
+	maxWorkers = 4 * snapshot.GroupBatches
 )
 
 // stager builds the backup in the staging. One goroutine walks the tree; workers
@@ -104,17 +104,17 @@ func (j *job) stage() error {
 	if s.newVolume(root, j.staging); j.merging {
 		root.present, root.device = &j.root, j.before.device
 	}
-	workers.Go(func() error {
-		return s.walk(root, snapshot.NewBatcher(j.snapshot, func(parts []part) error {
-			for i := range parts {
-				if !parts[i].Last {
-					parts[i].Item.waiting.Add(1)
-				}
+	batcher := snapshot.NewBatcher(j.snapshot, func(batch *snapshot.Batch[*node]) error {
+		for i := range batch.Parts {
+			if !batch.Parts[i].Last {
+				batch.Parts[i].Item.waiting.Add(1)
 			}
-			workers.Go(func() error { return s.write(parts) })
-			return context.Cause(ctx)
-		}))
+		}
+		workers.Go(func() error { return s.write(batch) })
+		return context.Cause(ctx)
 	})
+	batcher.Singly = j.resuming
+	workers.Go(func() error { return s.walk(root, batcher) })
 	err := workers.Wait()
 	for n := range s.open.Range {
 		_ = n.(*node).handle.close()

@@ -17,7 +17,8 @@ type part = snapshot.Part[*node]
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // write is a worker's job: it fetches one batch and stages it.
-func (s *stager) write(parts []part) error {
+func (s *stager) write(batch *snapshot.Batch[*node]) error {
+	parts := batch.Parts
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	var t tally
@@ -26,7 +27,7 @@ func (s *stager) write(parts []part) error {
 			t.reused += s.reuse(&parts[i], buffer)
 		}
 	}
-	chunks, err := snapshot.Fetch(s.ctx, s.snapshot, parts)
+	chunks, err := batch.Fetch(s.ctx)
 	if err != nil {
 		return err
 	}

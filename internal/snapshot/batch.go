@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/fetch"
@@ -9,7 +10,11 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// A batch is one worker's job, and as a rule one call. It ends at any of these.
+// GroupBatches is how many batches are fetched together. An aged backup's neighbouring
+// chunks lie in the packs of many nights, and each pack is read once for a group.
+const GroupBatches = 8
+
+// A batch is one worker's job. It ends at any of these.
 const (
 	batchBytes  = 2 << 20 // plain, holes apart
 	batchParts  = 256
@@ -26,19 +31,38 @@ type Part[T any] struct {
 	Lost error
 }
 
+// Batch is some parts, in order.
+type Batch[T any] struct {
+	Parts []Part[T]
+	Bytes int64 // plain, holes apart
+	group *group[T]
+}
+
+type group[T any] struct {
+	snapshot *Snapshot
+	batches  []*Batch[T]
+	fetching sync.Once
+	chunks   *fetch.Batch
+	err      error
+}
+
 // Batcher gathers the contents of small files, and cuts those of large ones, into batches.
 type Batcher[T any] struct {
+	// Singly keeps each batch in a group of its own, so its extents may be changed until its Fetch.
+	Singly bool
+
 	snapshot *Snapshot
-	handle   func([]Part[T]) error
+	handle   func(*Batch[T]) error
 	limit    int64
 
+	ended  []*Batch[T]
 	parts  []Part[T]
 	bytes  int64
 	chunks int
 }
 
-// NewBatcher returns a batcher that gives each full batch to handle, which may keep it.
-func NewBatcher[T any](s *Snapshot, handle func([]Part[T]) error) *Batcher[T] {
+// NewBatcher returns a batcher that gives each batch to handle, which may keep it.
+func NewBatcher[T any](s *Snapshot, handle func(*Batch[T]) error) *Batcher[T] {
 	return &Batcher[T]{snapshot: s, handle: handle, limit: int64(min(batchBytes, s.chunks.Throttle.Step()))}
 }
 
@@ -52,7 +76,7 @@ func (b *Batcher[T]) Add(ctx context.Context, item T, content tree.Content) erro
 		}
 		if err == nil && b.full() {
 			b.parts = append(b.parts, part)
-			part, err = Part[T]{Item: item, Offset: end}, b.Flush()
+			part, err = Part[T]{Item: item, Offset: end}, b.endBatch(false)
 		}
 		if err != nil {
 			return err
@@ -64,7 +88,7 @@ func (b *Batcher[T]) Add(ctx context.Context, item T, content tree.Content) erro
 	}
 	part.Last = true
 	if b.parts = append(b.parts, part); b.full() {
-		return b.Flush()
+		return b.endBatch(false)
 	}
 	return nil
 }
@@ -73,26 +97,49 @@ func (b *Batcher[T]) full() bool {
 	return b.bytes >= b.limit || len(b.parts) >= batchParts || b.chunks >= batchChunks
 }
 
-// Flush hands over the batch that is being gathered, if it holds anything.
-func (b *Batcher[T]) Flush() error {
-	parts := b.parts
-	if b.parts, b.bytes, b.chunks = nil, 0, 0; len(parts) == 0 {
+// Flush hands over all that has been added.
+func (b *Batcher[T]) Flush() error { return b.endBatch(true) }
+
+func (b *Batcher[T]) endBatch(last bool) error {
+	if len(b.parts) > 0 {
+		b.ended = append(b.ended, &Batch[T]{Parts: b.parts, Bytes: b.bytes})
+		b.parts, b.bytes, b.chunks = nil, 0, 0
+	}
+	if !last && !b.Singly && b.snapshot.chunks.Throttle == nil && len(b.ended) < GroupBatches {
 		return nil
 	}
-	return b.handle(parts)
-}
-
-// Fetch gets the chunks of a batch.
-func Fetch[T any](ctx context.Context, s *Snapshot, parts []Part[T]) (*fetch.Batch, error) {
-	var pointers []vault.Pointer
-	for i := range parts {
-		for j := range parts[i].Extents {
-			if extent := &parts[i].Extents[j]; !extent.IsHole() {
-				pointers = append(pointers, extent.Pointer)
-			}
+	ended, g := b.ended, &group[T]{snapshot: b.snapshot, batches: b.ended}
+	b.ended = nil
+	for _, batch := range ended {
+		batch.group = g
+		if err := b.handle(batch); err != nil {
+			return err
 		}
 	}
-	return s.chunks.Get(ctx, pointers)
+	return nil
+}
+
+// Fetch gets the batch's chunks. All the batches of a Batcher must give it the same ctx.
+func (b *Batch[T]) Fetch(ctx context.Context) (*fetch.Batch, error) {
+	g := b.group
+	g.fetching.Do(func() {
+		var wants []fetch.Want
+		for _, batch := range g.batches {
+			for i := range batch.Parts {
+				for j := range batch.Parts[i].Extents {
+					if extent := &batch.Parts[i].Extents[j]; !extent.IsHole() {
+						wants = append(wants, fetch.Want{Ref: extent.Ref, Size: extent.Size})
+					}
+				}
+			}
+		}
+		g.batches = nil
+		g.chunks, g.err = g.snapshot.chunks.Get(ctx, wants)
+	})
+	if g.err != nil {
+		return nil, g.err
+	}
+	return g.chunks.Clone(), nil
 }
 
 // Matches reports whether plain is the chunk that p points to.

@@ -12,7 +12,7 @@ import (
 )
 
 // streamAhead is how many batches are fetched and opened ahead of a stream's reader.
-const streamAhead = 16
+const streamAhead = 2 * GroupBatches
 
 // Visit is given an entry, and its content if it is a file. The content can be read only during the call.
 type Visit = func(e *tree.Entry, content io.Reader) error
@@ -56,11 +56,11 @@ func (s *Snapshot) Stream(entries iter.Seq2[*tree.Entry, error], visit Visit) er
 }
 
 func (s *Snapshot) enqueue(ctx context.Context, entries iter.Seq2[*tree.Entry, error], queue chan<- *opened) error {
-	batcher := NewBatcher(s, func(parts []Part[*tree.Entry]) error {
-		batch := &opened{done: make(chan struct{}), parts: parts}
+	batcher := NewBatcher(s, func(asked *Batch[*tree.Entry]) error {
+		batch := &opened{done: make(chan struct{}), parts: asked.Parts}
 		select {
 		case queue <- batch:
-			go s.openAll(ctx, batch)
+			go openAll(ctx, asked, batch)
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -77,15 +77,15 @@ func (s *Snapshot) enqueue(ctx context.Context, entries iter.Seq2[*tree.Entry, e
 	return batcher.Flush()
 }
 
-func (s *Snapshot) openAll(ctx context.Context, batch *opened) {
+func openAll(ctx context.Context, asked *Batch[*tree.Entry], batch *opened) {
 	defer close(batch.done)
-	chunks, err := Fetch(ctx, s, batch.parts)
+	chunks, err := asked.Fetch(ctx)
 	if err != nil {
 		batch.parts, batch.err = nil, err
 		return
 	}
 	batch.buffer = plainBuffers.Get().(*[]byte)
-	*batch.buffer = slices.Grow((*batch.buffer)[:0], int(chunks.PlainBytes))
+	*batch.buffer = slices.Grow((*batch.buffer)[:0], int(asked.Bytes))
 	batch.plain = *batch.buffer
 	for i, part := range batch.parts {
 		err := part.Lost
