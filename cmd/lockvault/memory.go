@@ -8,11 +8,17 @@ import (
 // clientMemory keeps a backup or a restore under 300 MB in all.
 const clientMemory = 230 << 20
 
-// limitMemory makes the collector work harder rather than let the heap double.
+// gcPercent spares a heap that is still small most of its collections.
+const gcPercent = 400
+
+// limitMemory makes the collector work harder near the limit, and less far from it.
 func limitMemory() (undo func()) {
-	before := debug.SetMemoryLimit(-1)
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(clientMemory)
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return func() {}
 	}
-	return func() { debug.SetMemoryLimit(before) }
+	limit, percent := debug.SetMemoryLimit(clientMemory), debug.SetGCPercent(gcPercent)
+	return func() {
+		debug.SetMemoryLimit(limit)
+		debug.SetGCPercent(percent)
+	}
 }
