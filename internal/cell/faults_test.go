@@ -89,7 +89,7 @@ func (c *cluster) load() (stop func()) {
 
 // The seed fixes the faults. Goroutines and Raft's timeouts still vary from run to run.
 func TestR16_RandomFaultsLoseNothing(t *testing.T) {
-	all := []uint64{71, 163} // these once spun on a rolled-back follower
+	all := []uint64{71, 163, 214} // these once failed
 	for seed := range uint64(*seeds) {
 		all = append(all, seed)
 	}

@@ -156,6 +156,34 @@ func TestR16_RotFoundWhileRunningFailsTheStoreAndGivesNoAnswer(t *testing.T) {
 	require.Equal(t, vault.Damaged, vault.KindOf(store.Err()))
 }
 
+func TestR16_RotInAnyTableIsFoundAtOpen(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store, err := Open(config(fs))
+	require.NoError(t, err)
+	for _, keep := range []bool{true, false} { // the abandoned stage is on disk, and no scan reads it
+		stage, err := store.Stage()
+		require.NoError(t, err)
+		require.NoError(t, stage.Put([][]byte{[]byte("key")}, [][]byte{[]byte("value")}))
+		if keep {
+			require.NoError(t, stage.Install(Point{Index: 1}))
+		}
+	}
+	require.NoError(t, store.db.Flush())
+	require.NoError(t, store.Close())
+	names, err := fs.List("/state")
+	require.NoError(t, err)
+	tables := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	require.GreaterOrEqual(t, len(tables), 2)
+	for _, name := range tables {
+		rotten := fs.CrashClone(vfs.CrashCloneCfg{})
+		raw, err := rotten.UnsafeGetFileDataBuffer("/state/" + name)
+		require.NoError(t, err)
+		raw[0]++
+		_, err = Open(config(rotten))
+		require.Equal(t, vault.Damaged, vault.KindOf(err), name)
+	}
+}
+
 func TestStoreInUseIsNotCalledDamaged(t *testing.T) {
 	inUse := config(vfs.Default)
 	inUse.Dir = t.TempDir()

@@ -147,8 +147,12 @@ func (s *Store) load() error {
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
+	// The scan skips deleted keys, where rot would wait for a compaction to find it.
+	checked := make(chan error, 1)
+	go func() { checked <- s.db.CheckLevels(nil) }()
 	keys := newFilter()
-	if err := scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(hashOf(key)); return true }); err != nil {
+	err = scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(hashOf(key)); return true })
+	if err := errors.Join(err, <-checked); err != nil {
 		return err
 	}
 	s.durable.Store(at.Index)
