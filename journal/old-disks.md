@@ -38,6 +38,12 @@ A poll also waits for the leader that the voters follow. That leader may still c
 
 The random test crashes, cuts off, rolls back, empties and rots nodes under load, with lost and repeated calls. Two of the first 400 seeds hung (71 and 163). A rolled-back follower rejected an append, Raft would not go below `Match`, and it offered the same entries again at once. In real time the next heartbeat ends that; in simulated time the spin never let the clock move. The leader now keeps such a rejection from Raft and sends the heartbeat at once. Seed 163 hung again without the fix; both passed 25 runs with it.
 
+Seed 214 flipped a bit in a block of deleted keys. The scan at start skips those, so the node joined, a compaction met the rot and stopped it, and the next start would have done the same. Opening now checks every block of every file. Pebble's `CheckLevels` did that in 4.8 s for a million backups (7c35fa8); checksums alone, beside the scan, take 1.7 s.
+
+The rot test also hung once. We slept in Pebble's error callback to slow its retries, and that runs under the lock that `Close` needs. A failed store ends the process anyway, so the sleep is gone.
+
+Four planted bugs each fail the suite: no floor, a poll one answer short, no `fdatasync`, and unchecked heartbeats.
+
 Two flaws were found by reading. A proposal that was applied inside a snapshot never got its result, because the leader dropped its repeats. And Pebble's fatal error during `Open` hung the start.
 
 ## Known limits

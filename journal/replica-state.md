@@ -29,7 +29,7 @@ A read-write lock around one tree was not tried. With 16 processes on saturated 
 
 ## A million backups
 
-`BenchmarkMillionBackups` applies 20 nights of the catalog's real commands on one core, flushes and compactions included. Nights 2 to 5 took 1.03 s on average and nights 17 to 20 took 1.04 s. The store was 641 MB after 12 compactions, and opened in 1.9 s. Opening reads all of it, which both fills the filter and finds rot before the node relies on it. That is linear, so ten million backups would take about 20 s.
+`BenchmarkMillionBackups` applies 20 nights of the catalog's real commands on one core, flushes and compactions included. Nights 2 to 5 took 1.03 s on average and nights 17 to 20 took 1.04 s. Two runs on all cores gave 0.70 against 0.97 s, and 0.69 against 0.68 s, so the noise is as large as any trend. The store was 641 MB after 12 compactions, and opened in 1.9 s. Opening reads all of it, which both fills the filter and finds rot before the node relies on it. That is linear, so ten million backups would take about 20 s.
 
 A night larger than the layers (about 100 MB of records in one cell) reads its parents from Pebble again, at the old price.
 

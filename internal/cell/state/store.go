@@ -42,8 +42,6 @@ const (
 	blockBytes        = 8 << 10
 	memTableBytes     = 4 << 20
 	closePatience     = 5 * time.Second
-	// errorPause slows Pebble, which repeats a failed flush at once.
-	errorPause = 100 * time.Millisecond
 )
 
 // Point says how far the log has been applied.
@@ -92,7 +90,7 @@ func Open(config Config) (*Store, error) {
 		FormatMajorVersion: pebble.FormatTableFormatV6, DisableTableStats: true,
 		MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 64, Logger: pebbleLogger{s},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { s.fail(err); time.Sleep(errorPause) },
+			BackgroundError: s.fail,                             // Pebble would repeat the work at once, for ever
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // the failed read reports it
 		},
 	}
@@ -131,13 +129,13 @@ func (s *Store) open(options *pebble.Options) (err error) {
 	if s.db, err = pebble.Open(s.config.Dir, options); err != nil {
 		return err
 	}
-	if err = s.load(); err != nil {
+	if err = s.load(options); err != nil {
 		_ = s.db.Close() // the first error is the one that matters
 	}
 	return err
 }
 
-func (s *Store) load() error {
+func (s *Store) load(options *pebble.Options) error {
 	half, at := byte(firstHalf), Point{}
 	raw, closer, err := s.db.Get([]byte(pointKey))
 	if err == nil {
@@ -147,9 +145,8 @@ func (s *Store) load() error {
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	// The scan skips deleted keys, where rot would wait for a compaction to find it.
 	checked := make(chan error, 1)
-	go func() { checked <- s.db.CheckLevels(nil) }()
+	go func() { checked <- s.verify(options.MakeReaderOptions()) }()
 	keys := newFilter()
 	err = scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(hashOf(key)); return true })
 	if err := errors.Join(err, <-checked); err != nil {
