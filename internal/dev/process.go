@@ -237,7 +237,7 @@ func (c *Cluster) spawn(nodeDir string) (command *exec.Cmd, err error) {
 // threadsPerNode lets a busy node use several times its share of the cores, without
 // giving each of many nodes the memory and spinning threads of a whole machine.
 func threadsPerNode(cores, nodes int) int {
-	const overcommit, crowded = 4, 32
+	const overcommit, crowded = 4, 8
 	if nodes > crowded*cores {
 		return 1
 	}

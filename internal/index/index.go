@@ -19,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/clock"
+	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -51,6 +52,7 @@ type Service struct {
 	tables    atomic.Pointer[Tables]
 
 	lanes                    sync.Map // of *lane, by hop
+	goneChecks               *batch.Batcher[refset.Set, *fate]
 	rebuildSite, rebuildCell *batch.Batcher[int64, struct{}]
 
 	gaps   gaps
@@ -80,6 +82,7 @@ func New(config Config) (*Service, error) {
 	s.life, s.end = context.WithCancel(context.Background())
 	s.gaps.init(wholeUntil)
 	s.debts.wake, s.recent.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.goneChecks = batch.New(goneLimits, s.askCellsOnce)
 	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
 	rowsMethod.Handle(config.Server, s.serveRows)
 	pullMethod.Handle(config.Server, s.servePull)

@@ -274,7 +274,9 @@ func (x *PullReply) GetWholeUntil() int64 {
 type GoneRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded refset, as are the reply's fields.
-	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	Refs []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	// As in Rows: a router asks each cell, and a hub answers for its own.
+	Stage         uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,10 +318,19 @@ func (x *GoneRequest) GetRefs() []byte {
 	return nil
 }
 
+func (x *GoneRequest) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
 type GoneReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reclaimed     []byte                 `protobuf:"bytes,1,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
-	Unregistered  []byte                 `protobuf:"bytes,2,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reclaimed    []byte                 `protobuf:"bytes,1,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
+	Unregistered []byte                 `protobuf:"bytes,2,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
+	// Why some cell's refs are left out.
+	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +377,13 @@ func (x *GoneReply) GetUnregistered() []byte {
 		return x.Unregistered
 	}
 	return nil
+}
+
+func (x *GoneReply) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 // RebuildRequest asks for the entries of packs to be published again from their tables.
@@ -482,12 +500,14 @@ const file_internal_index_index_proto_rawDesc = "" +
 	"\bfinished\x18\x02 \x01(\rR\bfinished\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x1f\n" +
 	"\vwhole_until\x18\x04 \x01(\x03R\n" +
-	"wholeUntil\"!\n" +
+	"wholeUntil\"7\n" +
 	"\vGoneRequest\x12\x12\n" +
-	"\x04refs\x18\x01 \x01(\fR\x04refs\"M\n" +
+	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\rR\x05stage\"g\n" +
 	"\tGoneReply\x12\x1c\n" +
 	"\treclaimed\x18\x01 \x01(\fR\treclaimed\x12\"\n" +
-	"\funregistered\x18\x02 \x01(\fR\funregistered\"E\n" +
+	"\funregistered\x18\x02 \x01(\fR\funregistered\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"E\n" +
 	"\x0eRebuildRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x1d\n" +
 	"\n" +

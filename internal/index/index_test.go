@@ -390,6 +390,8 @@ func TestALargeSiteRoutesAroundDeadRoutersAndHubs(t *testing.T) {
 		for _, n := range c.nodes {
 			n.Down.Store(false)
 		}
+		orphans := randomIDs(500)
+		c.nodes[7].index.Publish(t.Context(), orphans, c.pack(3, orphans))
 		settle()
 		c.requireCounts(2000, 0)
 	})

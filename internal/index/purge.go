@@ -7,25 +7,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/kv"
-	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
 )
 
 // Grace is how long an entry may name a pack that is not registered. Whoever
 // takes longer to register a pack must publish its chunks again.
 const Grace = 10 * time.Second
 
-const (
-	gonePartBytes = 16 << 10 // keeps each look at the directory short
-	// purgeRefs is about the most that one round of a purge holds in memory.
-	purgeRefs = 1 << 20
-)
-
-var goneMethod = wire.NewMethod[GoneRequest, GoneReply]("index.gone", vault.RoleNode)
+// purgeRefs is about the most that one round of a purge holds in memory.
+const purgeRefs = 1 << 20
 
 // recent is the refs that were added and have not been checked against the directory.
 // A pack is published before it is registered, and its gateway may die in between.
@@ -139,45 +131,4 @@ func (s *Service) remove(rows []byte, gone refset.Set) error {
 		}
 	}
 	return nil
-}
-
-// gone returns those of the refs that this site does not store and will not. With
-// an error, it still returns what the other cells said.
-func (s *Service) gone(ctx context.Context, refs refset.Set) (gone refset.Set, failure error) {
-	gone, unregistered := refset.Set{}, refset.Set{}
-	for cell, share := range refs.ByCell() {
-		for _, part := range share.EncodeParts(gonePartBytes) {
-			reply, err := goneMethod.Call(ctx, s.peers.Cell(s.peers.Self().SiteID(), cell), &GoneRequest{Refs: part})
-			if err == nil {
-				err = cmp.Or(gone.MergeEncoded(reply.Reclaimed), unregistered.MergeEncoded(reply.Unregistered))
-			}
-			if err != nil {
-				failure = err
-				break
-			}
-		}
-	}
-	s.recent.spare(unregistered)
-	gone.Merge(unregistered)
-	return gone, failure
-}
-
-func (s *Service) serveGone(ctx context.Context, _ *vault.Identity, request *GoneRequest) (*GoneReply, error) {
-	refs, err := refset.Decode(request.Refs)
-	if err == nil {
-		err = s.log.Barrier(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	reclaimed, unregistered := refset.Set{}, refset.Set{}
-	for id, slots := range refs {
-		var pack *packdir.Pack
-		if s.log.View(func(r kv.Reader) { pack = packdir.Get(r, id) }); pack == nil {
-			unregistered[id] = slots
-		} else if slots = slots.And(pack.ReclaimedSlots()); !slots.Empty() {
-			reclaimed[id] = slots
-		}
-	}
-	return &GoneReply{Reclaimed: reclaimed.Encode(), Unregistered: unregistered.Encode()}, nil
 }

@@ -58,9 +58,12 @@ func (s *Service) limits(to hop) batch.Limits {
 	if to.op == opLookup {
 		limits.Gap /= 2
 	}
-	if to.site != s.peers.Self().SiteID() {
+	switch {
+	case to.site != s.peers.Self().SiteID():
 		limits.InFlight = 16
-	} else if to.stage != atOwner {
+	case to.stage != atRouter && len(s.peers.Map().Cells) > directCells: // there are thousands of such lanes
+		limits.InFlight, limits.Gap = 1, 4*limits.Gap
+	case to.stage != atOwner:
 		limits.InFlight = 4
 	}
 	return limits
