@@ -31,6 +31,7 @@ this machine and removes it again.`,
 		a.benchStormCommand(),
 		a.benchCycleCommand(),
 		a.benchSweepCommand(),
+		a.benchHistoryCommand(),
 	)
 	return cmd
 }
@@ -41,6 +42,7 @@ type benchTarget struct {
 	chunkSize units.Size
 	linkRTT   units.Duration
 	dir       string
+	settings  config.Settings
 }
 
 func newBenchTarget(flags *pflag.FlagSet) *benchTarget {
@@ -83,7 +85,8 @@ func (a *app) onCluster(cmd *cobra.Command, t *benchTarget, play func(*stage.Clu
 			err = errors.Join(err, os.RemoveAll(dir))
 		}()
 	}
-	options := dev.Options{Nodes: t.nodes, Settings: config.Settings{ChunkSize: uint64(t.chunkSize)}, LinkRTT: (*time.Duration)(&t.linkRTT)}
+	t.settings.ChunkSize = uint64(t.chunkSize)
+	options := dev.Options{Nodes: t.nodes, Settings: t.settings, LinkRTT: (*time.Duration)(&t.linkRTT)}
 	if _, err := dev.Open(dir); err == nil {
 		options = dev.Options{}
 	}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/internal/bench/history"
+	"github.com/lockvault/lockvault/internal/bench/stage"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// shownViolations bounds what is printed for people. --json has all.
+const shownViolations = 10
+
+func (a *app) benchHistoryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "history",
+		Short: "Check every promise while nodes, disks, clocks and the link fail",
+		Long: `Many clients back up, list, restore, lock, hold, erase and clean up while faults strike.
+Every request and answer is recorded, and the record is checked against the promises.
+With --for and no --faults, it deals no faults itself: cause them from outside, and mend
+them before the time is up.`,
+		Example: `  lockvault bench history --faults 100 --record history.jsonl
+  lockvault bench history --config every-role.json --for 10m
+  lockvault bench history --check history.jsonl`,
+		Args: cobra.NoArgs,
+	}
+	options, flags := history.Options{Record: io.Discard}, cmd.Flags()
+	var length units.Duration
+	pause := units.Duration(100 * time.Millisecond)
+	flags.Uint64Var(&options.Seed, "seed", 1, "fixes the faults and each client's choices")
+	flags.IntVar(&options.Clients, "clients", 24, "clients that work at once")
+	flags.Var(&pause, "pause", "a client's mean time between requests")
+	flags.IntVar(&options.Faults, "faults", 50, "faults to deal")
+	flags.Var(&length, "for", "end the load after this long")
+	record := flags.String("record", "", "write every request and answer to this new file")
+	check := flags.String("check", "", "only check this record")
+	target := newBenchTarget(flags)
+	target.settings = config.Settings{MaxSkew: 2 * time.Second, UploadTimeout: 5 * time.Second}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if *check != "" {
+			return a.checkHistory(*check)
+		}
+		options.For, options.Pause = time.Duration(length), time.Duration(pause)
+		if options.For > 0 && !flags.Changed("faults") {
+			options.Faults = 0
+		}
+		if options.Clients < 2 || options.Faults < 0 || options.Faults == 0 && options.For == 0 {
+			return vault.Errorf(vault.Invalid, "the check needs two clients or more, and --faults or --for")
+		}
+		if *record != "" {
+			file, openErr := os.OpenFile(*record, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			if openErr != nil {
+				return openErr
+			}
+			defer func() { err = errors.Join(err, file.Close()) }()
+			options.Record = file
+		}
+		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
+			if options.Faults > 0 && cluster.Dev == nil {
+				return errNeedsDev
+			}
+			result, err := history.Run(cmd.Context(), cluster, options)
+			if err != nil {
+				return err
+			}
+			return a.printHistory(result)
+		})
+	}
+	return cmd
+}
+
+func (a *app) checkHistory(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	events, err := history.ReadRecord(file)
+	if err != nil {
+		return err
+	}
+	return a.printHistory(history.Check(events))
+}
+
+func (a *app) printHistory(r *history.Result) error {
+	return errors.Join(a.print(r, func(w io.Writer) {
+		var rows [][]string
+		for _, verb := range slices.Sorted(maps.Keys(r.Answers)) {
+			var counts []string
+			for _, answer := range slices.Sorted(maps.Keys(r.Answers[verb])) {
+				counts = append(counts, fmt.Sprint(r.Answers[verb][answer], " ", answer))
+			}
+			rows = append(rows, []string{verb, strings.Join(counts, ", ")})
+		}
+		show.Table(w, []string{"REQUEST", "ANSWERS"}, rows)
+		rows = nil
+		for _, name := range slices.Sorted(maps.Keys(r.ByFault)) {
+			f, stalls := r.ByFault[name], ""
+			if f.Mild {
+				stalls = fmt.Sprintf("%.2f s, %.2f s", f.MedianStall, f.WorstStall)
+			}
+			rows = append(rows, []string{name, fmt.Sprint(f.Count), stalls})
+		}
+		if len(rows) > 0 {
+			show.Table(w, []string{"FAULT", "COUNT", "STALL: MEDIAN, WORST"}, rows)
+		}
+		for _, v := range r.Violations[:min(len(r.Violations), shownViolations)] {
+			show.Printf(w, "Broken: %s. %s:\n  %s\n", v.Promise, v.Why, v.Event)
+		}
+		show.Printf(w, "%s and %s in %.0f s: %s, %s.\n", show.Count(r.Operations, "request"), show.Count(r.Faults, "fault"), r.Seconds,
+			show.Count(len(r.Violations), "violation"), show.Count(len(r.Needless), "needless error"))
+	}), r.Err())
+}

@@ -1,0 +1,169 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+)
+
+// hangLimit is far longer than any wait that the manual allows.
+const hangLimit = 5 * time.Minute
+
+// call makes one request and records it.
+func (r *run) call(ctx context.Context, e *Event, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, hangLimit)
+	defer cancel()
+	e.Start = r.now()
+	err := request(ctx)
+	if r.now()-e.Start >= hangLimit {
+		e.Answer = hung
+	}
+	r.add(e, err)
+	return err
+}
+
+// user is a client, and the site that it is tied to, as in Event.
+type user struct {
+	*client.Client
+	site int
+}
+
+func (r *run) connect(site int, options client.Options) (user, error) {
+	if site > 0 {
+		options.Site = r.siteName(site)
+	}
+	c, err := client.New(r.cluster.Config, options)
+	return user{c, site}, err
+}
+
+func (r *run) siteName(site int) string { return r.cluster.Config.Map.Sites[site-1].Name }
+
+func (r *run) list(ctx context.Context, u user, source string) ([]Listed, error) {
+	e := &Event{Verb: verbList, Site: u.site, Source: source}
+	err := r.call(ctx, e, func(ctx context.Context) error {
+		for row, err := range u.List(ctx, source) {
+			if err != nil {
+				return err
+			}
+			e.Listed = append(e.Listed, listed(row))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range e.Listed {
+		r.known.add(row.ID)
+	}
+	return e.Listed, nil
+}
+
+// read restores a backup in memory, with a pause after its first bytes.
+func (r *run) read(ctx context.Context, u user, id client.BackupID, pause time.Duration) error {
+	e := &Event{Verb: verbRestore, Site: u.site, ID: id, Slow: pause > 0}
+	return r.call(ctx, e, func(ctx context.Context) error {
+		sums := digests{}
+		err := u.Read(ctx, id, client.ReadOptions{}, func(entry *client.Entry, content io.Reader) error {
+			if entry.Kind != client.File {
+				return nil
+			}
+			data, err := io.ReadAll(readerFunc(func(p []byte) (int, error) {
+				asked := r.now()
+				n, err := content.Read(p)
+				if n > 0 {
+					e.LastRead = asked
+					sleep(ctx, pause)
+					pause = 0
+				}
+				return n, err
+			}))
+			sums[entry.Path] = sha256.Sum256(data)
+			return err
+		})
+		e.Digest = sums.String()
+		return err
+	})
+}
+
+// restore restores a backup to a folder. If the backup is gone, nothing may be left there.
+func (r *run) restore(ctx context.Context, u user, id client.BackupID) error {
+	dest, err := os.MkdirTemp(r.scratch, "restore-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dest)
+	e := &Event{Verb: verbRestore, Site: u.site, ID: id}
+	_ = r.call(ctx, e, func(ctx context.Context) error { // its answer is in the record
+		_, err := u.Restore(ctx, id, dest, client.RestoreOptions{})
+		if err != nil && !errors.Is(err, client.NotFound) {
+			return err
+		}
+		sums, files := digests{}, os.DirFS(dest)
+		readErr := fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			data, err := fs.ReadFile(files, path)
+			sums[path] = sha256.Sum256(data)
+			return err
+		})
+		if e.Digest = sums.String(); err != nil && len(sums) > 0 {
+			e.LastRead = never
+		}
+		return errors.Join(err, readErr)
+	})
+	return nil
+}
+
+// change asks for a lock, a hold, a release or an erasure.
+func (r *run) change(ctx context.Context, u user, e *Event) {
+	e.Site = u.site
+	_ = r.call(ctx, e, func(ctx context.Context) (err error) { // its answer is in the record
+		var after *client.Listing
+		switch e.Verb {
+		case verbLock:
+			after, err = u.Lock(ctx, e.ID, client.Span{Duration: e.Lock})
+		case verbHold:
+			after, err = u.Hold(ctx, e.ID, e.Hold, "history check")
+		case verbRelease:
+			after, err = u.Release(ctx, e.ID, e.Hold, "history check")
+		case verbErase:
+			_, err = u.Erase(ctx, e.ID)
+		}
+		if after != nil {
+			e.Listed = []Listed{listed(after)}
+		}
+		return err
+	})
+}
+
+// mortal is a network that falls dead when a context ends, as a killed client's does.
+type mortal struct {
+	client.Network
+	life context.Context
+}
+
+func (m mortal) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if err := m.life.Err(); err != nil {
+		return nil, err
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		context.AfterFunc(m.life, func() { _ = conn.Close() })
+	}
+	return conn, err
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,75 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/dev"
+)
+
+// onDisk changes the data folder of a node that is down.
+func (s *striker) onDisk(what, name string, change func(dir string) error) {
+	dir := s.nodes[slices.IndexFunc(s.nodes, func(n dev.Node) bool { return n.Name == name })].DataDir
+	s.blow(what, name, func(context.Context, string) error { return change(dir) })
+}
+
+func (s *striker) empty(names ...string) {
+	s.kill(names...)
+	for _, name := range names {
+		s.onDisk("empty", name, os.RemoveAll)
+	}
+}
+
+// rollBack copies a node's disk, lets the node catch up and work, and puts the copy back.
+func (s *striker) rollBack(name string, killAll bool) {
+	s.blow("kill", name, s.dev.Kill)
+	s.onDisk("copy", name, func(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) })
+	if s.failed == nil {
+		s.failed = s.heal(s.ctx)
+	}
+	s.linger()
+	if killAll {
+		s.kill(dev.All)
+	} else {
+		s.kill(name)
+	}
+	s.onDisk("roll back", name, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })
+}
+
+// rot flips bytes in about a third of each node's files, cuts them short or removes them.
+func (s *striker) rot(names ...string) {
+	s.kill(names...)
+	for _, name := range names {
+		random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+		s.onDisk("rot", name, func(dir string) error {
+			return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+				if err != nil || entry.IsDir() || random.IntN(3) > 0 {
+					return err
+				}
+				return spoil(path, random)
+			})
+		})
+	}
+}
+
+func spoil(path string, random *rand.Rand) error {
+	data, err := os.ReadFile(path)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	switch random.IntN(5) {
+	case 0:
+		return os.Remove(path)
+	case 1:
+		return os.Truncate(path, random.Int64N(int64(len(data))))
+	}
+	for range 1 + random.IntN(8) {
+		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+	}
+	return os.WriteFile(path, data, 0o600)
+}

@@ -1,0 +1,179 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/dev"
+)
+
+// A fault strikes a healthy cluster, and stays within what the manual says it survives.
+type fault struct {
+	name string
+	// mild means that no client should see an error.
+	mild   bool
+	strike func(*striker)
+}
+
+func faults() []fault {
+	return []fault{
+		{"kill a node", true, func(s *striker) { s.kill(s.ofCell(1)...) }},
+		{"pause a node", true, func(s *striker) { s.pause(s.ofCell(1)...) }},
+		{"kill a leader", true, func(s *striker) { s.kill(s.leader()) }},
+		{"pause a leader", true, func(s *striker) { s.pause(s.leader()) }},
+		{"kill two nodes of a cell", true, func(s *striker) { s.kill(s.ofCell(2)...) }},
+		{"skew clocks", true, (*striker).skew},
+		{"empty disks", true, func(s *striker) { s.empty(s.ofCell(1 + s.random.IntN(2))...) }},
+		{"roll a disk back", true, func(s *striker) { s.rollBack(s.ofCell(1)[0], false) }},
+		{"rot disks", true, func(s *striker) { s.rot(s.ofCell(1 + s.random.IntN(2))...) }},
+		{"kill a site", false, func(s *striker) { s.kill(s.site()) }},
+		{"pause a site", false, func(s *striker) { s.pause(s.site()) }},
+		{"kill everything", false, func(s *striker) { s.kill(dev.All) }},
+		{"kill everything and roll a disk back", false, func(s *striker) { s.rollBack(s.ofCell(1)[0], true) }},
+		{"cut the link", false, func(s *striker) { s.cut(false) }},
+		{"cut the link one way", false, func(s *striker) { s.cut(true) }},
+		{"several at once", false, (*striker).several},
+	}
+}
+
+// striker deals one fault. After its first error it does nothing more.
+type striker struct {
+	*run
+	ctx    context.Context
+	random *rand.Rand
+	dev    *dev.Cluster
+	nodes  []dev.Node
+	event  *Event
+	undo   []func()
+	failed error
+}
+
+// strike deals faults from a shuffled deck, so that even a short run has every kind.
+func (r *run) strike(ctx, stop context.Context) error {
+	random := rand.New(rand.NewPCG(r.options.Seed, 0))
+	nodes, err := r.cluster.Dev.Nodes(dev.All)
+	var deck []fault
+	for n := 0; n < r.options.Faults && err == nil && stop.Err() == nil; n++ {
+		if len(deck) == 0 {
+			deck = faults()
+			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		f := deck[0]
+		deck = deck[1:]
+		s := &striker{run: r, ctx: ctx, random: random, dev: r.cluster.Dev, nodes: nodes}
+		s.wait(time.Second)
+		s.event = &Event{Verb: verbFault, Start: r.now(), What: f.name, Mild: f.mild}
+		f.strike(s)
+		s.linger()
+		random.Shuffle(len(s.undo), func(i, j int) { s.undo[i], s.undo[j] = s.undo[j], s.undo[i] })
+		for _, undo := range s.undo {
+			undo()
+			s.wait(300 * time.Millisecond)
+		}
+		if err = s.failed; err == nil {
+			err = r.heal(ctx)
+		}
+		r.add(s.event, err)
+	}
+	return err
+}
+
+func (s *striker) blow(what, target string, deal func(context.Context, string) error) {
+	if s.failed == nil {
+		s.event.Blows = append(s.event.Blows, fmt.Sprintf("%.3f %s %s", s.now().Seconds(), what, target))
+		s.failed = deal(s.ctx, target)
+	}
+}
+
+func (s *striker) wait(most time.Duration) { sleep(s.ctx, time.Duration(s.random.Int64N(int64(most)))) }
+
+// linger lets a fault stand: mostly for a moment, and at times for longer than every timeout.
+func (s *striker) linger() {
+	if s.random.IntN(8) == 0 {
+		s.wait(14 * time.Second)
+	} else {
+		s.wait(2 * time.Second)
+	}
+}
+
+func (s *striker) site() string { return s.siteName(1 + s.random.IntN(2)) }
+
+// ofCell picks some nodes of one cell at one site.
+func (s *striker) ofCell(count int) (names []string) {
+	one := s.nodes[s.random.IntN(len(s.nodes))]
+	for _, i := range s.random.Perm(len(s.nodes)) {
+		if node := s.nodes[i]; node.Site == one.Site && node.Cell == one.Cell {
+			names = append(names, node.Name)
+		}
+	}
+	return names[:count]
+}
+
+// leader picks a cell's leader, or any node if none is known.
+func (s *striker) leader() string {
+	pick, leaders := s.random.Uint64(), s.ofCell(1)
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	if status, err := s.admin.Status(ctx); err == nil {
+		if found := slices.Concat(status.Sites[0].Leaders, status.Sites[1].Leaders); len(found) > 0 {
+			leaders = found
+		}
+	}
+	return leaders[pick%uint64(len(leaders))]
+}
+
+func (s *striker) kill(targets ...string) {
+	for _, target := range targets {
+		s.blow("kill", target, s.dev.Kill)
+		s.undo = append(s.undo, func() { s.blow("start", target, s.dev.Start) })
+	}
+}
+
+func (s *striker) pause(targets ...string) {
+	for _, target := range targets {
+		s.blow("pause", target, s.dev.Pause)
+		s.undo = append(s.undo, func() { s.blow("resume", target, s.dev.Resume) })
+	}
+}
+
+func (s *striker) cut(oneWay bool) {
+	if oneWay {
+		s.blow("cut from", s.site(), s.dev.CutFrom)
+	} else {
+		s.blow("cut", "", func(ctx context.Context, _ string) error { return s.dev.Cut(ctx) })
+	}
+	s.undo = append(s.undo, func() { s.blow("heal", "", func(ctx context.Context, _ string) error { return s.dev.Heal(ctx) }) })
+}
+
+func (s *striker) skew() {
+	const year = 365 * 24 * time.Hour
+	offsets := []time.Duration{10 * time.Second, 10 * time.Minute, 48 * time.Hour, 10 * year, 10 * year, -10 * time.Minute, -10 * year}
+	offset := offsets[s.random.IntN(len(offsets))]
+	target := []string{s.ofCell(1)[0], s.site(), dev.All, dev.All}[s.random.IntN(4)]
+	set := func(offset time.Duration) {
+		s.blow(fmt.Sprint("skew by ", offset), target, func(ctx context.Context, target string) error { return s.dev.Skew(ctx, target, offset) })
+	}
+	set(offset)
+	s.undo = append(s.undo, func() { set(0) })
+	s.linger()
+}
+
+// several piles up faults that lose no disk.
+func (s *striker) several() {
+	blows := []func(){
+		func() { s.kill(s.ofCell(1 + s.random.IntN(5))...) },
+		func() { s.pause(s.ofCell(1 + s.random.IntN(5))...) },
+		func() { s.kill(s.leader()) },
+		func() { s.pause(s.leader()) },
+		func() { s.kill(s.site()) },
+		func() { s.cut(s.random.IntN(2) == 0) },
+		s.skew,
+	}
+	for range 2 + s.random.IntN(3) {
+		blows[s.random.IntN(len(blows))]()
+		s.wait(time.Second)
+	}
+}

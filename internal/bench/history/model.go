@@ -1,0 +1,207 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// A phase is a stage of a backup's life. The two sites cannot change at one instant, so
+// the home alone knows a backup just before it is live and just after (R6).
+type phase uint8
+
+const (
+	absent phase = iota
+	offered
+	live
+	removing
+	gone
+)
+
+// The two copies of a backup's holds.
+const (
+	home = iota
+	twin
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// clearlyShorter is more than wrong clocks may move a lock's date.
+	clearlyShorter = 2 * 365 * 24 * time.Hour
+)
+
+// state is what the promises say of one backup.
+type state struct {
+	phase phase
+	// lockEnds is the earliest that the lock can end: no lock starts before it is asked for.
+	lockEnds time.Duration
+	// lockDate is the latest date that a lock was acknowledged with.
+	lockDate int64
+	holds    [2]uint64
+	// now is a time that has surely passed.
+	now time.Duration
+}
+
+// A step is one instant of a request. It says whether it can happen in a state, and changes that.
+type step func(*state) bool
+
+var lifeModel = porcupine.Model{
+	Init: func() any { return state{} },
+	Step: func(before, input, end any) (bool, any) {
+		s := before.(state)
+		return input.(step)(&s) && end.(time.Duration) >= s.now, s
+	},
+}
+
+// life is all that the record holds about one attempt at a backup.
+type life struct {
+	backup *Event
+	// home is as Event.Site, or 0 if the backup was never seen.
+	home   int
+	events []*Event // by their ends, the backup included
+	holds  []string
+}
+
+// operations turns the answers given up to a time into steps. A change that had no answer
+// by then, or whose outcome is unknown, may happen at any later time or have no effect.
+func (l *life) operations(until time.Duration) (operations []porcupine.Operation) {
+	add := func(start, end time.Duration, steps ...step) {
+		for _, s := range steps {
+			operations = append(operations, porcupine.Operation{Input: s, Call: int64(start), Output: end, Return: int64(end)})
+		}
+	}
+	perhaps := func(start time.Duration, steps ...step) {
+		for _, s := range steps {
+			add(start, never, func(before *state) bool {
+				if after := *before; s(&after) {
+					*before = after
+				}
+				return true
+			})
+		}
+	}
+	for _, e := range l.events {
+		switch {
+		case e.Start > until:
+		case e.End > until || e.Answer == unknown || e.Answer == hung:
+			perhaps(e.Start, l.change(e)...)
+		case e.Verb == verbRestore && e.Answer == done:
+			add(min(max(e.Start, e.LastRead), e.End), e.End, l.restored(e))
+		case e.Verb == verbList:
+			add(e.Start, e.End, l.listing(e))
+		case e.Answer == done:
+			add(e.Start, e.End, l.change(e)...)
+		case e.Verb != verbBackup && (e.Answer == notFound || e.Answer == locked):
+			add(e.Start, e.End, l.refusal(e))
+		}
+	}
+	if l.backup.Keep > 0 {
+		perhaps(l.backup.Start+l.backup.Keep, remove, advance(removing, gone))
+	}
+	return operations
+}
+
+func advance(from, to phase) step {
+	return func(s *state) bool {
+		ok := s.phase == from || s.phase == to
+		s.phase = to
+		return ok
+	}
+}
+
+// remove is the decision to erase or expire. It needs no hold to stand, and the lock to have ended.
+func remove(s *state) bool {
+	s.now = max(s.now, s.lockEnds)
+	return s.holds == [2]uint64{} && advance(live, removing)(s)
+}
+
+// change returns what a request does if it is done.
+func (l *life) change(e *Event) []step {
+	atBothSites := func(apply func(holds uint64) uint64) (steps []step) {
+		for _, at := range []int{twin, home} {
+			steps = append(steps, func(s *state) bool {
+				s.holds[at] = apply(s.holds[at])
+				return s.phase == live
+			})
+		}
+		return steps
+	}
+	switch e.Verb {
+	case verbBackup:
+		return []step{advance(absent, offered), func(s *state) bool {
+			if e.Lock > 0 {
+				s.lockEnds = max(s.lockEnds, e.Start+e.Lock)
+			}
+			return advance(offered, live)(s)
+		}}
+	case verbErase:
+		return []step{remove, advance(removing, gone)}
+	case verbLock:
+		return []step{func(s *state) bool {
+			shortens := s.lockEnds > e.End+e.Lock+clearlyShorter
+			s.lockEnds = max(s.lockEnds, e.Start+e.Lock)
+			for _, after := range e.Listed {
+				s.lockDate = max(s.lockDate, after.LockedUntil)
+			}
+			return s.phase == live && !shortens
+		}}
+	case verbHold:
+		return atBothSites(func(holds uint64) uint64 { return holds | l.bits(e.Hold) })
+	case verbRelease:
+		return atBothSites(func(holds uint64) uint64 { return holds &^ l.bits(e.Hold) })
+	}
+	return nil
+}
+
+func (l *life) bits(holds ...string) (bits uint64) {
+	for _, name := range holds {
+		bits |= 1 << (uint(slices.Index(l.holds, name)+1) % 64)
+	}
+	return bits
+}
+
+// refusal returns what must be so for a request to be refused as it was. A lock may end late.
+func (l *life) refusal(e *Event) step {
+	return func(s *state) bool {
+		switch {
+		case e.Answer == locked:
+			return s.phase == live && (s.lockEnds > 0 || e.Verb == verbErase && s.holds != [2]uint64{})
+		case e.Verb == verbErase:
+			return s.phase == absent || s.phase == gone
+		case e.Verb == verbRelease && s.holds[home]&s.holds[twin]&l.bits(e.Hold) == 0:
+			return true
+		}
+		return l.missing(e, s)
+	}
+}
+
+func (l *life) missing(e *Event, s *state) bool {
+	return s.phase != live && (s.phase != offered || e.Site != l.home)
+}
+
+// inDoubt says whether the site that answered may have the backup though the other has not.
+func (l *life) inDoubt(e *Event, s *state) bool {
+	return (e.Site == 0 || e.Site == l.home) && s.phase > absent && s.phase < gone
+}
+
+func (l *life) restored(e *Event) step {
+	return func(s *state) bool { return s.phase == live || l.inDoubt(e, s) }
+}
+
+func (l *life) listing(e *Event) step {
+	at := slices.IndexFunc(e.Listed, func(b Listed) bool { return b.Bytes == l.backup.Bytes })
+	if at < 0 {
+		return func(s *state) bool { return l.missing(e, s) }
+	}
+	row := e.Listed[at]
+	holds := l.bits(row.Holds...)
+	return func(s *state) bool {
+		if row.Unconfirmed {
+			return l.inDoubt(e, s)
+		}
+		holdsRight := holds == s.holds[home] && (e.Site == 0 || e.Site == l.home) || holds == s.holds[twin] && e.Site != l.home
+		return s.phase == live && holdsRight && row.LockedUntil >= s.lockDate && (row.LockedUntil > 0 || l.backup.Lock == 0)
+	}
+}

@@ -1,0 +1,155 @@
+// Package history checks Lockvault's promises from outside. It knows only the public
+// client and the manual: it records every request and answer while faults strike, and
+// judges the record alone. No verdict on safety depends on how fast anything ran.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+)
+
+// The verbs of a record.
+const (
+	verbBackup  = "backup"
+	verbRestore = "restore"
+	verbList    = "list"
+	verbLock    = "lock"
+	verbHold    = "hold"
+	verbRelease = "release"
+	verbErase   = "erase"
+	verbGC      = "gc"
+	// verbFault lasts from the first blow until the cluster is healthy again.
+	verbFault = "fault"
+	// verbDemand is something that must succeed whatever came before, such as healing.
+	verbDemand = "demand"
+)
+
+// The answers that the check tells apart. All others mean that nothing changed.
+const (
+	done     = "done"
+	locked   = "locked"
+	notFound = "not found"
+	unknown  = "unknown"
+	damaged  = "damaged"
+	hung     = "hung"
+)
+
+var answers = map[client.Kind]string{
+	0: done, client.Locked: locked, client.NotFound: notFound, client.Unknown: unknown, client.Damaged: damaged,
+	client.Failed: "failed", client.Invalid: "invalid", client.Unavailable: "unavailable", client.Incomplete: "incomplete",
+	client.Denied: "denied", client.Full: "full", client.Busy: "busy",
+}
+
+// Event is one line of a record. Times count from the start of the run, on the monotonic clock.
+type Event struct {
+	Verb  string        `json:"verb"`
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
+	// Site is 1 or 2 if the client was tied to the first or second site.
+	Site   int             `json:"site,omitzero"`
+	ID     client.BackupID `json:"id,omitzero"`
+	Source string          `json:"source,omitzero"`
+	// Bytes is a backup's size. No two attempts of a source have the same, so it
+	// tells whose backup is listed when the client never learnt the ID.
+	Bytes uint64 `json:"bytes,omitzero"`
+	// Digest covers every name and byte that was backed up or restored.
+	Digest string        `json:"digest,omitzero"`
+	Lock   time.Duration `json:"lock,omitzero"`
+	Keep   time.Duration `json:"keep,omitzero"`
+	Hold   string        `json:"hold,omitzero"`
+	// Slow means that the client dawdled on purpose, and Killed that it was cut off midway.
+	Slow   bool `json:"slow,omitzero"`
+	Killed bool `json:"killed,omitzero"`
+
+	Answer string `json:"answer"`
+	Error  string `json:"error,omitzero"`
+	// LastRead is when a restore was last asked for bytes, and gave some.
+	LastRead time.Duration `json:"last_read,omitzero"`
+	Listed   []Listed      `json:"listed,omitzero"`
+
+	// What names a fault or a demand, and Blows the steps of a fault.
+	What  string   `json:"what,omitzero"`
+	Blows []string `json:"blows,omitzero"`
+	// Mild means that clients should not notice the fault.
+	Mild bool `json:"mild,omitzero"`
+}
+
+// Listed is one backup in an answer.
+type Listed struct {
+	ID          client.BackupID `json:"id"`
+	Bytes       uint64          `json:"bytes"`
+	Unconfirmed bool            `json:"unconfirmed,omitzero"`
+	Damaged     bool            `json:"damaged,omitzero"`
+	LockedUntil int64           `json:"locked_until,omitzero"` // Unix milliseconds
+	KeepUntil   int64           `json:"keep_until,omitzero"`
+	Holds       []string        `json:"holds,omitzero"`
+}
+
+func listed(l *client.Listing) Listed {
+	out := Listed{
+		ID: l.ID, Bytes: l.LogicalBytes, Unconfirmed: l.Unconfirmed, Damaged: l.Damaged,
+		LockedUntil: max(0, l.LockedUntil.UnixMilli()), KeepUntil: max(0, l.KeepUntil.UnixMilli()),
+	}
+	for _, hold := range l.Holds {
+		out.Holds = append(out.Holds, hold.Name)
+	}
+	return out
+}
+
+func (e *Event) String() string {
+	line, _ := json.Marshal(e) // an Event has nothing that cannot be marshalled
+	return string(line)
+}
+
+// recorder keeps events in memory, and writes each as it ends.
+type recorder struct {
+	began time.Time
+
+	mu     sync.Mutex
+	out    io.Writer
+	events []*Event
+	err    error
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.began) }
+
+// add ends an event with the answer that err stands for, unless it has one.
+func (r *recorder) add(e *Event, err error) {
+	e.End = r.now()
+	if e.Answer == "" {
+		e.Answer = answers[client.KindOf(err)]
+	}
+	if err != nil {
+		e.Error = err.Error()
+	}
+	line := e.String()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.events = append(r.events, e)
+	if r.err == nil {
+		_, r.err = fmt.Fprintln(r.out, line)
+	}
+}
+
+// ReadRecord reads what Run wrote.
+func ReadRecord(r io.Reader) (events []*Event, err error) {
+	for decoder := json.NewDecoder(bufio.NewReader(r)); ; {
+		e := new(Event)
+		if err := decoder.Decode(e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("event %d of the record: %w", len(events)+1, err)
+		}
+		if e.Start < 0 || e.End < e.Start {
+			return nil, fmt.Errorf("event %d of the record ends before it starts", len(events)+1)
+		}
+		events = append(events, e)
+	}
+}
