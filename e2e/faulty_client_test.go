@@ -24,6 +24,7 @@ type rawUpload struct {
 	route remote.Route
 	codec *chunk.Codec
 	id    []byte
+	ahead bool
 }
 
 func beginRaw(c *cluster, source string) *rawUpload {
@@ -44,7 +45,9 @@ func beginRaw(c *cluster, source string) *rawUpload {
 func (u *rawUpload) putAs(claimed, content []byte) (*api.PutReply, error) {
 	key := u.codec.Key(claimed)
 	sealed := u.codec.Seal(nil, &key, content)
-	return api.Put.Call(u.t.Context(), u.route, &api.PutRequest{Upload: u.id, Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed})
+	return api.Put.Call(u.t.Context(), u.route, &api.PutRequest{
+Upload: u.id, Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed, Ahead: u.ahead,
+})
 }
 
 func (u *rawUpload) put(content []byte) (_ vault.Pointer, grant []byte) {
@@ -69,7 +72,8 @@ func (u *rawUpload) commit(grants [][]byte, chunks ...vault.Pointer) error {
 	require.NoError(u.t, err)
 	root := vault.Pointer{Key: u.codec.Key(plain), Size: uint32(len(plain))}
 	_, err = api.Commit.Call(u.t.Context(), u.route, &api.CommitRequest{
-		Upload: u.id, Grants: grants, Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: u.codec.Seal(nil, &root.Key, plain),
+		Upload: u.id, Grants: grants, RefsAhead: u.ahead,
+Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: u.codec.Seal(nil, &root.Key, plain),
 	})
 	return err
 }

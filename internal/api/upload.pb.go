@@ -302,7 +302,10 @@ type PutRequest struct {
 	// The length of each sealed chunk.
 	Lengths []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	// The sealed chunks, end to end; MaxBatchBytes at most.
-	Sealed        []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Asks for the refs at once, with no grant, so that the commit can share the
+	// flush. An upload may do so once, and must commit through the same node.
+	Ahead         bool `protobuf:"varint,5,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,7 +368,14 @@ func (x *PutRequest) GetSealed() []byte {
 	return nil
 }
 
-// PutReply comes once the chunks are durable at both sites.
+func (x *PutRequest) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
+}
+
+// PutReply comes once the chunks are durable at both sites, unless it was asked for ahead.
 type PutReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refs          []byte                 `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
@@ -537,7 +547,10 @@ type CommitRequest struct {
 	SealedRoot []byte `protobuf:"bytes,4,opt,name=sealed_root,json=sealedRoot,proto3" json:"sealed_root,omitempty"`
 	Incomplete bool   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Commit although the source has turned empty (R17).
-	AllowEmpty    bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	AllowEmpty bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// The tree uses refs that came ahead. If they lost a race, or this node does not
+	// know them, the commit fails as Stale.
+	RefsAhead     bool `protobuf:"varint,7,opt,name=refs_ahead,json=refsAhead,proto3" json:"refs_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +623,13 @@ func (x *CommitRequest) GetIncomplete() bool {
 func (x *CommitRequest) GetAllowEmpty() bool {
 	if x != nil {
 		return x.AllowEmpty
+	}
+	return false
+}
+
+func (x *CommitRequest) GetRefsAhead() bool {
+	if x != nil {
+		return x.RefsAhead
 	}
 	return false
 }
@@ -765,13 +785,14 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\n" +
 	"QueryReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"j\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"\x80\x01\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x16\n" +
-	"\x06sealed\x18\x04 \x01(\fR\x06sealed\"4\n" +
+	"\x06sealed\x18\x04 \x01(\fR\x06sealed\x12\x14\n" +
+	"\x05ahead\x18\x05 \x01(\bR\x05ahead\"4\n" +
 	"\bPutReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\fR\x05grant\"^\n" +
@@ -783,7 +804,7 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\"9\n" +
 	"\n" +
 	"RenewReply\x12+\n" +
-	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xd6\x01\n" +
+	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xf5\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants\x123\n" +
@@ -794,7 +815,9 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1f\n" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
-	"allowEmpty\"<\n" +
+	"allowEmpty\x12\x1d\n" +
+	"\n" +
+	"refs_ahead\x18\a \x01(\bR\trefsAhead\"<\n" +
 	"\vCommitReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\"&\n" +
 	"\fAbortRequest\x12\x16\n" +

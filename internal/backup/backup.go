@@ -107,10 +107,19 @@ type Result struct {
 // Run makes the backup. If it returns an error, no backup was made, unless the
 // error is of kind vault.Unknown.
 func Run(ctx context.Context, job *Job) (*Result, error) {
-	result, hadParent, err := attempt(ctx, job, false)
+	// A small backup first takes its refs ahead. They rarely fail it, and then little is lost.
+	noted := map[Note]bool{}
+	result, hadParent, err := attempt(ctx, job, tactics{mayRepeat: job.Tree != nil, noted: noted})
+	if vault.KindOf(err) == vault.Stale {
+		first := result
+		if result, hadParent, err = attempt(ctx, job, tactics{noted: noted}); err == nil {
+			result.NewBytes, result.SentBytes = result.NewBytes+first.NewBytes, result.SentBytes+first.SentBytes
+			result.Retries += first.Retries + 1
+		}
+	}
 	if vault.KindOf(err) == vault.Damaged && hadParent && job.Tree != nil && (result.Files > 0 || job.AllowEmpty) {
 		// What was inherited is lost, though the cache still had the parent's tree.
-		result, _, err = attempt(ctx, job, true)
+		result, _, err = attempt(ctx, job, tactics{noParent: true, noted: noted})
 	}
 	if err != nil {
 		return nil, err
@@ -118,9 +127,19 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	return result, nil
 }
 
+// tactics are what differs between attempts at a job.
+type tactics struct {
+	noParent bool
+	// mayRepeat says that another attempt follows if this one ends as vault.Stale.
+	mayRepeat bool
+	// noted holds the first notes of all attempts, so that none is told twice.
+	noted map[Note]bool
+}
+
 // run is one attempt at a job.
 type run struct {
 	*Job
+	tactics
 	// ctx ends with the first failure as its cause.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -137,9 +156,10 @@ type run struct {
 	content   *tree.ContentWriter
 	counts    Counts
 	firstLoss Note
+	refsAhead bool
 }
 
-func attempt(ctx context.Context, job *Job, noParent bool) (result *Result, hadParent bool, err error) {
+func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
 	manifest := &api.Manifest{Labels: job.Labels, ScanStarted: time.Now().UnixNano()}
 	for _, path := range job.Paths {
 		manifest.Paths = append(manifest.Paths, []byte(path))
@@ -147,7 +167,7 @@ func attempt(ctx context.Context, job *Job, noParent bool) (result *Result, hadP
 	if size := manifest.SizeVT(); size > maxManifestBytes {
 		return nil, false, vault.Errorf(vault.Invalid, "the paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
 	}
-	r := &run{Job: job}
+	r := &run{Job: job, tactics: how}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	average := int(job.Cluster.Map().GetSettings().GetChunkSize())
@@ -157,7 +177,7 @@ func attempt(ctx context.Context, job *Job, noParent bool) (result *Result, hadP
 	r.blockBytes = blockSize(average, job.BytesPerSecond)
 
 	var begun *api.BeginReply
-	if r.upload, begun, err = begin(r.ctx, job, noParent, r.fail); err != nil {
+	if r.upload, begun, err = begin(r.ctx, job, how.noParent, r.fail); err != nil {
 		return nil, false, err
 	}
 	defer r.upload.end()
@@ -199,6 +219,7 @@ func (r *run) send(manifest *api.Manifest) (*api.CommitRequest, error) {
 		return nil, err
 	}
 	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.counts.Unreadable+r.counts.Torn > 0, AllowEmpty: r.AllowEmpty}
+	request.RefsAhead = r.refsAhead
 	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
 	if root.Ref = r.parent.treeRef(&root.Key); root.Ref.IsZero() {
 		seal := r.Codec.Seal
@@ -252,8 +273,11 @@ func (r *run) record(n *source.Node) error {
 		if note.Kind == Unreadable && r.firstLoss.Kind == 0 {
 			r.firstLoss = note
 		}
-		if r.Note != nil {
+		if r.Note != nil && !r.noted[note] {
 			r.Note(note)
+		}
+		if len(r.noted) < maxSteps {
+			r.noted[note] = true
 		}
 	}
 	if n.Kind == 0 {

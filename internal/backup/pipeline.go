@@ -163,6 +163,7 @@ func (p *pipeline) dispatch() {
 func (p *pipeline) finish() error {
 	if p.queue == nil {
 		b := p.take()
+		b.ahead = p.mayRepeat && p.readings == 0
 		p.process(b)
 		p.builder.Grow(len(b.steps) * recordBytesGuess)
 		p.check(p.recordBatch(b))

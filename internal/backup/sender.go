@@ -56,6 +56,8 @@ type parcel struct {
 	done   chan struct{}
 	// cached marks chunks of the tree, which the next backup will read.
 	cached bool
+	// ahead asks for refs before they are durable, so that the commit can share their flush.
+	ahead bool
 	// The buffer holds share of budget, if that is set.
 	budget *semaphore.Weighted
 	share  int64
@@ -183,7 +185,7 @@ func (s *sender) query(pieces []*piece, lane int) ([]*piece, error) {
 
 func (s *sender) seal(p *parcel, pieces []*piece) *api.PutRequest {
 	request := &api.PutRequest{
-		Upload: s.run.upload.id[:], Sealed: p.buffer.bytes[:0],
+		Upload: s.run.upload.id[:], Sealed: p.buffer.bytes[:0], Ahead: p.ahead,
 		Keys: make([]byte, 0, len(pieces)*len(vault.ChunkKey{})), Lengths: make([]uint32, len(pieces)),
 	}
 	plainBytes := 0
@@ -203,6 +205,9 @@ func (s *sender) seal(p *parcel, pieces []*piece) *api.PutRequest {
 func (s *sender) put(request *api.PutRequest, pieces []*piece, lane int) error {
 	if err := s.pace(len(request.Sealed) + len(request.Keys)); err != nil {
 		return err
+	}
+	if request.Ahead {
+		s.run.refsAhead = true
 	}
 	refs, err := obtain(s.run.upload, lane, api.Put, request)
 	if err != nil {

@@ -97,7 +97,7 @@ func (s *service) searchOne(ctx context.Context, b *catalog.Backup, paths []stri
 }
 
 func (s *service) read(ctx context.Context, b *catalog.Backup) (*api.Manifest, *tree.Reader, error) {
-	manifest, err := s.Opener.Manifest(ctx, b.ID(), b.Wraps, b.SealedManifest)
+	manifest, err := s.Opener.Manifest(ctx, b)
 	if err != nil {
 		return nil, nil, err
 	}

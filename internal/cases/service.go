@@ -42,7 +42,7 @@ var (
 
 // Opener opens backups with this site's keys and packs. A gateway is one.
 type Opener interface {
-	Manifest(ctx context.Context, id vault.BackupID, wraps []*catalog.Wrap, sealed []byte) (*api.Manifest, error)
+	Manifest(ctx context.Context, b *catalog.Backup) (*api.Manifest, error)
 	TreeFetch(priority packs.Priority) tree.Fetch
 }
 

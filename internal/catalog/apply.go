@@ -15,7 +15,8 @@ import (
 const formatVersion = 1
 
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
-// is the ID of a backup of which a secret may have closed.
+// is the ID of a backup of which a secret may have closed. One of twenty-four is
+// a new backup's ID and, big-endian, the one secret of it that stays open at this site.
 var (
 	workEvent  = []byte{'w'}
 	timerEvent = []byte{'t'}

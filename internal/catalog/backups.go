@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -133,6 +134,7 @@ func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	}
 	m.meta.order = max(m.meta.order, b.Order)
 	m.meta.backups++
+	m.at.Emit(binary.BigEndian.AppendUint64(id[:], b.Wraps[m.at.Site].GetSecret()))
 	if b.Lock != nil {
 		m.audit(&Event{Date: b.Created, Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}, id)
 	}

@@ -91,7 +91,7 @@ func (m *machine) decide(id vault.BackupID, c *Decide) (*Decision, error) {
 	case b == nil && in.GetAction() == Action_COMMIT:
 		return decision, m.accept(id, c)
 	case b == nil && in.GetAction() == Action_ABORT:
-		m.bury(id, storedUpload(m, id))
+		m.bury(id, GetUpload(m, id))
 		return decision, nil
 	case !in.wellFormed():
 		return nil, malformed("decision")
@@ -120,7 +120,7 @@ func (m *machine) accept(id vault.BackupID, c *Decide) error {
 	if err != nil {
 		return err
 	}
-	m.closeUpload(id, storedUpload(m, id))
+	m.closeUpload(id, GetUpload(m, id))
 	m.add(id, c.Backup, parts)
 	return nil
 }

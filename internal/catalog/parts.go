@@ -31,7 +31,7 @@ func (m *machine) stage(id vault.BackupID, c *Stage) error {
 	if len(c.GetRefs()) == 0 {
 		return malformed("stage")
 	}
-	u := storedUpload(m, id)
+	u := GetUpload(m, id)
 	if u == nil {
 		return nil // the command that follows finds out why
 	}

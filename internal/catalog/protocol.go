@@ -48,7 +48,7 @@ func ToJoin(u *Upload) *Command {
 // ToCheckpoint returns the commands that repeat one of the home's checkpoints at the twin,
 // or none if the home does not hold it. The last one's result is the twin's Upload.
 func ToCheckpoint(r kv.Reader, id vault.BackupID, number uint32) []*Command {
-	if storedUpload(r, id).GetCheckpoints() < number {
+	if GetUpload(r, id).GetCheckpoints() < number {
 		return nil
 	}
 	return CheckpointCommands(id, number, uint64(number), values(r, checkpointTable.key().id(id).u32(number)))

@@ -273,9 +273,6 @@ type Upload struct {
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The backup whose refset it pins at this site, if any (R3).
 	Parent []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
-	// Not stored: readers copy these from the parent, while it exists.
-	ParentWraps    []*Wrap `protobuf:"bytes,5,rep,name=parent_wraps,json=parentWraps,proto3" json:"parent_wraps,omitempty"`
-	ParentManifest []byte  `protobuf:"bytes,6,opt,name=parent_manifest,json=parentManifest,proto3" json:"parent_manifest,omitempty"`
 	// Files in the source's newest backup, even if that is not the parent (R17).
 	ParentFiles uint64    `protobuf:"varint,7,opt,name=parent_files,json=parentFiles,proto3" json:"parent_files,omitempty"`
 	Checkpoints uint32    `protobuf:"varint,8,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
@@ -346,20 +343,6 @@ func (x *Upload) GetEpoch() uint64 {
 func (x *Upload) GetParent() []byte {
 	if x != nil {
 		return x.Parent
-	}
-	return nil
-}
-
-func (x *Upload) GetParentWraps() []*Wrap {
-	if x != nil {
-		return x.ParentWraps
-	}
-	return nil
-}
-
-func (x *Upload) GetParentManifest() []byte {
-	if x != nil {
-		return x.ParentManifest
 	}
 	return nil
 }
@@ -1210,14 +1193,12 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12/\n" +
-	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\x87\x04\n" +
+	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\xa2\x03\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06parent\x18\x04 \x01(\fR\x06parent\x12:\n" +
-	"\fparent_wraps\x18\x05 \x03(\v2\x17.lockvault.catalog.WrapR\vparentWraps\x12'\n" +
-	"\x0fparent_manifest\x18\x06 \x01(\fR\x0eparentManifest\x12!\n" +
+	"\x06parent\x18\x04 \x01(\fR\x06parent\x12!\n" +
 	"\fparent_files\x18\a \x01(\x04R\vparentFiles\x12 \n" +
 	"\vcheckpoints\x18\b \x01(\rR\vcheckpoints\x12'\n" +
 	"\x04keep\x18\t \x01(\v2\x13.lockvault.api.SpanR\x04keep\x12'\n" +
@@ -1346,32 +1327,31 @@ var file_internal_catalog_records_proto_goTypes = []any{
 }
 var file_internal_catalog_records_proto_depIdxs = []int32{
 	2,  // 0: lockvault.catalog.Period.start:type_name -> lockvault.catalog.Moment
-	1,  // 1: lockvault.catalog.Upload.parent_wraps:type_name -> lockvault.catalog.Wrap
-	13, // 2: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
-	13, // 3: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
-	2,  // 4: lockvault.catalog.Upload.heard:type_name -> lockvault.catalog.Moment
-	5,  // 5: lockvault.catalog.Upload.replaces:type_name -> lockvault.catalog.Replaces
-	1,  // 6: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
-	3,  // 7: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
-	3,  // 8: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
-	14, // 9: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
-	5,  // 10: lockvault.catalog.Backup.replaces:type_name -> lockvault.catalog.Replaces
-	7,  // 11: lockvault.catalog.Backup.charge:type_name -> lockvault.catalog.Charge
-	11, // 12: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
-	8,  // 13: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
-	2,  // 14: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
-	1,  // 15: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
-	9,  // 16: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
-	0,  // 17: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
-	3,  // 18: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
-	14, // 19: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
-	3,  // 20: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
-	11, // 21: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 1: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
+	13, // 2: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
+	2,  // 3: lockvault.catalog.Upload.heard:type_name -> lockvault.catalog.Moment
+	5,  // 4: lockvault.catalog.Upload.replaces:type_name -> lockvault.catalog.Replaces
+	1,  // 5: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
+	3,  // 6: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
+	3,  // 7: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
+	14, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
+	5,  // 9: lockvault.catalog.Backup.replaces:type_name -> lockvault.catalog.Replaces
+	7,  // 10: lockvault.catalog.Backup.charge:type_name -> lockvault.catalog.Charge
+	11, // 11: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
+	8,  // 12: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
+	2,  // 13: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
+	1,  // 14: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
+	9,  // 15: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
+	0,  // 16: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
+	3,  // 17: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
+	14, // 18: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
+	3,  // 19: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
+	11, // 20: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_records_proto_init() }

@@ -128,7 +128,7 @@ type Pins struct{ Parent, Checkpoints [][]byte }
 
 // Pinned returns what an open upload pins, or nil if it is not open.
 func Pinned(r kv.Reader, id vault.BackupID) *Pins {
-	u := storedUpload(r, id)
+	u := GetUpload(r, id)
 	if u == nil {
 		return nil
 	}

@@ -12,22 +12,12 @@ import (
 // ID returns the upload's ID.
 func (u *Upload) ID() vault.BackupID { return vault.BackupID(u.Id) }
 
-func storedUpload(r kv.Reader, id vault.BackupID) *Upload {
+// GetUpload returns an open upload, or nil.
+func GetUpload(r kv.Reader, id vault.BackupID) *Upload {
 	return decode[Upload](r.Get(uploadTable.key().id(id)))
 }
 
-// GetUpload returns an open upload with its parent's key and manifest, or nil.
-func GetUpload(r kv.Reader, id vault.BackupID) *Upload {
-	u := storedUpload(r, id)
-	if len(u.GetParent()) > 0 {
-		if parent := liveBackup(r, vault.BackupID(u.Parent)); parent != nil {
-			u.ParentWraps, u.ParentManifest = parent.Wraps, parent.SealedManifest
-		}
-	}
-	return u
-}
-
-// Uploads yields the open uploads of both homes, without their parents' keys.
+// Uploads yields the open uploads of both homes.
 func Uploads(r kv.Reader) iter.Seq[*Upload] {
 	return func(yield func(*Upload) bool) {
 		for _, raw := range kv.ScanPrefix(r, uploadTable.key()) {
@@ -97,7 +87,7 @@ func (b *Backup) canParent(source string) bool {
 }
 
 func (m *machine) touch(id vault.BackupID) error {
-	u := storedUpload(m, id)
+	u := GetUpload(m, id)
 	if u == nil {
 		return NoSuchUpload(id)
 	}
@@ -108,7 +98,7 @@ func (m *machine) touch(id vault.BackupID) error {
 
 // checkpoint logs refs and takes the current epoch in one step (R12).
 func (m *machine) checkpoint(id vault.BackupID, c *Checkpoint) ([]byte, error) {
-	u := storedUpload(m, id)
+	u := GetUpload(m, id)
 	switch {
 	case u == nil:
 		return nil, NoSuchUpload(id)
@@ -137,7 +127,7 @@ func StaleCheckpoint(id vault.BackupID) error {
 
 // abort ends an upload at its home, and leaves an intent so that the twin follows (R7).
 func (m *machine) abort(id vault.BackupID, silence int64) error {
-	u := storedUpload(m, id)
+	u := GetUpload(m, id)
 	if u == nil {
 		if silence == 0 && liveBackup(m, id) != nil {
 			return vault.Errorf(vault.Failed, "abort upload %s: it has been committed", id)
@@ -173,7 +163,7 @@ func (m *machine) closeUpload(id vault.BackupID, u *Upload) {
 }
 
 func (m *machine) commit(id vault.BackupID, c *Commit) error {
-	u, b := storedUpload(m, id), c.GetBackup()
+	u, b := GetUpload(m, id), c.GetBackup()
 	switch {
 	case u == nil && liveBackup(m, id) != nil:
 		return nil

@@ -22,7 +22,6 @@ func TestR3_ParentIsTheSourcesNewestUsableBackup(t *testing.T) {
 	w.backup(east, &Upload{Source: "laptop2"}, refsOf(3))
 	u := w.begin(east, laptop())
 	require.Equal(t, newer[:], u.Parent)
-	require.Equal(t, "manifest", string(u.ParentManifest))
 
 	w.intend(newer, w.intent(Action_ERASE))
 	require.Empty(t, w.begin(west, laptop()).Parent, "its erasure is pending")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/packs"
@@ -37,19 +38,15 @@ const (
 	maxDamage = 1000
 )
 
-// Opener reads backups on the servers' own behalf.
-type Opener interface {
-	Manifest(ctx context.Context, id vault.BackupID, wraps []*catalog.Wrap, sealed []byte) (*api.Manifest, error)
-	TreeFetch(priority packs.Priority) tree.Fetch
-}
-
 // Config is what the service needs.
 type Config struct {
 	Server wire.Registrar
 	Log    rsm.Log
 	Logger *slog.Logger
 	Packs  *packs.Service
-	Opener Opener
+	Keys   *keys.Service
+	// Trees reads any backup's tree.
+	Trees tree.Fetch
 }
 
 type service struct {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
-	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/tree"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -30,7 +29,7 @@ func (s *service) inspect(ctx context.Context, b *catalog.Backup, refs, lost ref
 }
 
 func (s *service) walk(ctx context.Context, b *catalog.Backup, refs, lost refset.Set, damage *api.Damage) error {
-	manifest, err := s.Opener.Manifest(ctx, b.ID(), b.Wraps, b.SealedManifest)
+	manifest, err := s.Keys.StartRead(b).Manifest(ctx)
 	if err != nil {
 		return err
 	}
@@ -38,14 +37,13 @@ func (s *service) walk(ctx context.Context, b *catalog.Backup, refs, lost refset
 	if err != nil {
 		return err
 	}
-	fetch := s.Opener.TreeFetch(packs.Background)
 	if gone := refs.Len() - refs.Without(lost).Len(); gone > 0 {
-		if err := nameFiles(ctx, root, fetch, lost, damage); err != nil {
+		if err := nameFiles(ctx, root, s.Trees, lost, damage); err != nil {
 			return err
 		}
 		return vault.Errorf(vault.Damaged, "%d of its chunks are lost", gone)
 	}
-	summary, err := tree.Survey(ctx, root, fetch)
+	summary, err := tree.Survey(ctx, root, s.Trees)
 	if err == nil && !bytes.Equal(summary.Refs.Encode(), refs.Encode()) {
 		err = vault.Errorf(vault.Damaged, "its tree and its refset differ")
 	}

@@ -94,18 +94,30 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
-	began := time.Now()
 	pending, err := g.Packs.Append(chunks, u.class())
 	if err != nil {
 		return nil, harmless(err)
 	}
-	ids := chunkIDs(chunks)
+	if request.Ahead {
+		g.settleLater(u, chunkIDs(chunks), pending)
+		return &api.PutReply{Refs: vault.AppendRefs(nil, pending.Refs)}, nil
+	}
+	refs, liveAfter, err := g.settle(ctx, u, chunkIDs(chunks), pending)
+	if err != nil {
+		return nil, err
+	}
+	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.issue(u.id, refset.Of(refs...), liveAfter)}, nil
+}
+
+// settle returns the refs to use for appended chunks, once they are durable at both sites.
+func (g *Gateway) settle(ctx context.Context, u *upload, ids []vault.ChunkID, pending *packs.Pending) ([]vault.Ref, vault.Cycles, error) {
+	began := time.Now()
 	winners := g.Index.Publish(ctx, ids, pending.Refs)
 	liveAfter, err := pending.Wait(ctx)
 	if err != nil {
 		// The index also purges such entries by itself, later.
 		_ = g.Index.Drop(ctx, ids, pending.Refs)
-		return nil, harmless(err)
+		return nil, liveAfter, harmless(err)
 	}
 	if time.Since(began) > index.Grace {
 		winners = g.Index.Publish(ctx, ids, pending.Refs) // the first entries may have been purged
@@ -114,14 +126,14 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if !slices.Equal(winners, refs) {
 		joined, err := g.join(ctx, u)
 		if err != nil {
-			return nil, err
+			return nil, liveAfter, err
 		}
 		// The winners began their flush before this one, so this one's time is a fair measure.
 		patience := min(max(time.Since(began), leastPatience), mostPatience)
 		refs = g.settleRaces(ctx, ids, refs, winners, joined.Epochs, patience)
 		liveAfter = liveAfter.Min(joined.Epochs)
 	}
-	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.issue(u.id, refset.Of(refs...), liveAfter)}, nil
+	return refs, liveAfter, nil
 }
 
 func (u *upload) class() packs.Class {

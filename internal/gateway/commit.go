@@ -67,6 +67,11 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
+	if request.RefsAhead {
+		if err := u.awaitAhead(ctx, rights, joined.Epochs); err != nil {
+			return commit, err
+		}
+	}
 	summary, err := g.survey(ctx, u, root, rights)
 	if err != nil {
 		return commit, err

@@ -5,27 +5,14 @@ import (
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
-	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/tree"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
 // Manifest opens a backup's manifest with this site's shards of its key.
-func (g *Gateway) Manifest(ctx context.Context, id vault.BackupID, wraps []*catalog.Wrap, sealed []byte) (*api.Manifest, error) {
-	if len(wraps) != vault.Sites {
-		return nil, catalog.NoSuchBackup(id)
-	}
-	key, err := g.Keys.Read(ctx, id, wraps[g.Peers.Self().SiteID()])
-	if err != nil {
-		return nil, err
-	}
-	plain, err := keys.Unseal(&key, id, sealed)
-	if err != nil {
-		return nil, err
-	}
-	manifest := &api.Manifest{}
-	return manifest, manifest.UnmarshalVTUnsafe(plain)
+func (g *Gateway) Manifest(ctx context.Context, b *catalog.Backup) (*api.Manifest, error) {
+	return g.Keys.StartRead(b).Manifest(ctx)
 }
 
 // TreeFetch reads tree chunks from this site, whichever backup they belong to.

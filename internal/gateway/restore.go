@@ -40,7 +40,7 @@ func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.O
 	if err != nil {
 		return nil, harmless(err)
 	}
-	manifest, err := g.Manifest(ctx, id, backup.Wraps, backup.SealedManifest)
+	manifest, err := g.Manifest(ctx, backup)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -33,6 +34,8 @@ type session struct {
 	joinedAt   uint32 // the count of checkpoints that joined is for
 	key        *pendingKey
 	parentRoot vault.Pointer
+
+	ahead atomic.Pointer[putAhead]
 }
 
 type pendingKey struct {

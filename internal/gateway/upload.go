@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -19,6 +22,14 @@ const (
 )
 
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+	// The parent's key is fetched while the log is written.
+	var parent *catalog.Backup
+	var parentKey keys.Reading
+	if from.Owns(request.Source) && !request.NoParent {
+		if g.Log.View(func(state kv.Reader) { parent = catalog.Newest(state, request.Source) }); parent != nil {
+			parentKey = g.Keys.StartRead(parent)
+		}
+	}
 	record, err := g.Twin.Begin(ctx, from, request)
 	if err != nil {
 		return nil, harmless(err)
@@ -31,9 +42,14 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		MapVersion: current.Version,
 	}
 	go g.prepare(u)
-	if len(record.Parent) > 0 {
-		// A parent only saves work, so the upload goes on without one that cannot be opened.
-		manifest, err := g.Manifest(ctx, vault.BackupID(record.Parent), record.ParentWraps, record.ParentManifest)
+	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
+		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {
+			parentKey = g.Keys.StartRead(parent)
+		}
+	}
+	// A parent only saves work, so the upload goes on without one that cannot be opened.
+	if len(record.Parent) > 0 && parent != nil {
+		manifest, err := parentKey.Manifest(ctx)
 		if err == nil {
 			u.parentRoot, err = vault.ParsePointer(manifest.Root)
 		}

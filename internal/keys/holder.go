@@ -130,6 +130,6 @@ func (s *Service) serveReveal(ctx context.Context, _ *vault.Identity, request *B
 	if b == nil {
 		return nil, catalog.NoSuchBackup(id)
 	}
-	key, err := s.Read(ctx, id, s.wrapIn(b))
+	key, err := s.StartRead(b).Key(ctx)
 	return &Blob{Items: key[:]}, err
 }

@@ -84,10 +84,12 @@ func (w *world) commit() {
 	time.Sleep(time.Second)
 }
 
-func (w *world) wrap() (wrap *catalog.Wrap) {
-	w.net.Nodes[0].Log.View(func(r kv.Reader) { wrap = catalog.GetBackup(r, w.id).Wraps[0] })
-	return wrap
+func (w *world) backup() (b *catalog.Backup) {
+	w.net.Nodes[0].Log.View(func(r kv.Reader) { b = catalog.GetBackup(r, w.id) })
+	return b
 }
+
+func (w *world) wrap() *catalog.Wrap { return w.backup().Wraps[0] }
 
 // durableSlots returns what the first site's disks would hold after a power cut.
 func (w *world) durableSlots() (slots []keys.Slot) {
@@ -106,7 +108,7 @@ func (w *world) durableSlots() (slots []keys.Slot) {
 }
 
 func (w *world) requireReadable(from int) {
-	key, err := w.services[from].Read(w.Context(), w.id, w.wrap())
+	key, err := w.services[from].StartRead(w.backup()).Key(w.Context())
 	require.NoError(w, err)
 	require.Equal(w, w.key, key)
 }
@@ -211,7 +213,7 @@ func TestAKeyThatRotsOnThreeNodesComesBackFromTheTwin(t *testing.T) {
 			_, err = file.WriteAt([]byte("rot"), 40)
 			require.NoError(w, err)
 		}
-		_, err := w.services[0].Read(w.Context(), w.id, w.wrap())
+		_, err := w.services[0].StartRead(w.backup()).Key(w.Context())
 		require.ErrorIs(w, err, vault.Unavailable)
 		time.Sleep(time.Minute)
 		w.requireReadable(0)

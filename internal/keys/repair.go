@@ -151,7 +151,7 @@ func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed fu
 func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
-	key, err := s.Read(ctx, b.ID(), s.wrapIn(b))
+	key, err := s.StartRead(b).Key(ctx)
 	if err != nil {
 		reply, err := revealCall.Call(ctx, site.Twin(s.Peers), &Blob{Items: b.Id})
 		if err != nil {

@@ -26,10 +26,11 @@ import (
 // callTimeout bounds one batch, however its peers behave.
 const callTimeout = 10 * time.Second
 
+// Writes and reads start early and run beside other steps, so their gaps cost a backup no time.
 var (
-	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 20 * time.Millisecond}
-	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 5 * time.Millisecond}
-	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 10 * time.Millisecond}
+	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 50 * time.Millisecond}
+	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 15 * time.Millisecond}
+	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 25 * time.Millisecond}
 	diskLimits    = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18}
 )
 
@@ -111,17 +112,43 @@ func (s *Service) Write(id vault.BackupID, key *vault.BackupKey) Writing {
 	return s.writes.Add(namedKey{id: id, key: *key}, 1)
 }
 
-// Read rebuilds a backup's key from this site's shards.
-func (s *Service) Read(ctx context.Context, id vault.BackupID, wrap *catalog.Wrap) (vault.BackupKey, error) {
-	shards, err := s.reads.Do(ctx, wrapOf{id, wrap}, 1)
+// Reading is a backup's key on its way from this site's shards.
+type Reading struct {
+	service *Service
+	backup  *catalog.Backup
+	shards  batch.Ticket[wrapOf, Shards]
+}
+
+// StartRead starts to fetch the shards of a backup's key.
+func (s *Service) StartRead(b *catalog.Backup) Reading {
+	return Reading{s, b, s.reads.Add(wrapOf{b.ID(), s.wrapIn(b)}, 1)}
+}
+
+// Key waits for the key.
+func (r Reading) Key(ctx context.Context) (vault.BackupKey, error) {
+	shards, err := r.shards.Wait(ctx)
 	if err != nil {
 		return vault.BackupKey{}, vault.Rekind(vault.Unavailable, err)
 	}
 	if found := shards.count(); found < vault.DataShards {
 		return vault.BackupKey{}, vault.Errorf(vault.Unavailable,
-			"key of backup %s: only %d of its %d shards can be read at this site", id, found, vault.TotalShards)
+			"key of backup %s: only %d of its %d shards can be read at this site", r.backup.ID(), found, vault.TotalShards)
 	}
-	return Unwrap(&s.Master, id, shards, wrap.GetWrapped())
+	return Unwrap(&r.service.Master, r.backup.ID(), shards, r.service.wrapIn(r.backup).GetWrapped())
+}
+
+// Manifest waits for the key, and opens the backup's manifest with it.
+func (r Reading) Manifest(ctx context.Context) (*api.Manifest, error) {
+	key, err := r.Key(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := Unseal(&key, r.backup.ID(), r.backup.SealedManifest)
+	if err != nil {
+		return nil, err
+	}
+	manifest := &api.Manifest{}
+	return manifest, manifest.UnmarshalVTUnsafe(plain)
 }
 
 // Destroy wipes the backup's shards on every node of this cell that answers, and

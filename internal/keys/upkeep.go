@@ -15,11 +15,13 @@ import (
 
 const (
 	// examinePause lets notices gather, so that a backup is mostly examined once.
-	examinePause = 250 * time.Millisecond
+	examinePause = 500 * time.Millisecond
 	// examineShare is how many backups one View examines.
 	examineShare = 128
 	// maxNoticed bounds the notices; past it, everything is examined.
 	maxNoticed = 1 << 18
+	// firstScrub finds shards that this node lost between their writing and their backup's commit.
+	firstScrub = 30 * time.Second
 	scrubEvery = time.Hour
 )
 
@@ -64,9 +66,23 @@ func signal(wake chan struct{}) {
 
 // notice takes a catalog event: the ID of a backup whose slots may no longer match the log.
 func (s *Service) notice(event []byte) {
+	if len(event) == nameSize {
+		s.excuse(event)
+	}
 	if event == nil || len(event) == idSize && s.noticed.add(vault.BackupID(event)) > maxNoticed {
 		s.noticed.take()
 		signal(s.examineAll)
+	}
+}
+
+// excuse saves examining a new backup of which this node holds nothing but the open secret.
+// A shard that is stored meanwhile is noticed after it can be seen, so the lock orders the two.
+func (s *Service) excuse(event []byte) {
+	kept, _ := parseName(event)
+	s.noticed.mu.Lock()
+	defer s.noticed.mu.Unlock()
+	if !slices.ContainsFunc(s.slots.secrets(kept.backup), func(secret uint64) bool { return secret != kept.secret }) {
+		delete(s.noticed.ids, kept.backup)
 	}
 }
 
@@ -75,7 +91,7 @@ func (s *Service) Run(ctx context.Context) {
 	var repairs sync.WaitGroup
 	defer repairs.Wait()
 	repairs.Go(func() { s.repairOwn(ctx) })
-	scrub := time.NewTicker(scrubEvery)
+	scrub := time.NewTimer(firstScrub)
 	defer scrub.Stop()
 	for {
 		var err error
@@ -89,6 +105,7 @@ func (s *Service) Run(ctx context.Context) {
 				s.noticed.add(ids...)
 			}
 		case <-scrub.C:
+			scrub.Reset(scrubEvery)
 			signal(s.examineAll)
 		case <-s.examineAll:
 			if err = s.Reconcile(ctx); err != nil {

@@ -181,6 +181,6 @@ func (n *node) openGateway() error {
 		Peers: n.peers, Server: n.server, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),
 	})
-	check.Register(check.Config{Server: n.server, Log: n.cell, Logger: n.logger, Packs: n.packs, Opener: door})
+	check.Register(check.Config{Server: n.server, Log: n.cell, Logger: n.logger, Packs: n.packs, Keys: n.keys, Trees: door.TreeFetch(packs.Background)})
 	return nil
 }

@@ -23,12 +23,13 @@ const (
 	Full        Kind = 9  // no space or quota left; trying again soon will not help
 	Busy        Kind = 10 // pushback: nothing changed, try again after a pause
 	Damaged     Kind = 11 // stored bytes are missing or fail their checks
+	Stale       Kind = 12 // refs that came ahead of their flush do not hold: upload again
 )
 
 var kindNames = [...]string{
 	Failed: "failed", Invalid: "invalid", Locked: "locked", NotFound: "not found",
 	Unavailable: "unavailable", Unknown: "outcome unknown", Incomplete: "incomplete",
-	Denied: "denied", Full: "full", Busy: "busy", Damaged: "damaged",
+	Denied: "denied", Full: "full", Busy: "busy", Damaged: "damaged", Stale: "stale",
 }
 
 func (k Kind) Error() string {
