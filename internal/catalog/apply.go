@@ -91,6 +91,9 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, m.note(op.Note)
 	case *Command_Mirror:
 		return m.mirror(op.Mirror.GetEntries())
+	case *Command_RecoverTrail:
+		m.recoverTrail(op.RecoverTrail.GetEntries())
+		return nil, nil
 	}
 	id, err := vault.ID16[vault.BackupID](c.Id)
 	if err != nil {
@@ -104,6 +107,10 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_Shredded:
 		m.shredded(id)
 		return nil, nil
+	case *Command_Adopt:
+		return nil, m.adopt(id, op.Adopt)
+	case *Command_AdoptPart:
+		return nil, m.adoptPart(id, op.AdoptPart)
 	case *Command_Revise:
 		return nil, m.revise(id, op.Revise)
 	}

@@ -122,6 +122,14 @@ func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	b.Id, b.Sequence, b.Keep, b.Lock = id[:], FirstSequence, m.started(b.Keep), m.started(b.Lock)
 	b.Made = m.meta.now()
 	m.succeed(b)
+	m.file(id, b, refs)
+	if b.Lock != nil {
+		m.audit(&Event{Date: b.Created, Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}, id)
+	}
+}
+
+// file stores a backup that this site has no record of.
+func (m *machine) file(id vault.BackupID, b *Backup, refs [][]byte) {
 	m.fileRoot(b, refs)
 	m.putBackup(id, b)
 	m.schedule(b)
@@ -135,9 +143,6 @@ func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	m.meta.order = max(m.meta.order, b.Order)
 	m.meta.backups++
 	m.at.Emit(binary.BigEndian.AppendUint64(id[:], b.Wraps[m.at.Site].GetSecret()))
-	if b.Lock != nil {
-		m.audit(&Event{Date: b.Created, Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}, id)
-	}
 }
 
 // shared returns the part of a new backup that is the same at both sites.

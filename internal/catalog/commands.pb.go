@@ -48,6 +48,9 @@ type Command struct {
 	//	*Command_Epoch
 	//	*Command_Note
 	//	*Command_Mirror
+	//	*Command_Adopt
+	//	*Command_AdoptPart
+	//	*Command_RecoverTrail
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,6 +271,33 @@ func (x *Command) GetMirror() *Mirror {
 	return nil
 }
 
+func (x *Command) GetAdopt() *Adopt {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Adopt); ok {
+			return x.Adopt
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAdoptPart() *Stage {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AdoptPart); ok {
+			return x.AdoptPart
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecoverTrail() *Mirror {
+	if x != nil {
+		if x, ok := x.Op.(*Command_RecoverTrail); ok {
+			return x.RecoverTrail
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -351,6 +381,19 @@ type Command_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,20,opt,name=mirror,proto3,oneof"`
 }
 
+type Command_Adopt struct {
+	// At a cell that may be behind its twin (R8, R16).
+	Adopt *Adopt `protobuf:"bytes,30,opt,name=adopt,proto3,oneof"`
+}
+
+type Command_AdoptPart struct {
+	AdoptPart *Stage `protobuf:"bytes,31,opt,name=adopt_part,json=adoptPart,proto3,oneof"`
+}
+
+type Command_RecoverTrail struct {
+	RecoverTrail *Mirror `protobuf:"bytes,32,opt,name=recover_trail,json=recoverTrail,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Op() {}
 
 func (*Command_Begin) isCommand_Op() {}
@@ -388,6 +431,12 @@ func (*Command_Epoch) isCommand_Op() {}
 func (*Command_Note) isCommand_Op() {}
 
 func (*Command_Mirror) isCommand_Op() {}
+
+func (*Command_Adopt) isCommand_Op() {}
+
+func (*Command_AdoptPart) isCommand_Op() {}
+
+func (*Command_RecoverTrail) isCommand_Op() {}
 
 // Batch runs commands one after another. Its result is a Results.
 type Batch struct {
@@ -1444,11 +1493,73 @@ func (x *Mirror) GetEntries() [][]byte {
 	return nil
 }
 
+// Adopt is the twin's record of an ID. Its periods hold what is left of them, and no start.
+type Adopt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Refs   *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
+	// The ID is an upload of this home that only the twin remembers.
+	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adopt) Reset() {
+	*x = Adopt{}
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adopt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adopt) ProtoMessage() {}
+
+func (x *Adopt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_commands_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
+func (*Adopt) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_commands_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Adopt) GetBackup() *Backup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Adopt) GetRefs() *Parts {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *Adopt) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 var File_internal_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/catalog/commands.proto\x12\x11lockvault.catalog\x1a\x1ainternal/audit/event.proto\x1a\x1einternal/catalog/records.proto\"\xe6\a\n" +
+	"\x1finternal/catalog/commands.proto\x12\x11lockvault.catalog\x1a\x1ainternal/audit/event.proto\x1a\x1einternal/catalog/records.proto\"\x95\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
@@ -1472,7 +1583,11 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x04tick\x18\x11 \x01(\v2\x17.lockvault.catalog.TickH\x00R\x04tick\x12\x16\n" +
 	"\x05epoch\x18\x12 \x01(\x04H\x00R\x05epoch\x12-\n" +
 	"\x04note\x18\x13 \x01(\v2\x17.lockvault.catalog.NoteH\x00R\x04note\x123\n" +
-	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirrorB\x04\n" +
+	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirror\x120\n" +
+	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
+	"\n" +
+	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
+	"\rrecover_trail\x18  \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\frecoverTrailB\x04\n" +
 	"\x02op\"?\n" +
 	"\x05Batch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.lockvault.catalog.CommandR\bcommands\">\n" +
@@ -1536,7 +1651,11 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentriesB1Z/github.com/lockvault/lockvault/internal/catalogb\x06proto3"
+	"\aentries\x18\x01 \x03(\fR\aentries\"\x86\x01\n" +
+	"\x05Adopt\x121\n" +
+	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandonedB1Z/github.com/lockvault/lockvault/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_commands_proto_rawDescOnce sync.Once
@@ -1550,7 +1669,7 @@ func file_internal_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_commands_proto_rawDescData
 }
 
-var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -1572,12 +1691,13 @@ var file_internal_catalog_commands_proto_goTypes = []any{
 	(*Tick)(nil),        // 17: lockvault.catalog.Tick
 	(*Note)(nil),        // 18: lockvault.catalog.Note
 	(*Mirror)(nil),      // 19: lockvault.catalog.Mirror
-	(*Intent)(nil),      // 20: lockvault.catalog.Intent
-	(*Upload)(nil),      // 21: lockvault.catalog.Upload
-	(*Backup)(nil),      // 22: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 23: lockvault.catalog.Refusal
-	(*Wrap)(nil),        // 24: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 25: lockvault.audit.Event
+	(*Adopt)(nil),       // 20: lockvault.catalog.Adopt
+	(*Intent)(nil),      // 21: lockvault.catalog.Intent
+	(*Upload)(nil),      // 22: lockvault.catalog.Upload
+	(*Backup)(nil),      // 23: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 24: lockvault.catalog.Refusal
+	(*Wrap)(nil),        // 25: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 26: lockvault.audit.Event
 }
 var file_internal_catalog_commands_proto_depIdxs = []int32{
 	1,  // 0: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
@@ -1585,11 +1705,11 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	5,  // 2: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 3: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 4: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	20, // 5: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	21, // 5: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
 	11, // 6: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
 	13, // 7: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
 	15, // 8: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	21, // 9: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	22, // 9: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
 	12, // 10: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 11: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 12: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
@@ -1598,25 +1718,30 @@ var file_internal_catalog_commands_proto_depIdxs = []int32{
 	17, // 15: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
 	18, // 16: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
 	19, // 17: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	0,  // 18: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 19: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	21, // 20: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 21: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	22, // 22: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 23: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	20, // 24: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	23, // 25: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	20, // 26: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	22, // 27: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 28: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	23, // 29: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	24, // 30: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	25, // 31: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 18: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 19: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	19, // 20: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	0,  // 21: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 22: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	22, // 23: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 24: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	23, // 25: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 26: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	21, // 27: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	24, // 28: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	21, // 29: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	23, // 30: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 31: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	24, // 32: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	25, // 33: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	26, // 34: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	23, // 35: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 36: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_commands_proto_init() }
@@ -1645,6 +1770,9 @@ func file_internal_catalog_commands_proto_init() {
 		(*Command_Epoch)(nil),
 		(*Command_Note)(nil),
 		(*Command_Mirror)(nil),
+		(*Command_Adopt)(nil),
+		(*Command_AdoptPart)(nil),
+		(*Command_RecoverTrail)(nil),
 	}
 	file_internal_catalog_commands_proto_msgTypes[16].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
@@ -1657,7 +1785,7 @@ func file_internal_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_commands_proto_rawDesc), len(file_internal_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

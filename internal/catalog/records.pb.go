@@ -151,9 +151,11 @@ func (x *Wrap) GetWrapped() []byte {
 
 // Moment is a point in this cell's logged run time. It means nothing at the twin.
 type Moment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticks         uint64                 `protobuf:"varint,1,opt,name=ticks,proto3" json:"ticks,omitempty"`
-	RunTime       int64                  `protobuf:"varint,2,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ticks   uint64                 `protobuf:"varint,1,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	RunTime int64                  `protobuf:"varint,2,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
+	// Run time that the twin had counted already, for a moment copied from there.
+	Earlier       int64 `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *Moment) GetTicks() uint64 {
 func (x *Moment) GetRunTime() int64 {
 	if x != nil {
 		return x.RunTime
+	}
+	return 0
+}
+
+func (x *Moment) GetEarlier() int64 {
+	if x != nil {
+		return x.Earlier
 	}
 	return 0
 }
@@ -1186,10 +1195,11 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x04Wrap\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x04R\x06secret\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x18\n" +
-	"\awrapped\x18\x03 \x01(\fR\awrapped\"9\n" +
+	"\awrapped\x18\x03 \x01(\fR\awrapped\"S\n" +
 	"\x06Moment\x12\x14\n" +
 	"\x05ticks\x18\x01 \x01(\x04R\x05ticks\x12\x19\n" +
-	"\brun_time\x18\x02 \x01(\x03R\arunTime\"g\n" +
+	"\brun_time\x18\x02 \x01(\x03R\arunTime\x12\x18\n" +
+	"\aearlier\x18\x03 \x01(\x03R\aearlier\"g\n" +
 	"\x06Period\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12/\n" +

@@ -56,6 +56,7 @@ func (m *Moment) CloneVT() *Moment {
 	r := new(Moment)
 	r.Ticks = m.Ticks
 	r.RunTime = m.RunTime
+	r.Earlier = m.Earlier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -479,6 +480,11 @@ func (m *Moment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Earlier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Earlier))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.RunTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunTime))
@@ -1484,6 +1490,9 @@ func (m *Moment) SizeVT() (n int) {
 	if m.RunTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunTime))
 	}
+	if m.Earlier != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Earlier))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2116,6 +2125,25 @@ func (m *Moment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			m.Earlier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Earlier |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4929,6 +4957,25 @@ func (m *Moment) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			m.Earlier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Earlier |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

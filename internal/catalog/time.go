@@ -86,13 +86,13 @@ func AgreedDate(a, b int64) int64 {
 func Since(r kv.Reader, now, start *Moment) time.Duration {
 	first := start.GetTicks() + TicksToStart
 	if now.Ticks < first {
-		return 0
+		return time.Duration(start.GetEarlier())
 	}
 	began := start.GetRunTime() + TicksToStart*int64(MaxTick)
 	if raw := r.Get(tickKey(first)); numberIn(raw) == first {
 		began = int64(numberIn(raw[8:]))
 	}
-	return time.Duration(max(now.RunTime-began, 0))
+	return time.Duration(max(now.RunTime-began, 0) + start.GetEarlier())
 }
 
 // NewPeriod returns the period that lasts for span from a date, or nil for no span.

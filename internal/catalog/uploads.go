@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -75,7 +76,8 @@ func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
 		return raw, err
 	}
 	u := &Upload{Id: id[:], Source: asked.GetSource(), Epoch: m.meta.epoch}
-	if len(asked.GetParent()) == idSize && GetBackup(m, vault.BackupID(asked.Parent)).canParent(u.Source) {
+	// While packs are being copied from the twin, a parent's refs must be claimed like any others (R8).
+	if len(asked.GetParent()) == idSize && GetBackup(m, vault.BackupID(asked.Parent)).canParent(u.Source) && packdir.SiteWhole(m) {
 		u.Parent = asked.Parent
 	}
 	return m.putUpload(u), nil

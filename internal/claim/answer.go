@@ -33,6 +33,11 @@ func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Reques
 		if err := s.log.Barrier(ctx); err != nil {
 			return nil, err
 		}
+		if s.complete != nil {
+			if err := s.complete(ctx, maps.Keys(refs)); err != nil {
+				return nil, err
+			}
+		}
 		v = s.judge(refs, epoch)
 	}
 	if v.behind {

@@ -6,6 +6,7 @@ package claim
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -35,12 +36,15 @@ type Config struct {
 	Peers  site.Peers
 	Server wire.Registrar
 	Log    rsm.Log
+	// Complete, if set, first copies from the twin those of the packs that a rebuild has yet to (R8).
+	Complete func(context.Context, iter.Seq[vault.PackID]) error
 }
 
 // Service makes claims for this node's uploads, and answers those on its cell's packs.
 type Service struct {
-	peers site.Peers
-	log   rsm.Log
+	peers    site.Peers
+	log      rsm.Log
+	complete func(context.Context, iter.Seq[vault.PackID]) error
 
 	mu       sync.Mutex
 	batchers map[target]*batch.Batcher[part, refset.Set]
@@ -60,7 +64,7 @@ type part struct {
 
 // New starts answering claims.
 func New(config Config) (*Service, error) {
-	s := &Service{peers: config.Peers, log: config.Log, batchers: map[target]*batch.Batcher[part, refset.Set]{}}
+	s := &Service{peers: config.Peers, log: config.Log, complete: config.Complete, batchers: map[target]*batch.Batcher[part, refset.Set]{}}
 	method.Handle(config.Server, s.answer)
 	return s, nil
 }

@@ -31,8 +31,10 @@ type Record struct {
 	Finished bool   `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
 	// By a clock that may be wrong. It is only shown to operators.
 	BegunUnixMilli int64 `protobuf:"varint,4,opt,name=begun_unix_milli,json=begunUnixMilli,proto3" json:"begun_unix_milli,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Other cells have seen this cycle begin, and cell 0 has forgotten it (R16).
+	Recovered     bool `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -91,6 +93,13 @@ func (x *Record) GetBegunUnixMilli() int64 {
 		return x.BegunUnixMilli
 	}
 	return 0
+}
+
+func (x *Record) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
+	}
+	return false
 }
 
 // RunRequest asks a site for whole cycles that begin after the request.
@@ -436,12 +445,13 @@ var File_internal_cleanup_cleanup_proto protoreflect.FileDescriptor
 
 const file_internal_cleanup_cleanup_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/cleanup/cleanup.proto\x12\x11lockvault.cleanup\"z\n" +
+	"\x1einternal/cleanup/cleanup.proto\x12\x11lockvault.cleanup\"\x98\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\bR\bfinished\x12(\n" +
-	"\x10begun_unix_milli\x18\x04 \x01(\x03R\x0ebegunUnixMilli\":\n" +
+	"\x10begun_unix_milli\x18\x04 \x01(\x03R\x0ebegunUnixMilli\x12\x1c\n" +
+	"\trecovered\x18\x05 \x01(\bR\trecovered\":\n" +
 	"\n" +
 	"RunRequest\x12\x16\n" +
 	"\x06cycles\x18\x01 \x01(\rR\x06cycles\x12\x14\n" +

@@ -24,7 +24,7 @@ func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	now := newest(store)
 	begins := now.Finished && !next.Finished && next.Cycle == now.Cycle+1 && next.Cells >= now.Cells
 	finishes := !now.Finished && next.Finished && next.Cycle == now.Cycle && next.Cells == now.Cells
-	if begins || finishes {
+	if begins || finishes || next.Recovered && next.Cycle > now.Cycle {
 		store.Set(recordKey, command)
 	}
 	return nil, nil

@@ -99,7 +99,9 @@ func (s *Service) keepWhole(ctx context.Context) {
 
 // clusterIsNew spares the nodes of a new cluster from all asking each other for nothing.
 func (s *Service) clusterIsNew() (isNew bool) {
-	s.log.View(func(r kv.Reader) { isNew = packdir.Cycle(r) == 0 && packdir.Sum(r).RegisteredPacks == 0 })
+	s.log.View(func(r kv.Reader) {
+		isNew = packdir.Cycle(r) == 0 && packdir.Sum(r).RegisteredPacks == 0 && packdir.SiteWhole(r)
+	})
 	return isNew
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/quota"
+	"github.com/lockvault/lockvault/internal/rebuild"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/settings"
 	"github.com/lockvault/lockvault/internal/site"
@@ -38,6 +39,8 @@ const settingsDir = "settings"
 // services are the parts that later ones build on.
 type services struct {
 	settings *settings.Service
+	rebuild  *rebuild.Service
+	gated    site.Peers // reaches the other site only once this cell has caught up with its twin
 	index    *index.Service
 	packs    *packs.Service
 	twin     *twin.Service
@@ -45,7 +48,7 @@ type services struct {
 
 // assemble builds the services from the bottom up.
 func (n *node) assemble() error {
-	for _, step := range []func() error{n.openCell, n.openSettings, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
+	for _, step := range []func() error{n.openCell, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -71,7 +74,7 @@ func (n *node) openCell() (err error) {
 		Peers: n.peers, Server: n.server, FS: vfs.Default, Dir: n.dir("cell"), Logger: n.logger,
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
-			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply,
+			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply,
 		},
 	})
 	if err == nil {
@@ -96,28 +99,35 @@ func (n *node) openSettings() (err error) {
 	return err
 }
 
+func (n *node) openRebuild() error {
+	n.rebuild = rebuild.New(rebuild.Config{Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings})
+	n.gated = n.rebuild.Gated()
+	return nil
+}
+
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("index"), Clock: &n.clock, Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("index"), Clock: &n.clock, Logger: n.logger,
 	}); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.index.Close)
 	if n.packs, err = packs.New(packs.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
-		Index: n.index, Capacity: int64(n.config.Capacity),
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
+		Index: n.index, Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore,
 	}); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.packs.Close)
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("keys"), Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("keys"), Logger: n.logger,
 		Master: n.config.Derive(KeyWrapping),
 	}); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.keys.Close)
+	n.rebuild.Use(n.keys, n.packs)
 	n.start(n.index.Run)
 	n.start(n.keys.Run)
 	n.jobs = append(n.jobs, n.packs.Run)
@@ -127,13 +137,13 @@ func (n *node) openStorage() (err error) {
 
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
+		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		UpdateMap: n.settings.Update,
 	}); err != nil {
 		return err
 	}
 	cleaner, err := cleanup.New(cleanup.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
+		Peers: n.gated, Server: n.server, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
 	})
 	if err != nil {
 		return err
@@ -149,7 +159,7 @@ func (n *node) openEnrolment() error {
 		return err
 	}
 	credentials, err := enrol.New(enrol.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
 	})
 	if err == nil {
@@ -159,18 +169,18 @@ func (n *node) openEnrolment() error {
 }
 
 func (n *node) openGateway() error {
-	claims, err := claim.New(claim.Config{Peers: n.peers, Server: n.server, Log: n.cell})
+	claims, err := claim.New(claim.Config{Peers: n.gated, Server: n.server, Log: n.cell, Complete: n.packs.Complete})
 	if err != nil {
 		return err
 	}
 	quotas, err := quota.New(quota.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
+		Peers: n.gated, Server: n.server, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
 	})
 	if err != nil {
 		return err
 	}
 	door, err := gateway.New(gateway.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning),
 	})
@@ -178,9 +188,9 @@ func (n *node) openGateway() error {
 		return err
 	}
 	cases.Register(cases.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
+		Peers: n.gated, Server: n.server, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),
 	})
-	check.Register(check.Config{Server: n.server, Log: n.cell, Logger: n.logger, Packs: n.packs, Keys: n.keys, Trees: door.TreeFetch(packs.Background)})
+	check.Register(check.Config{Server: n.server, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Keys: n.keys, Trees: door.TreeFetch(packs.Background)})
 	return nil
 }

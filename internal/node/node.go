@@ -1,6 +1,6 @@
 // Package node assembles one node's services and runs them. A node answers nothing
-// but its cell's own traffic and status until it has caught up with its cell and
-// destroyed the key shards that were closed while it was away (R16).
+// but its cell's own traffic and status until it has caught up with its cell, the cell
+// has with its twin, and it has destroyed the key shards that were closed meanwhile (R16).
 package node
 
 import (
@@ -10,8 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -24,12 +22,10 @@ import (
 	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/peers"
 	"github.com/lockvault/lockvault/internal/pki"
-	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/rebuild"
 	"github.com/lockvault/lockvault/internal/settings"
 	"github.com/lockvault/lockvault/internal/wire"
 )
-
-const reconcilePause = time.Second
 
 // ErrRestart means that the process must end at once. A new one will rejoin the cell.
 var ErrRestart = errors.New("the node must start again")
@@ -42,7 +38,6 @@ type node struct {
 	peers  *peers.Peers
 	cell   *cell.Cell
 	keys   *keys.Service
-	ready  atomic.Bool
 	services
 
 	jobs      []func(context.Context) error // run once the node is ready
@@ -105,12 +100,15 @@ func (n *node) serve(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		defer n.server.Close()
-		if n.catchUp(running) {
-			n.ready.Store(true)
-			n.logger.Info("serving")
-			for _, job := range n.jobs {
-				group.Go(func() error { return job(running) })
-			}
+		select {
+		case <-running.Done():
+		case <-n.cell.CaughtUp():
+			n.rebuild.Run(running, func() {
+				n.logger.Info("serving")
+				for _, job := range n.jobs {
+					group.Go(func() error { return job(running) })
+				}
+			})
 		}
 		<-running.Done()
 		return nil
@@ -122,29 +120,9 @@ func (n *node) serve(ctx context.Context) error {
 	return nil
 }
 
-// catchUp reports whether the node may answer, or false if ctx ends first.
-func (n *node) catchUp(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-n.cell.CaughtUp():
-	}
-	for {
-		err := n.keys.Reconcile(ctx)
-		if err == nil {
-			return true
-		}
-		if !retry.Sleep(ctx, reconcilePause) {
-			return false
-		}
-		n.logger.Warn("key slots could not be checked", "error", err)
-	}
-}
-
 func (n *node) report(report *api.NodeReport) {
 	n.cell.Report(report)
-	if !n.ready.Load() {
-		report.CaughtUp, report.Cell = false, nil
+	if n.rebuild.Report(report); n.rebuild.Stage() < rebuild.Stage_READING {
 		return
 	}
 	for _, reporter := range n.reporters {

@@ -27,12 +27,15 @@ const (
 	packTable   = 'p' // pack ID: Pack
 	deadTable   = 'd' // pack ID: it has reclaimed slots that are not trimmed
 	fenceTable  = 'f' // the fence
+	lackTable   = 'l' // the cells of this site that lack packs, two bytes each
 )
 
 // The first byte of each event.
 const (
 	// CycleApplied says that Cycle has grown.
 	CycleApplied = 'c'
+	// LackChanged says that Lacking has changed.
+	LackChanged = 'l'
 	// SlotsTrimmed says that some bytes may leave the disks.
 	SlotsTrimmed = 't'
 	// ShardsPlaced is followed by a pack's ID and the nodes of its shards, four bytes each.
@@ -89,6 +92,12 @@ func (d *directory) run(c *Command) error {
 		return d.trim(c.Trim)
 	case c.MarkLost != nil:
 		d.markLost(c.MarkLost)
+		return nil
+	case c.Lack != nil:
+		d.lack(c.Lack)
+		return nil
+	case c.Resume != nil:
+		d.resume(c.Resume)
 		return nil
 	case c.Fence != nil:
 		d.raiseFence(c.Fence.Before)

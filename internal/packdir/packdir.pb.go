@@ -338,6 +338,8 @@ type Command struct {
 	Trim          *Trim                  `protobuf:"bytes,5,opt,name=trim,proto3" json:"trim,omitempty"`
 	MarkLost      *MarkLost              `protobuf:"bytes,6,opt,name=mark_lost,json=markLost,proto3" json:"mark_lost,omitempty"`
 	Fence         *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	Lack          *Lack                  `protobuf:"bytes,20,opt,name=lack,proto3" json:"lack,omitempty"`
+	Resume        *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,20 @@ func (x *Command) GetMarkLost() *MarkLost {
 func (x *Command) GetFence() *Fence {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *Command) GetLack() *Lack {
+	if x != nil {
+		return x.Lack
+	}
+	return nil
+}
+
+func (x *Command) GetResume() *Resume {
+	if x != nil {
+		return x.Resume
 	}
 	return nil
 }
@@ -1025,6 +1041,105 @@ func (x *Fence) GetBefore() uint64 {
 	return 0
 }
 
+// Lack records that a cell of this site lacks packs that its twin holds, or has them all again (R8).
+type Lack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Ended         bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lack) Reset() {
+	*x = Lack{}
+	mi := &file_internal_packdir_packdir_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lack) ProtoMessage() {}
+
+func (x *Lack) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packdir_packdir_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lack.ProtoReflect.Descriptor instead.
+func (*Lack) Descriptor() ([]byte, []int) {
+	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Lack) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Lack) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+// Resume makes every condemned slot live, and skips the cycles up to one. It is for a
+// directory that may have forgotten rescues and sweeps (R16).
+type Resume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resume) Reset() {
+	*x = Resume{}
+	mi := &file_internal_packdir_packdir_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resume) ProtoMessage() {}
+
+func (x *Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packdir_packdir_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
+func (*Resume) Descriptor() ([]byte, []int) {
+	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Resume) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
 var File_internal_packdir_packdir_proto protoreflect.FileDescriptor
 
 const file_internal_packdir_packdir_proto_rawDesc = "" +
@@ -1061,7 +1176,7 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xf5\x02\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xd5\x03\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1069,7 +1184,9 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\brelocate\x18\x04 \x01(\v2\x1b.lockvault.packdir.RelocateR\brelocate\x12+\n" +
 	"\x04trim\x18\x05 \x01(\v2\x17.lockvault.packdir.TrimR\x04trim\x128\n" +
 	"\tmark_lost\x18\x06 \x01(\v2\x1b.lockvault.packdir.MarkLostR\bmarkLost\x12.\n" +
-	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\"6\n" +
+	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\x12+\n" +
+	"\x04lack\x18\x14 \x01(\v2\x17.lockvault.packdir.LackR\x04lack\x121\n" +
+	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\fR\x06missed\"7\n" +
@@ -1104,7 +1221,12 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\"\x1f\n" +
 	"\x05Fence\x12\x16\n" +
-	"\x06before\x18\x01 \x01(\x04R\x06beforeB1Z/github.com/lockvault/lockvault/internal/packdirb\x06proto3"
+	"\x06before\x18\x01 \x01(\x04R\x06before\"0\n" +
+	"\x04Lack\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"\x1e\n" +
+	"\x06Resume\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycleB1Z/github.com/lockvault/lockvault/internal/packdirb\x06proto3"
 
 var (
 	file_internal_packdir_packdir_proto_rawDescOnce sync.Once
@@ -1118,7 +1240,7 @@ func file_internal_packdir_packdir_proto_rawDescGZIP() []byte {
 	return file_internal_packdir_packdir_proto_rawDescData
 }
 
-var file_internal_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_packdir_packdir_proto_goTypes = []any{
 	(*Stripe)(nil),   // 0: lockvault.packdir.Stripe
 	(*Pack)(nil),     // 1: lockvault.packdir.Pack
@@ -1135,6 +1257,8 @@ var file_internal_packdir_packdir_proto_goTypes = []any{
 	(*Trimmed)(nil),  // 12: lockvault.packdir.Trimmed
 	(*MarkLost)(nil), // 13: lockvault.packdir.MarkLost
 	(*Fence)(nil),    // 14: lockvault.packdir.Fence
+	(*Lack)(nil),     // 15: lockvault.packdir.Lack
+	(*Resume)(nil),   // 16: lockvault.packdir.Resume
 }
 var file_internal_packdir_packdir_proto_depIdxs = []int32{
 	0,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
@@ -1145,15 +1269,17 @@ var file_internal_packdir_packdir_proto_depIdxs = []int32{
 	11, // 5: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
 	13, // 6: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
 	14, // 7: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
-	1,  // 8: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
-	8,  // 9: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	10, // 10: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	12, // 11: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 8: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
+	16, // 9: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
+	1,  // 10: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
+	8,  // 11: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
+	10, // 12: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	12, // 13: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_packdir_packdir_proto_init() }
@@ -1167,7 +1293,7 @@ func file_internal_packdir_packdir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_packdir_packdir_proto_rawDesc), len(file_internal_packdir_packdir_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,6 +135,9 @@ func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Prior
 	for i := range places {
 		places[i] = int32(i)
 	}
+	if err := s.Complete(ctx, packsOf(refs)); err != nil {
+		return nil, err
+	}
 	leave, err := s.gate.enter(ctx, priority, len(refs))
 	if err != nil {
 		return nil, err

@@ -156,6 +156,9 @@ func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
 		if _, err := s.place(ctx, record, chunks); err != nil {
 			return err
 		}
+		if err := s.reindex(ctx, id, slots, chunks); err != nil {
+			return err
+		}
 	}
 	if lost := w.Slots.Len() - len(chunks); lost > 0 {
 		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, lost)

@@ -42,6 +42,10 @@ type Config struct {
 	Index  Index
 	// Capacity bounds the bytes of shards on this node. Zero leaves it to the disk.
 	Capacity int64
+	// Whole reports whether the directory is known to list every pack of the twin's. Nil means always.
+	Whole func() bool
+	// Reindex, if set, is given the chunks of each pack that is copied from the twin.
+	Reindex func(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
 }
 
 // Service is one node's part in storing packs.

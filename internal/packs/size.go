@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -33,6 +34,9 @@ func (s *Service) Size(ctx context.Context, refs refset.Set) (uint64, error) {
 func (s *Service) serveSize(ctx context.Context, _ *vault.Identity, request *SizeRequest) (*SizeReply, error) {
 	refs, err := refset.Decode(request.Refs)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.Complete(ctx, maps.Keys(refs)); err != nil {
 		return nil, err
 	}
 	reply := new(SizeReply)

@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -81,6 +82,9 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 		return nil, err
 	}
 	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.Complete(ctx, maps.Keys(refs)); err != nil {
 		return nil, err
 	}
 	depth, lost := shard.IDsOnly, refs.Clone()

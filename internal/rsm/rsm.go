@@ -23,6 +23,7 @@ const (
 	Cleanup  Machine = 'g'
 	Enrol    Machine = 'e'
 	Cases    Machine = 'x'
+	Rebuild  Machine = 'r'
 )
 
 // MaxCommandBytes bounds a command.

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
@@ -78,7 +79,7 @@ type Joined struct {
 }
 
 // Join opens the upload at the twin if need be, and brings it up to u.Checkpoints.
-// For one count of checkpoints it always gives the same answer, or Busy if that count is stale.
+// For one count of checkpoints it always gives the same epochs, or Busy if that count is stale.
 func (s *Service) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 	commands := []*catalog.Command{catalog.ToJoin(u)}
 	for {
@@ -94,7 +95,7 @@ func (s *Service) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 			return Joined{}, catalog.StaleCheckpoint(u.ID())
 		}
 		if there.Checkpoints == u.Checkpoints {
-			joined := Joined{ParentPinned: len(u.Parent) > 0 && len(there.Parent) > 0}
+			joined := Joined{ParentPinned: len(u.Parent) > 0 && len(there.Parent) > 0 && view(s, packdir.SiteWhole)}
 			joined.Epochs[s.site], joined.Epochs[s.site.Other()] = vault.Cycle(u.Epoch), vault.Cycle(there.Epoch)
 			return joined, nil
 		}

@@ -1,0 +1,174 @@
+package rebuild
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/cleanup"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// twinPatience is how long a cell that has just started waits for its twin before it serves reads alone.
+	twinPatience = time.Second
+	// A step that fails is repeated after a pause that doubles up to the longest.
+	firstPause   = 5 * time.Millisecond
+	longestPause = 200 * time.Millisecond
+)
+
+// starter takes one node from CLOSED to SETTLED.
+type starter struct {
+	*Service
+	serve     func()
+	lastHeard time.Time // from the twin, or else when the node joined
+	level     bool      // the catalog has been compared
+	behind    bool      // and the twin's was ahead
+}
+
+// Run returns once the node is SETTLED, or ctx ends. Call it once the node has caught up
+// with its own cell. It calls serve when the node first answers.
+func (s *Service) Run(ctx context.Context, serve func()) {
+	s.joined.Store(true)
+	st := &starter{Service: s, serve: sync.OnceFunc(serve), lastHeard: time.Now()}
+	for pause := firstPause; s.Stage() < Stage_SETTLED && ctx.Err() == nil; {
+		err := st.step(ctx)
+		if err == nil {
+			continue
+		}
+		s.Logger.Debug("the cell is not level with its twin yet", "error", err)
+		select {
+		case <-ctx.Done():
+		case <-s.twinCame:
+		case <-time.After(pause):
+		}
+		pause = min(2*pause, longestPause)
+	}
+}
+
+func (st *starter) step(ctx context.Context) error {
+	leader, _ := st.Log.Leader()
+	switch leader {
+	case 0:
+		return vault.Errorf(vault.Unavailable, "the cell has no leader")
+	case st.Peers.Self().NodeID():
+		return st.lead(ctx)
+	}
+	standing, err := call(ctx, standingCall, st.Peers.Node(leader), &StandingRequest{Unless: new(st.Stage())})
+	if err != nil {
+		return err
+	}
+	return st.follow(ctx, leader, standing)
+}
+
+// follow takes another node's word, which holds only if that node is on this node's log.
+func (st *starter) follow(ctx context.Context, from vault.NodeID, standing *Standing) error {
+	if standing.Stage == st.Stage() || st.Stage() >= Stage_OPEN && standing.Stage < st.Stage() {
+		return vault.Errorf(vault.Unavailable, "node %d is no further on", from)
+	}
+	if err := st.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	if _, term := st.Log.Leader(); term != standing.Term || st.Log.Applied() < standing.Applied {
+		return vault.Errorf(vault.Unavailable, "node %d is in another term of the log", from)
+	}
+	if err := st.Settings.Refresh(ctx, st.Peers.Node(from)); err != nil {
+		return err
+	}
+	return st.enter(ctx, standing.Stage)
+}
+
+func (st *starter) enter(ctx context.Context, stage Stage) error {
+	if now := st.Stage(); stage > now && now < Stage_OPEN {
+		if err := st.keys.Reconcile(ctx); err != nil {
+			st.Logger.Warn("key slots could not be checked", "error", err)
+			return err
+		}
+	}
+	if st.setStage(stage); stage > Stage_CLOSED {
+		st.serve()
+	}
+	return nil
+}
+
+func (st *starter) lead(ctx context.Context) error {
+	if from, standing := st.furthest(ctx); standing.GetStage() >= Stage_OPEN && standing.Stage > st.Stage() {
+		return st.follow(ctx, from, standing)
+	}
+	if !st.level && st.Stage() < Stage_OPEN {
+		if err := st.compare(ctx); err != nil {
+			return st.readMeanwhile(ctx, "Its cell cannot tell yet whether it is behind its twin", err)
+		}
+	}
+	// A cell that has lost nothing need not wait for others. One that has may hold an epoch that is long gone.
+	if !st.behind {
+		if err := st.enter(ctx, Stage_OPEN); err != nil {
+			return err
+		}
+	}
+	if err := st.resumeCleanup(ctx); err != nil {
+		return st.readMeanwhile(ctx, "Its cell is waiting for the site's cleanup cycle", err)
+	}
+	st.progress.Store(nil)
+	return st.enter(ctx, Stage_SETTLED)
+}
+
+// readMeanwhile lets a cell that is held up serve reads from its own quorum, unless it is a new copy (R16).
+func (st *starter) readMeanwhile(ctx context.Context, what string, cause error) error {
+	st.tell("%s: %v.", what, cause)
+	if st.Stage() == Stage_CLOSED && time.Since(st.lastHeard) > twinPatience && view(st.Service, established) {
+		st.Logger.Warn("serving only reads", "reason", cause)
+		if err := st.enter(ctx, Stage_READING); err != nil {
+			return err
+		}
+	}
+	return cause
+}
+
+// furthest asks the cell's other nodes, of which some may have run all along.
+func (st *starter) furthest(ctx context.Context) (from vault.NodeID, best *Standing) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, member := range st.Peers.Members() {
+		if !st.Peers.Alive(member.NodeID()) {
+			continue
+		}
+		all.Go(func() {
+			standing, err := call(ctx, standingCall, st.Peers.Node(member.NodeID()), &StandingRequest{})
+			mu.Lock()
+			defer mu.Unlock()
+			if _, term := st.Log.Leader(); err == nil && standing.Term == term && standing.Stage > best.GetStage() {
+				from, best = member.NodeID(), standing
+			}
+		})
+	}
+	all.Wait()
+	return from, best
+}
+
+// resumeCleanup finds the site's newest cycle. Cell 0 records it, and so must ask every other cell.
+func (s *Service) resumeCleanup(ctx context.Context) error {
+	self, cells := s.Peers.Self(), len(s.Peers.Map().Cells)
+	asked := cells
+	if self.Cell != 0 {
+		asked = 1
+	}
+	var mu sync.Mutex
+	var all errgroup.Group
+	begun := view(s, cleanup.Begun)
+	for cell := range vault.CellID(asked) {
+		all.Go(func() error {
+			reply, err := call(ctx, cycleCall, s.Peers.Cell(self.SiteID(), cell), &CycleRequest{Settled: self.Cell != 0})
+			mu.Lock()
+			defer mu.Unlock()
+			begun = max(begun, vault.Cycle(reply.GetBegun()))
+			return err
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	return cleanup.Resume(ctx, s.Log, self.CellID(), begun, cells, s.Clock.Now())
+}
