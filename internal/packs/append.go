@@ -95,7 +95,7 @@ type sharing struct {
 	}
 }
 
-// Append starts to store the chunks. It keeps their Sealed bytes, which must not change afterwards.
+// Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
 // It gives Busy while too much is under way.
 func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
 	total := 0

@@ -89,7 +89,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.store.Serve(config.Server)
-	storeMethod.Handle(config.Server, s.serveStore)
+	storeMethod.Borrow(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
 	verifyMethod.Handle(config.Server, s.serveVerify)
 	sizeMethod.Handle(config.Server, s.serveSize)

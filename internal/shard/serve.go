@@ -16,9 +16,15 @@ var (
 	getMethod = wire.NewMethod[GetRequest, GetReply]("shard.get", vault.RoleNode)
 )
 
+// Lend implements wire.Lender.
+func (r *PutRequest) Lend() (rest wire.Message, field int32, bytes []byte) {
+	const shardField = 1
+	return &PutRequest{Begun: r.Begun}, shardField, r.Shard
+}
+
 // Serve lets the cell's other nodes write and read the store.
 func (s *Store) Serve(on wire.Registrar) {
-	putMethod.Handle(on, func(ctx context.Context, _ *vault.Identity, request *PutRequest) (*PutReply, error) {
+	putMethod.Borrow(on, func(ctx context.Context, _ *vault.Identity, request *PutRequest) (*PutReply, error) {
 		s.served.Add(1)
 		err := s.Put(ctx, request.Shard, request.Begun, false)
 		return &PutReply{FreeBytes: s.Space().Free}, err

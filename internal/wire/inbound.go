@@ -139,7 +139,8 @@ func (c *inbound) receiveCall(h header) error {
 		return c.skipBody(h.size)
 	}
 	c.charge(1, h.size)
-	body, err := c.readBody(h.size)
+	body := route.newBody(h.size)
+	err = c.fillBody(body.bytes)
 	var ctx context.Context
 	if err == nil {
 		ctx, err = c.begin(h.call)
@@ -162,13 +163,14 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 	return ctx, nil
 }
 
-func (c *inbound) answer(ctx context.Context, route *Route, h header, body []byte) {
-	reply, err := c.server.invoke(ctx, route, c.from, body)
+func (c *inbound) answer(ctx context.Context, route *Route, h header, body requestBody) {
+	reply, err := c.server.invoke(ctx, route, c.from, body.bytes)
 	var f *frame
 	if err == nil {
 		if f, err = messageFrame(frameReply, h.call, "", reply); err != nil {
 			err = unsendable(route.Name, err)
 		}
+		body.served()
 	} else if ctx.Err() != nil && vault.KindOf(err) == vault.Failed {
 		err = vault.Rekind(vault.Unknown, err) // cut short, at who knows what point
 	}

@@ -46,3 +46,27 @@ func callFrame(method string, request Message) (f *frame, settle func(context.Co
 		}
 	}, nil
 }
+
+// borrowBytes is the size from which a request's memory is worth using again.
+const borrowBytes = 4 << 10
+
+// requestBody is a received request's memory.
+type requestBody struct {
+	bytes  []byte
+	pooled *frame // nil unless the handler only borrows it
+}
+
+func (r *Route) newBody(size int) requestBody {
+	if !r.Borrows || size < borrowBytes {
+		return requestBody{bytes: make([]byte, size)}
+	}
+	f := allocate(size)
+	return requestBody{f.bytes[:size:size], f}
+}
+
+// served follows a handler's success, once its reply is encoded.
+func (b requestBody) served() {
+	if b.pooled != nil {
+		b.pooled.release()
+	}
+}

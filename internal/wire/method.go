@@ -14,7 +14,7 @@ import (
 const MaxMessageBytes = 16 << 20
 
 // Message is a protocol buffer with generated codecs. A received message's byte
-// fields borrow a buffer that is its alone and is never reused.
+// fields borrow a buffer that is its alone and, except under Method.Borrow, never reused.
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(dst []byte) (int, error)
@@ -35,6 +35,7 @@ type Caller interface {
 type Route struct {
 	Name       string
 	Roles      vault.Roles // the caller needs one of these
+	Borrows    bool        // see Method.Borrow
 	NewRequest func() Message
 	Serve      func(ctx context.Context, from *vault.Identity, request Message) (Message, error)
 }
@@ -69,7 +70,20 @@ func (m Method[Request, Reply]) Call(ctx context.Context, to Caller, request *Re
 func (m Method[Request, Reply]) Handle(
 	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
 ) {
-	on.Register(Route{
+	on.Register(m.route(serve, false))
+}
+
+// Borrow is Handle for a serve that, once it has succeeded, keeps none of the request's
+// bytes. The memory of large requests is then used again. A serve that fails may keep them.
+func (m Method[Request, Reply]) Borrow(
+	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
+) {
+	on.Register(m.route(serve, true))
+}
+
+func (m Method[Request, Reply]) route(serve func(context.Context, *vault.Identity, *Request) (*Reply, error), borrows bool) Route {
+	return Route{
+		Borrows:    borrows,
 		Name:       m.Name,
 		Roles:      m.Roles,
 		NewRequest: func() Message { return any(new(Request)).(Message) },
@@ -77,5 +91,5 @@ func (m Method[Request, Reply]) Handle(
 			reply, err := serve(ctx, from, any(request).(*Request))
 			return any(reply).(Message), err
 		},
-	})
+	}
 }

@@ -196,18 +196,24 @@ func (l local) Call(ctx context.Context, method string, request, reply Message) 
 	if err != nil {
 		return unanswered{err}
 	}
-	body, err := encode(method, request)
+	size := request.SizeVT()
+	if err := checkSize(method, size); err != nil {
+		return err
+	}
+	body := route.newBody(size)
+	if err := marshal(request, body.bytes); err != nil {
+		return err
+	}
+	answer, err := l.server.invoke(ctx, route, l.from, body.bytes)
 	if err != nil {
 		return err
 	}
-	answer, err := l.server.invoke(ctx, route, l.from, body)
+	defer body.served()
+	encoded, err := encode(method, answer)
 	if err != nil {
-		return err
-	}
-	if body, err = encode(method, answer); err != nil {
 		return unsendable(method, err)
 	}
-	return reply.UnmarshalVTUnsafe(body)
+	return reply.UnmarshalVTUnsafe(encoded)
 }
 
 func encode(method string, message Message) ([]byte, error) {

@@ -51,10 +51,14 @@ func (s *stream) readHeader() (header, error) {
 // readBody returns a buffer that is the caller's alone.
 func (s *stream) readBody(size int) ([]byte, error) {
 	body := make([]byte, size)
-	s.socket.expected = size
+	return body, s.fillBody(body)
+}
+
+func (s *stream) fillBody(body []byte) error {
+	s.socket.expected = len(body)
 	_, err := io.ReadFull(s.tls, body)
 	s.socket.expected = 0
-	return body, err
+	return err
 }
 
 func (s *stream) skipBody(size int) error {
