@@ -127,6 +127,9 @@ func forbiddenCommands(c *cluster) {
 			}
 		}
 	}
+	eventually(c.t, "the audit trail to show the source's attempt to erase", func() bool {
+		return regexp.MustCompile(`denied .* holder-s .*backup\.erase`).MatchString(c.ok("audit", "list"))
+	})
 	require.Nil(c.t, c.list("--source", "server")[0].LockedUntil)
 	c.restores(id, folder)
 }

@@ -142,6 +142,7 @@ func (n *node) openCatalog() (err error) {
 	}); err != nil {
 		return err
 	}
+	n.server.OnDenied(n.twin.AuditDenial)
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: n.server, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
 	})

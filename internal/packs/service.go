@@ -15,8 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/clock"
 	"github.com/lockvault/lockvault/internal/packdir"
+	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/shard"
 	"github.com/lockvault/lockvault/internal/site"
@@ -69,6 +71,8 @@ type Service struct {
 	shrunk                  atomic.Bool // or trimmed
 	health                  health
 	dead                    deadClock
+
+	sizes *batch.Batcher[refset.Set, uint64]
 }
 
 // New opens the node's shards and registers its methods.
@@ -92,6 +96,7 @@ func New(config Config) (*Service, error) {
 	storeMethod.Borrow(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
 	verifyMethod.Handle(config.Server, s.serveVerify)
+	s.sizes = batch.New(sizeLimits, s.measure)
 	sizeMethod.Handle(config.Server, s.serveSize)
 	compactMethod.Handle(config.Server, s.serveCompact)
 	healthMethod.Handle(config.Server, s.serveHealth)

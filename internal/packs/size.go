@@ -5,15 +5,23 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/shard"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// tablesAtOnce bounds the tables that one call holds in memory.
-const tablesAtOnce = 64
+const (
+	// tablesAtOnce bounds the tables that one batch holds in memory.
+	tablesAtOnce = 64
+	sizePatience = time.Minute
+)
+
+// sizeLimits weighs requests in packs.
+var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond}
 
 var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.RoleNode)
 
@@ -39,22 +47,40 @@ func (s *Service) serveSize(ctx context.Context, _ *vault.Identity, request *Siz
 	if err := s.Complete(ctx, maps.Keys(refs)); err != nil {
 		return nil, err
 	}
-	reply := new(SizeReply)
-	for ids := range slices.Chunk(refs.Packs(), tablesAtOnce) {
+	bytes, err := s.sizes.Do(ctx, refs, len(refs))
+	return &SizeReply{Bytes: bytes}, err
+}
+
+// measure reads each pack's table once for all the sets, since backups that commit together share packs.
+func (s *Service) measure(sets []refset.Set) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), sizePatience)
+	defer cancel()
+	all, askers := refset.Set{}, map[vault.PackID][]int{}
+	for i, refs := range sets {
+		all.Merge(refs)
+		for id := range refs {
+			askers[id] = append(askers[id], i)
+		}
+	}
+	sizes := make([]uint64, len(sets))
+	for ids := range slices.Chunk(all.Packs(), tablesAtOnce) {
 		wants := make([]*shard.Want, len(ids))
 		for i, id := range ids {
-			wants[i] = &shard.Want{Pack: id, Slots: refs[id]}
+			wants[i] = &shard.Want{Pack: id, Slots: all[id]}
 		}
 		if err := s.gather(ctx, wants, shard.IDsOnly); err != nil {
 			return nil, err
 		}
 		for _, w := range wants {
+			asking := askers[w.Pack]
 			w.Shards.List(func(slot uint16, _ vault.ChunkID, length int) {
-				if refs[w.Pack].Has(slot) {
-					reply.Bytes += uint64(length)
+				for _, i := range asking {
+					if sets[i][w.Pack].Has(slot) {
+						sizes[i] += uint64(length)
+					}
 				}
 			})
 		}
 	}
-	return reply, nil
+	return sizes, nil
 }

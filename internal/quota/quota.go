@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -135,12 +136,13 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 	if parent.GetCharge() == nil {
 		parent, parentRefs = nil, nil
 	}
-	added, err := s.config.Size(ctx, refs.Without(parentRefs))
-	if err != nil {
-		return nil, err
-	}
-	dropped, err := s.config.Size(ctx, parentRefs.Without(refs))
-	if err != nil {
+	var (
+		added, dropped uint64
+		measuring      errgroup.Group
+	)
+	measuring.Go(func() (err error) { added, err = s.config.Size(ctx, refs.Without(parentRefs)); return err })
+	measuring.Go(func() (err error) { dropped, err = s.config.Size(ctx, parentRefs.Without(refs)); return err })
+	if err := measuring.Wait(); err != nil {
 		return nil, err
 	}
 	inherited := parent.GetCharge().GetWhole()

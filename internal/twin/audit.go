@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
@@ -17,6 +19,9 @@ const (
 	mirrorGap = 500 * time.Millisecond
 	// trailPageBytes is small because a client holds a page of every cell's two trails.
 	trailPageBytes = 256 << 10
+
+	denialWindow = time.Minute
+	maxDenials   = 1000 // in one window
 )
 
 // Audit adds an event to this site's audit trail. The leader copies it to the other site.
@@ -31,6 +36,47 @@ func (s *Service) AuditOnce(ctx context.Context, nonce uint64, event *catalog.Ev
 	}
 	_, err := s.config.Log.Propose(ctx, rsm.Catalog, catalog.NoteCommand(nonce, event))
 	return err
+}
+
+// denials bounds what refused callers can add to the trail.
+type denials struct {
+	mu    sync.Mutex
+	since time.Time
+	seen  map[[2]string]bool // credential and call
+}
+
+func (d *denials) first(serial, method string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.seen == nil || time.Since(d.since) > denialWindow {
+		d.seen, d.since = map[[2]string]bool{}, time.Now()
+	}
+	name := [2]string{serial, method}
+	if d.seen[name] || len(d.seen) >= maxDenials {
+		return false
+	}
+	d.seen[name] = true
+	return true
+}
+
+// AuditDenial records, in the background, that a client was refused a call.
+func (s *Service) AuditDenial(from *vault.Identity, method string, why error) {
+	if from.Has(vault.RoleNode) || !s.denials.first(from.Serial, method) {
+		return
+	}
+	// Both texts may hold whatever the caller sent.
+	event := &catalog.Event{Action: "denied", By: from.Name, Detail: clip(method), Refused: clip(why.Error())}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+		defer cancel()
+		if err := s.Audit(ctx, event); err != nil {
+			s.config.Logger.Warn("a denied call is missing from the audit trail", "credential", from.Serial, "error", err)
+		}
+	}()
+}
+
+func clip(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), catalog.MaxReasonBytes)], "?")
 }
 
 func (s *Service) serveTrail(ctx context.Context, _ *vault.Identity, request *api.TrailRequest) (*api.TrailReply, error) {

@@ -80,6 +80,7 @@ type Service struct {
 	decisions *batch.Batcher[*catalog.Command, *catalog.Result]
 	behind    *batch.Batcher[[]byte, bool]
 	calendar  calendar
+	denials   denials
 	leading   atomic.Pointer[leader]
 }
 

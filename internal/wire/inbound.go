@@ -135,6 +135,7 @@ func (c *inbound) receiveCall(h header) error {
 		err = vault.Errorf(vault.Busy, "the node is overloaded")
 	}
 	if err != nil {
+		c.server.noteDenial(c.from, string(method), err)
 		c.send(errorFrame(frameRefusal, h.call, err), false)
 		return c.skipBody(h.size)
 	}
@@ -165,6 +166,7 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 
 func (c *inbound) answer(ctx context.Context, route *Route, h header, body requestBody) {
 	reply, err := c.server.invoke(ctx, route, c.from, body.bytes)
+	c.server.noteDenial(c.from, route.Name, err)
 	var f *frame
 	if err == nil {
 		if f, err = messageFrame(frameReply, h.call, "", reply); err != nil {

@@ -62,6 +62,8 @@ type Server struct {
 	mu     sync.Mutex
 	open   map[io.Closer]struct{} // listeners and connections
 	closed bool
+
+	denied func(from *vault.Identity, method string, why error)
 }
 
 // NewServer returns a server with no routes.
@@ -80,6 +82,15 @@ func NewServer(config ServerConfig) *Server {
 func (s *Server) Register(route Route) {
 	if _, taken := s.routes.LoadOrStore(route.Name, &route); taken {
 		panic("wire: two handlers for " + route.Name)
+	}
+}
+
+// OnDenied has see told of each call that fails as Denied. Call it before Serve; see must not block.
+func (s *Server) OnDenied(see func(from *vault.Identity, method string, why error)) { s.denied = see }
+
+func (s *Server) noteDenial(from *vault.Identity, method string, err error) {
+	if err != nil && s.denied != nil && vault.KindOf(err) == vault.Denied {
+		s.denied(from, method, err)
 	}
 }
 
