@@ -20,6 +20,8 @@ now does three jobs:
 - Compaction is local to each node: no network, no coding, no move in the log.
 - Rot costs one piece and not a whole shard. Three shards that rot in different places lose nothing.
 
+Both sites code alike, so a chunk that neither can read is rebuilt from the pieces of both.
+
 Since a shard's content follows from its pack and index, stripe IDs went too (dd8dc3c). One number
 in the log, the fence, replaced the table of closed stripes.
 
@@ -29,7 +31,8 @@ in the log, the fence, replaced the table of closed stripes.
 - Each chunk takes 16 bytes of table on six shards. At 1 KiB that is 6% on top of the coded size; at
   32 KiB, 0.2%.
 - Small packs are never merged. Each costs a directory record and six entries in memory.
-- Degraded reads rebuild chunk by chunk, which is slow for tiny chunks.
+- Rebuilding chunk by chunk is slow for tiny chunks. Shards that list the same slots are now rebuilt
+  in one step, which took the 646 below to 1,924. Large chunks lost by the extra copy, and keep the old way.
 
 One core, packs of 4 MiB, on a shared machine (`BenchmarkCoding`), in MB/s:
 

@@ -20,7 +20,8 @@ large one's sync.
 | `O_DIRECT`, preallocated | 2,551 and 2,612 | 0.38, 0.41 |
 
 We guessed that `O_DIRECT` would win. It halves the rate here, and the first read then misses the
-page cache.
+page cache. Preallocation did not carry over to the store itself: four alternating runs of
+`BenchmarkPut` gave 3,090 to 3,497 MB/s without it and 2,653 to 3,427 with it, so it is not used.
 
 16 writers of 20 KB, syncing each write:
 

@@ -1,7 +1,9 @@
 package pack
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -112,7 +114,7 @@ func (s *Shards) walk(pieces [][]byte, yield func(slot uint16, id vault.ChunkID,
 		all     refset.Slots
 		cursors [vault.TotalShards]Shard
 	)
-	for index, shard := range s {
+	for index, shard := range s.withData(pieces != nil) {
 		if shard != nil {
 			all, cursors[index] = all.Or(shard.Slots), *shard
 		}
@@ -123,6 +125,49 @@ func (s *Shards) walk(pieces [][]byte, yield func(slot uint16, id vault.ChunkID,
 			yield(slot, vault.ChunkID(assemble(name, names, entryBytes-idPieceAt)), length)
 		}
 	}
+}
+
+// smallPieceBytes is the mean size up to which a call for each piece costs more than one more copy.
+const smallPieceBytes = 2 << 10
+
+// withData rebuilds absent data shards in one step if all the others have the same slots, which
+// is several times faster than rebuilding small chunks one by one.
+func (s *Shards) withData(withPieces bool) Shards {
+	filled := *s
+	if !slices.Contains(s[:vault.DataShards], nil) {
+		return filled
+	}
+	var (
+		model           *Shard
+		entries, pieces [vault.TotalShards][]byte
+		count           int
+	)
+	for index, shard := range s {
+		if shard == nil {
+			continue
+		}
+		if model = cmp.Or(model, shard); !slices.Equal(shard.Slots, model.Slots) || len(shard.pieces) != len(model.pieces) {
+			return filled
+		}
+		entries[index], pieces[index], count = shard.entries, shard.pieces, count+1
+	}
+	if count < vault.DataShards || len(model.entries) == 0 || len(model.pieces) > len(model.entries)/entryBytes*smallPieceBytes {
+		return filled
+	}
+	mustCode(coder().ReconstructData(entries[:]))
+	if withPieces && len(model.pieces) > 0 {
+		mustCode(coder().ReconstructData(pieces[:]))
+	}
+	for index, shard := range s[:vault.DataShards] {
+		if shard != nil {
+			continue
+		}
+		for i := range len(model.entries) / entryBytes {
+			copy(entryAt(entries[index], i)[:idPieceAt], entryAt(model.entries, i))
+		}
+		filled[index] = &Shard{Slots: model.Slots, entries: entries[index], pieces: pieces[index]}
+	}
+	return filled
 }
 
 // advance takes the slot's pieces off the shards that have it, and reports whether they suffice.

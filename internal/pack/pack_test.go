@@ -62,6 +62,23 @@ func TestAnyFourPiecesGiveBackAChunk(t *testing.T) {
 	})
 }
 
+func TestAnyFourWholeShardsGiveBackThePack(t *testing.T) {
+	for _, sizes := range [][]int{{0}, {1, 0, 4097, 30}} {
+		chunks, raws := split(sizes...)
+		for gone := range vault.TotalShards * vault.TotalShards {
+			var shards Shards
+			for index, raw := range raws {
+				if index != gone%vault.TotalShards && index != gone/vault.TotalShards {
+					shards[index], _ = Parse(raw)
+				}
+			}
+			var joined []Chunk
+			shards.Join(func(_ uint16, chunk Chunk) { joined = append(joined, chunk) })
+			require.Equal(t, chunks, joined)
+		}
+	}
+}
+
 // So nothing of a dropped chunk is left, in parity either.
 func TestDroppingSlotsEqualsNeverHavingStoredThem(t *testing.T) {
 	chunks, raws := split(100, 7001, 33, 20000)

@@ -43,9 +43,11 @@ type Shard struct {
 	Index int
 	Slots refset.Slots
 
-	entries []byte
-	pieces  []byte
+	raw, entries, pieces []byte
 }
+
+// Bytes returns what the shard was parsed from.
+func (s *Shard) Bytes() []byte { return s.raw }
 
 // entry is one slot's line in a table.
 type entry []byte
@@ -108,7 +110,7 @@ func ParseTable(raw []byte) (*Shard, error) {
 	if raw[0] != formatVersion || raw[1] != vault.DataShards || raw[2] != vault.ParityShards {
 		return nil, vault.Errorf(vault.Invalid, "shard format %d, coded %d+%d, is not known to this release", raw[0], raw[1], raw[2])
 	}
-	s := &Shard{Pack: vault.PackID(raw[8:]), Index: int(raw[3]), pieces: raw[length:]}
+	s := &Shard{Pack: vault.PackID(raw[8:]), Index: int(raw[3]), raw: raw, pieces: raw[length:]}
 	s.Slots, s.entries, err = s.Slots.Read(raw[headerBytes:end])
 	if err != nil || s.Index >= vault.TotalShards || len(s.entries) != s.Slots.Len()*entryBytes {
 		return nil, damaged("its table is malformed")

@@ -680,6 +680,95 @@ func (x *SizeReply) GetBytes() uint64 {
 	return 0
 }
 
+// PiecesRequest asks the twin for what it has left of a chunk that it cannot rebuild either.
+type PiecesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ref           []byte                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PiecesRequest) Reset() {
+	*x = PiecesRequest{}
+	mi := &file_internal_packs_packs_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PiecesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PiecesRequest) ProtoMessage() {}
+
+func (x *PiecesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packs_packs_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PiecesRequest.ProtoReflect.Descriptor instead.
+func (*PiecesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PiecesRequest) GetRef() []byte {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+type PiecesReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        [][]byte               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PiecesReply) Reset() {
+	*x = PiecesReply{}
+	mi := &file_internal_packs_packs_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PiecesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PiecesReply) ProtoMessage() {}
+
+func (x *PiecesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packs_packs_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PiecesReply.ProtoReflect.Descriptor instead.
+func (*PiecesReply) Descriptor() ([]byte, []int) {
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PiecesReply) GetShards() [][]byte {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 var File_internal_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_packs_packs_proto_rawDesc = "" +
@@ -721,7 +810,11 @@ const file_internal_packs_packs_proto_rawDesc = "" +
 	"\vSizeRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\"!\n" +
 	"\tSizeReply\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x04R\x05bytesB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\"!\n" +
+	"\rPiecesRequest\x12\x10\n" +
+	"\x03ref\x18\x01 \x01(\fR\x03ref\"%\n" +
+	"\vPiecesReply\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\fR\x06shardsB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
 
 var (
 	file_internal_packs_packs_proto_rawDescOnce sync.Once
@@ -735,7 +828,7 @@ func file_internal_packs_packs_proto_rawDescGZIP() []byte {
 	return file_internal_packs_packs_proto_rawDescData
 }
 
-var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_packs_packs_proto_goTypes = []any{
 	(*StoreRequest)(nil),    // 0: lockvault.packs.StoreRequest
 	(*StoreReply)(nil),      // 1: lockvault.packs.StoreReply
@@ -750,6 +843,8 @@ var file_internal_packs_packs_proto_goTypes = []any{
 	(*DescribeRequest)(nil), // 10: lockvault.packs.DescribeRequest
 	(*SizeRequest)(nil),     // 11: lockvault.packs.SizeRequest
 	(*SizeReply)(nil),       // 12: lockvault.packs.SizeReply
+	(*PiecesRequest)(nil),   // 13: lockvault.packs.PiecesRequest
+	(*PiecesReply)(nil),     // 14: lockvault.packs.PiecesReply
 }
 var file_internal_packs_packs_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -770,7 +865,7 @@ func file_internal_packs_packs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_packs_packs_proto_rawDesc), len(file_internal_packs_packs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

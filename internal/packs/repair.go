@@ -125,6 +125,11 @@ func (s *Service) recoverChunks(ctx context.Context, w *shard.Want) (slots refse
 		return nil, nil, err
 	}
 	for i, chunk := range fromTwin {
+		if chunk.Sealed == nil {
+			if chunk, err = s.poolPieces(ctx, w, lacking[i]); err != nil {
+				return nil, nil, err
+			}
+		}
 		found[lacking[i].Slot] = chunk
 	}
 	for slot := range w.Slots.All() {

@@ -100,6 +100,7 @@ func New(config Config) (*Service, error) {
 	sizeMethod.Handle(config.Server, s.serveSize)
 	compactMethod.Handle(config.Server, s.serveCompact)
 	healthMethod.Handle(config.Server, s.serveHealth)
+	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
 	config.Log.Watch(rsm.Packdir, s.see)
 	config.Log.Lead(s.keepTrimmed)

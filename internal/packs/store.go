@@ -42,6 +42,7 @@ func (s *Service) chooseCell() vault.CellID {
 		news, known := found.(cellNews)
 		switch {
 		case cells[cell].Joining || time.Since(news.failed) < cellRest:
+		case wire.Down(s.config.Peers.Cell(0, cell)) || wire.Down(s.config.Peers.Cell(1, cell)):
 		case !known || news.free == 0:
 			return cell
 		case news.free > most:

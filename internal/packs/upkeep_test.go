@@ -363,3 +363,14 @@ func TestFilesRemovedUnderARunningNodeAreReportedAtOnce(t *testing.T) {
 		c.mustBeWhole(0, s)
 	})
 }
+
+func TestChunkThatNeitherSiteCanReadIsRebuiltFromThePiecesOfBoth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		s := c.store(0, 50, 1000)
+		c.wipe(append(c.holders(0, s)[:4], c.holders(cellNodes, s)[2:]...)...)
+		time.Sleep(time.Minute)
+		c.mustBeWhole(0, s)
+		c.mustBeWhole(cellNodes, s)
+	})
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,8 +14,6 @@ import (
 const (
 	// readHedge is how much longer than twice the last answer's time a read waits before it asks for parity.
 	readHedge = 50 * time.Millisecond
-	// firstAnswer is how long a read waits for any answer at all before it does.
-	firstAnswer = 500 * time.Millisecond
 	// maxGets bounds one request.
 	maxGets = 2048
 )
@@ -104,7 +103,7 @@ func (c *Cell) Fetch(ctx context.Context, wants []*Want, depth Depth) error {
 			open++
 		}
 	}
-	start, hedge := time.Now(), time.NewTimer(firstAnswer)
+	start, hedge := time.Now(), time.NewTimer(callTimeout)
 	defer hedge.Stop()
 	for open > 0 {
 		f.send(calls, over)
@@ -113,6 +112,7 @@ func (c *Cell) Fetch(ctx context.Context, wants []*Want, depth Depth) error {
 			return vault.Errorf(vault.Unavailable, "reading shards: %v", context.Cause(ctx))
 		case <-hedge.C:
 			f.hedge(wants)
+			hedge.Reset(readHedge + time.Since(start))
 		case a := <-f.answers:
 			open -= f.take(a)
 			hedge.Reset(readHedge + time.Since(start))
@@ -155,15 +155,18 @@ func (f *fetch) suspect(node vault.NodeID) {
 	f.cell.with(node, func(n *nodeState) { n.slowRead = time.Now() })
 }
 
+// hedge asks for stand-ins where parity can make up for the shards that lag. When more lag than
+// that, the cell is busy, and asking more of it would not help.
 func (f *fetch) hedge(wants []*Want) {
-	for node, count := range f.waiting {
-		if count > 0 {
+	maps.DeleteFunc(f.waiting, func(_ vault.NodeID, count int) bool { return count == 0 })
+	if len(f.waiting) <= vault.ParityShards {
+		for node := range f.waiting {
 			f.suspect(node)
 		}
 	}
 	for _, w := range wants {
-		if !f.settled(w) {
-			f.ask(w, vault.TotalShards)
+		if !f.settled(w) && w.waiting <= vault.ParityShards {
+			f.ask(w, f.need+w.waiting)
 		}
 	}
 }

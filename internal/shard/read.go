@@ -107,7 +107,9 @@ func (s *Store) markDamaged(key Key, p place) bool {
 	}
 	s.mu.Unlock()
 	if current && !known {
-		s.Logger.Warn("a stored shard is damaged", "shard", key.String(), "file", s.path(p.segment.number))
+		s.warnings.Do(func() {
+			s.Logger.Warn("a stored shard is damaged", "shard", key.String(), "file", s.path(p.segment.number))
+		})
 		s.OnDamage()
 	}
 	return current

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
 const segmentSuffix = ".seg"
@@ -40,8 +41,9 @@ type Store struct {
 	served             atomic.Uint64 // counts the puts and the reads of data
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
-	rewriting          sync.Mutex   // one rewrite at a time
-	writing            sync.RWMutex // shared by writers, so that Close can wait for them
+	rewriting          sync.Mutex     // one rewrite at a time
+	writing            sync.RWMutex   // shared by writers, so that Close can wait for them
+	warnings           rate.Sometimes // a bad file can hold thousands of shards
 
 	mu       sync.RWMutex
 	shards   map[Key]place
@@ -76,6 +78,7 @@ func (s *Store) placeOf(seg *segment, r record) place {
 // OpenStore finds the shards in the folder, which it makes if need be.
 func OpenStore(config StoreConfig) (*Store, error) {
 	s := &Store{StoreConfig: config, opened: time.Now(), shards: map[Key]place{}, damaged: map[Key]struct{}{}, segments: map[uint64]*segment{}}
+	s.warnings.Interval = time.Second
 	s.small, s.bulk, s.moved = newLane(s, smallLane), newLane(s, bulkLane), &lane{store: s}
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("opening the shards in %s: %w", s.Dir, err)
