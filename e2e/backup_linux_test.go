@@ -100,3 +100,38 @@ func interruptABackup(t *testing.T, c *cluster) {
 	require.NoError(t, json.Unmarshal([]byte(c.pipe(data, args...).stdout), &again))
 	require.Less(t, again.NewBytes, int64(size/2))
 }
+
+// One long upload meets a killed node at each site, a paused one, and whole cleanup
+// cycles, which can end only if it takes checkpoints.
+func TestR12_ALongBackupOutlivesNodesAndCleanupCycles(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--chunk-size", "4KiB")
+	command := c.command("backup", "--stdin-name", "image", "--source", "long", "--site", "east", "--json")
+	var stdout, stderr strings.Builder
+	command.Stdout, command.Stderr = &stdout, &stderr
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+
+	var all []byte
+	for step, fault := range [][]string{
+		{"dev", "kill", "--dir", c.dir, c.leaderOf("east")}, {"gc", "--wait"},
+		{"dev", "kill", "--dir", c.dir, "west-2"}, {"dev", "start", "--dir", c.dir, "east"},
+		{"dev", "pause", "--dir", c.dir, "east-5"}, {"dev", "resume", "--dir", c.dir, "east-5"}, {"gc", "--wait"},
+	} {
+		part := randomBytes(uint64(100+step), 12<<20)
+		all = append(all, part...)
+		_, err := input.Write(part) // it returns with the last megabytes still on their way
+		require.NoError(t, err, "the client stopped reading")
+		c.ok(fault...)
+	}
+	require.NoError(t, input.Close())
+	err = command.Wait()
+	require.NoError(t, err, stderr.String())
+	var result saved
+	require.NoError(t, json.Unmarshal([]byte(stdout.String()), &result))
+	c.ok("gc", "--wait")
+	for _, site := range bothSites {
+		require.True(t, string(all) == c.ok("cat", result.ID, "image", "--site", site), "the copy at %s differs", site)
+	}
+}

@@ -23,20 +23,23 @@ the times are user CPU seconds for sealing, from one run.
 Sealing the image took 5.8 to 6.6 s at every size, so size does not buy speed there. 128 KiB also passes, but its
 growth is 81% of the limit. 64 KiB has room on both sides, at half the chunks of our first guess, 32 KiB.
 
-| At 64 KiB | Files | CPU | Image | CPU |
-| --- | --- | --- | --- | --- |
-| **zstd fastest, entropy-coding all literals, random chunks skipped** | 306 | 3.9 | 1,019 | 6.2 |
-| The same without the skip | 305 | 4.0 | 1,019 | 6.2 |
-| zstd fastest as the library sets it | 308 | 3.5 | 1,020 | 5.5 |
-| zstd default | 294 | 5.5 | 1,001 | 9.2 |
+| At 64 KiB, two runs | Files | CPU | Image | CPU | 64 MiB of base64 |
+| --- | --- | --- | --- | --- | --- |
+| **zstd fastest, entropy-coding all literals, random chunks skipped** | 306 | 3.7, 3.6 | 1,019 | 6.4, 6.8 | 48 |
+| The same without the skip | 306 | 4.2, 4.3 | 1,019 | 7.1, 6.9 | 48 |
+| zstd fastest as the library sets it | 308 | 4.0, 4.1 | 1,020 | 6.3, 6.7 | 64 |
+| zstd default | 295 | 5.8, 6.9 | 1,001 | 10.3, 10.9 | 48 |
 
-The default level costs half as much again for 2 to 4%. Entropy-coding all literals stays on because data with a
-skewed alphabet and few repeats, such as hex or base64, otherwise does not shrink at all.
+The default level costs 60 to 90% more for 2 to 4%. As the library sets it, the fastest level stores a block
+raw unless it has repeats, so base64 does not shrink at all. Our own test for random bytes pays for turning that off.
 
-**A wrong guess:** we expected skipping random chunks to save much of the image's time, since a third of it is
-random. It saves nothing that shows at 64 KiB: zstd gives up on such a chunk quickly by itself. It is kept for
-1 KiB chunks, where sealing a random one takes 1.4 µs against 8.9 µs for text. The test counts equal pairs among
+**A wrong guess:** we expected skipping random chunks to save a third of the image's time, since a third of it is
+random. It saves a tenth at most, because zstd gives up on such a chunk quickly by itself. It matters more at
+1 KiB, where sealing a random chunk takes 1.4 µs against 8.9 µs for text. The test counts equal pairs among
 1,024 sampled bytes. A chunk that repeats one random block can fool it, which costs only space.
+
+A small tree's root is mostly keys, but has enough names to pass the test. Compressing roots took 0.7 of the 1.9 s
+that the clients of a night at a fifth of full size spent sealing, so roots under 16 KiB are stored raw.
 
 ## Why not go-cdc
 
@@ -48,7 +51,7 @@ deduplication.
 
 ## Cutting one file on every core
 
-A cut depends on the one before it, through the minimum size. Each 4 MiB block is cut from its own start, as a
+A cut depends on the one before it, through the minimum size. Each 3 MiB block is cut from its own start, as a
 guess. When the block before hands over its unfinished chunk, the block is cut again from there until a cut lands
 on a guess. From then on the guesses are exactly the serial cuts. Only that join is serial. Long runs of one
 byte never land on a guess, and are cut serially at one core's speed. The alternative, finding every candidate
