@@ -46,8 +46,8 @@ func (c *cluster) imageDisks(site string) (rollBack func(targets ...string)) {
 	}
 }
 
-// history is backups of both homes, and what has become of them.
-type history struct {
+// siteHistory is backups of both homes, and what has become of them.
+type siteHistory struct {
 	*cluster
 	folders map[string]string // of those that exist, by ID
 	seed    uint64
@@ -55,10 +55,12 @@ type history struct {
 	locked  []string
 }
 
-func newHistory(c *cluster) *history { return &history{cluster: c, folders: map[string]string{}} }
+func newHistory(c *cluster) *siteHistory {
+	return &siteHistory{cluster: c, folders: map[string]string{}}
+}
 
 // add makes one backup at each site.
-func (h *history) add(name string, flags ...string) (ids []string) {
+func (h *siteHistory) add(name string, flags ...string) (ids []string) {
 	for _, site := range []string{"east", "west"} {
 		h.seed++
 		folder := makeTree(h.t, h.seed<<16, 3, 200<<10)
@@ -68,7 +70,7 @@ func (h *history) add(name string, flags ...string) (ids []string) {
 	return ids
 }
 
-func (h *history) erase(ids []string) {
+func (h *siteHistory) erase(ids []string) {
 	for _, id := range ids {
 		h.ok("erase", id, "--yes")
 		delete(h.folders, id)
@@ -76,7 +78,7 @@ func (h *history) erase(ids []string) {
 	h.erased = append(h.erased, ids...)
 }
 
-func (h *history) lock(ids []string) {
+func (h *siteHistory) lock(ids []string) {
 	for _, id := range ids {
 		h.ok("lock", id, "--for", "1h")
 	}
@@ -84,7 +86,7 @@ func (h *history) lock(ids []string) {
 }
 
 // holdsAt checks every promise about the backups at one site.
-func (h *history) holdsAt(site string) {
+func (h *siteHistory) holdsAt(site string) {
 	h.t.Helper()
 	listing := h.list("--site", site)
 	require.Len(h.t, listing, len(h.folders))
@@ -99,7 +101,7 @@ func (h *history) holdsAt(site string) {
 }
 
 // standsAlone checks a site after cleanup has had its chance to do harm, and with the other one down.
-func (h *history) standsAlone(site, other string) {
+func (h *siteHistory) standsAlone(site, other string) {
 	h.t.Helper()
 	h.waitHealthy()
 	for _, id := range h.locked {
