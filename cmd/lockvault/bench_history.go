@@ -43,6 +43,7 @@ them before the time is up.`,
 	flags.IntVar(&options.Clients, "clients", 24, "clients that work at once")
 	flags.Var(&pause, "pause", "a client's mean time between requests")
 	flags.IntVar(&options.Faults, "faults", 50, "faults to deal")
+	flags.StringVar(&options.Only, "only", "", "deal only the faults with this in their names, such as leader")
 	flags.Var(&length, "for", "end the load after this long")
 	record := flags.String("record", "", "write every request and answer to this new file")
 	check := flags.String("check", "", "only check this record")

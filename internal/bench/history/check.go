@@ -52,9 +52,10 @@ type checker struct {
 func Check(events []*Event) *Result {
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
 	c := &checker{byAttempt: map[attempt]*life{}, bySource: map[string][]*life{}, byID: map[client.BackupID]*life{}}
+	losses := slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return !e.LosesLog })
 	for _, e := range events {
 		if e.Verb == verbBackup {
-			l := &life{backup: e}
+			l := &life{backup: e, losses: losses}
 			c.lives, c.bySource[e.Source] = append(c.lives, l), append(c.bySource[e.Source], l)
 			c.byAttempt[attempt{e.Source, e.Bytes}] = l
 		}

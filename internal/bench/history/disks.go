@@ -25,20 +25,22 @@ func (s *striker) empty(names ...string) {
 	}
 }
 
-// rollBack copies a node's disk, lets the node catch up and work, and puts the copy back.
-func (s *striker) rollBack(name string, killAll bool) {
-	s.blow("kill", name, s.dev.Kill)
-	s.onDisk("copy", name, func(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) })
+// rollBack copies disks, lets their nodes catch up and work, kills them and any others, and puts the copies back.
+func (s *striker) rollBack(names []string, others ...string) {
+	for _, name := range names {
+		s.blow("kill", name, s.dev.Kill)
+	}
+	for _, name := range names {
+		s.onDisk("copy", name, func(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) })
+	}
 	if s.failed == nil {
 		s.failed = s.heal(s.ctx)
 	}
 	s.linger()
-	if killAll {
-		s.kill(dev.All)
-	} else {
-		s.kill(name)
+	s.kill(slices.Concat(others, names)...)
+	for _, name := range names {
+		s.onDisk("roll back", name, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })
 	}
-	s.onDisk("roll back", name, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })
 }
 
 // rot flips bytes in about a third of each node's files, cuts them short or removes them.

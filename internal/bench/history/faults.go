@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/dev"
+	"github.com/lockvault/lockvault/internal/vault"
 )
 
 // A fault strikes a healthy cluster, and stays within what the manual says it survives.
@@ -26,15 +28,20 @@ func faults() []fault {
 		{"pause a leader", true, func(s *striker) { s.pause(s.leader()) }},
 		{"kill two nodes of a cell", true, func(s *striker) { s.kill(s.ofCell(2)...) }},
 		{"skew clocks", true, (*striker).skew},
+		{"set every clock ten years ahead", true, func(s *striker) { s.skewBy(dev.All, tenYears) }},
 		{"empty disks", true, func(s *striker) { s.empty(s.ofCell(1 + s.random.IntN(2))...) }},
-		{"roll a disk back", true, func(s *striker) { s.rollBack(s.ofCell(1)[0], false) }},
+		{"roll a disk back", true, func(s *striker) { s.rollBack(s.ofCell(1)) }},
 		{"rot disks", true, func(s *striker) { s.rot(s.ofCell(1 + s.random.IntN(2))...) }},
 		{"kill a site", false, func(s *striker) { s.kill(s.site()) }},
 		{"pause a site", false, func(s *striker) { s.pause(s.site()) }},
 		{"kill everything", false, func(s *striker) { s.kill(dev.All) }},
-		{"kill everything and roll a disk back", false, func(s *striker) { s.rollBack(s.ofCell(1)[0], true) }},
+		{"kill everything and roll a disk back", false, func(s *striker) { s.rollBack(s.ofCell(1), dev.All) }},
+		{"empty a whole cell", false, func(s *striker) { s.empty(s.wholeCell()...) }},
+		{"roll a whole cell back", false, func(s *striker) { s.rollBack(s.wholeCell()) }},
 		{"cut the link", false, func(s *striker) { s.cut(false) }},
 		{"cut the link one way", false, func(s *striker) { s.cut(true) }},
+		{"flap the link", false, func(s *striker) { s.repeat(func() { s.cut(s.random.IntN(2) == 0) }) }},
+		{"kill leader after leader", false, func(s *striker) { s.repeat(func() { s.kill(s.leader()) }) }},
 		{"several at once", false, (*striker).several},
 	}
 }
@@ -58,7 +65,10 @@ func (r *run) strike(ctx, stop context.Context) error {
 	var deck []fault
 	for n := 0; n < r.options.Faults && err == nil && stop.Err() == nil; n++ {
 		if len(deck) == 0 {
-			deck = faults()
+			deck = slices.DeleteFunc(faults(), func(f fault) bool { return !strings.Contains(f.name, r.options.Only) })
+			if len(deck) == 0 {
+				return vault.Errorf(vault.Invalid, "no fault has %q in its name", r.options.Only)
+			}
 			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
 		f := deck[0]
@@ -68,11 +78,7 @@ func (r *run) strike(ctx, stop context.Context) error {
 		s.event = &Event{Verb: verbFault, Start: r.now(), What: f.name, Mild: f.mild}
 		f.strike(s)
 		s.linger()
-		random.Shuffle(len(s.undo), func(i, j int) { s.undo[i], s.undo[j] = s.undo[j], s.undo[i] })
-		for _, undo := range s.undo {
-			undo()
-			s.wait(300 * time.Millisecond)
-		}
+		s.mend()
 		if err = s.failed; err == nil {
 			err = r.heal(ctx)
 		}
@@ -85,6 +91,24 @@ func (s *striker) blow(what, target string, deal func(context.Context, string) e
 	if s.failed == nil {
 		s.event.Blows = append(s.event.Blows, fmt.Sprintf("%.3f %s %s", s.now().Seconds(), what, target))
 		s.failed = deal(s.ctx, target)
+	}
+}
+
+// mend undoes the blows so far, in any order.
+func (s *striker) mend() {
+	for _, i := range s.random.Perm(len(s.undo)) {
+		s.undo[i]()
+		s.wait(300 * time.Millisecond)
+	}
+	s.undo = nil
+}
+
+// repeat deals and mends a blow several times, without waiting for the cluster to recover.
+func (s *striker) repeat(deal func()) {
+	for range 5 {
+		deal()
+		s.wait(time.Second)
+		s.mend()
 	}
 }
 
@@ -109,7 +133,13 @@ func (s *striker) ofCell(count int) (names []string) {
 			names = append(names, node.Name)
 		}
 	}
-	return names[:count]
+	return names[:min(count, len(names))]
+}
+
+// wholeCell picks a cell that is to lose its log.
+func (s *striker) wholeCell() []string {
+	s.event.LosesLog = true
+	return s.ofCell(len(s.nodes))
 }
 
 // leader picks a cell's leader, or any node if none is known.
@@ -148,11 +178,14 @@ func (s *striker) cut(oneWay bool) {
 	s.undo = append(s.undo, func() { s.blow("heal", "", func(ctx context.Context, _ string) error { return s.dev.Heal(ctx) }) })
 }
 
+const tenYears = 3653 * 24 * time.Hour
+
 func (s *striker) skew() {
-	const year = 365 * 24 * time.Hour
-	offsets := []time.Duration{10 * time.Second, 10 * time.Minute, 48 * time.Hour, 10 * year, 10 * year, -10 * time.Minute, -10 * year}
-	offset := offsets[s.random.IntN(len(offsets))]
-	target := []string{s.ofCell(1)[0], s.site(), dev.All, dev.All}[s.random.IntN(4)]
+	offsets := []time.Duration{10 * time.Second, 10 * time.Minute, 48 * time.Hour, tenYears, -10 * time.Minute, -tenYears}
+	s.skewBy([]string{s.ofCell(1)[0], s.site(), dev.All}[s.random.IntN(3)], offsets[s.random.IntN(len(offsets))])
+}
+
+func (s *striker) skewBy(target string, offset time.Duration) {
 	set := func(offset time.Duration) {
 		s.blow(fmt.Sprint("skew by ", offset), target, func(ctx context.Context, target string) error { return s.dev.Skew(ctx, target, offset) })
 	}

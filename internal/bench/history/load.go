@@ -123,6 +123,7 @@ func (w *worker) act(ctx context.Context) error {
 		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: id})
 	case roll < 90:
 		w.change(ctx, w.user(), &Event{Verb: verbLock, ID: id, Lock: w.lockSpan()})
+		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: id})
 	case place:
 		hold := fmt.Sprint("hold-", holds)
 		w.change(ctx, w.user(), &Event{Verb: verbHold, ID: id, Hold: hold})
@@ -205,7 +206,11 @@ func (w *worker) backUpFolder(ctx context.Context) error {
 	if w.oneIn(2) {
 		e.Keep = w.between(time.Second, 15*time.Second)
 	}
-	return w.backUp(ctx, e, client.FromFS(w.files))
+	err := w.backUp(ctx, e, client.FromFS(w.files))
+	if e.Answer == done && e.Lock > 0 {
+		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: e.ID})
+	}
+	return err
 }
 
 // backUpStream saves blocks that only short-lived backups have, and most often erases them
@@ -239,6 +244,7 @@ func (w *worker) backUpStream(ctx context.Context) error {
 	err := w.backUp(ctx, e, client.Stream(streamName, stream))
 	if e.Answer == done && !w.oneIn(4) {
 		_ = w.read(ctx, w.user(), e.ID, 0) // its answer is in the record
+		defer w.watch(ctx)()
 		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: e.ID})
 	}
 	return err
@@ -257,6 +263,7 @@ func (w *worker) backUp(ctx context.Context, e *Event, input client.Input) (err 
 		defer u.Close()
 		e.Killed = true
 	}
+	defer w.watch(ctx)()
 	e.Site = u.site
 	options := client.BackupOptions{Source: e.Source, Lock: client.Span{Duration: e.Lock}, Keep: client.Span{Duration: e.Keep}}
 	_ = w.call(life, e, func(ctx context.Context) error { // its answer is in the record
@@ -270,4 +277,24 @@ func (w *worker) backUp(ctx context.Context, e *Event, input client.Input) (err 
 		w.known.add(e.ID)
 	}
 	return nil
+}
+
+// watch, now and then, lists the worker's source at one site after the other until it is
+// stopped. That looks into the moments when only one site knows of a change.
+func (w *worker) watch(ctx context.Context) (stop func()) {
+	if !w.oneIn(6) {
+		return func() {}
+	}
+	var watching sync.WaitGroup
+	until, cancel := context.WithCancel(ctx)
+	watching.Go(func() {
+		for n := 0; until.Err() == nil; n++ {
+			_, _ = w.list(ctx, w.users[1+n%2], w.source) // its answer is in the record
+			sleep(until, time.Duration(n/2)*time.Millisecond)
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
 }

@@ -62,6 +62,8 @@ type life struct {
 	home   int
 	events []*Event // by their ends, the backup included
 	holds  []string
+	// losses are the faults in which a cell lost its log.
+	losses []*Event
 }
 
 // operations turns the answers given up to a time into steps. A change that had no answer
@@ -95,6 +97,12 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 			add(e.Start, e.End, l.change(e)...)
 		case e.Verb != verbBackup && (e.Answer == notFound || e.Answer == locked):
 			add(e.Start, e.End, l.refusal(e))
+		}
+	}
+	for _, loss := range l.losses {
+		if loss.End > l.backup.Start && l.backup.Answer == unknown {
+			perhaps(loss.Start, advance(offered, absent))
+			break
 		}
 	}
 	if l.backup.Keep > 0 {

@@ -79,6 +79,8 @@ type Event struct {
 	Blows []string `json:"blows,omitzero"`
 	// Mild means that clients should not notice the fault.
 	Mild bool `json:"mild,omitzero"`
+	// LosesLog means that a cell forgets all that its twin had not heard.
+	LosesLog bool `json:"loses_log,omitzero"`
 }
 
 // Listed is one backup in an answer.

@@ -24,7 +24,9 @@ type Options struct {
 	// The load lasts until Faults have struck or For has passed. Either may be 0.
 	// Faults need a cluster on this machine.
 	Faults int
-	For    time.Duration
+	// Only, if set, leaves out the faults whose names do not contain it.
+	Only string
+	For  time.Duration
 	// Record gets each Event as a line of JSON.
 	Record io.Writer
 }
