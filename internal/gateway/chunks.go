@@ -82,7 +82,6 @@ func (g *Gateway) tryClaim(ctx context.Context, refs refset.Set, epochs vault.Cy
 	}
 }
 
-// put only borrows the request: nothing may use its bytes once it has succeeded.
 func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
 	u, err := g.upload(ctx, from, request.Upload)
 	if err != nil {
