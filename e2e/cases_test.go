@@ -97,6 +97,7 @@ func answerACase(c *cluster, folder string) {
 	replacement := after[0].ID
 	after[0].ID = free
 	require.Equal(c.t, before, after, "the same place, date and retention")
+	require.Contains(c.t, officer.fails(4, "erase", free, "--yes"), "replaced by "+replacement)
 	c.fails(4, "restore", free, filepath.Join(c.t.TempDir(), "out"))
 
 	officer.ok("lock", locked, "--for", "1s")

@@ -14,4 +14,15 @@ small one would take the charge while the large one kept the chunks.
 ## A wrong first version
 The first version added up the sizes in the tree's pointers while the gateway surveyed it, and passed its tests. But only tree chunks are read at commit. A data
 chunk's size is the client's word, so the very machine that a quota is meant to stop could write 1 for each. Sizes now come from the packs' tables, for the difference from
-the parent only. That costs two table reads at each commit of a source that has a quota; its effect on the nightly window has not been measured.
+the parent only.
+
+## Cost
+`bench night --scale 0.1`, the nodes' CPU seconds over nights 2 to 5, one run each on a shared 32-core machine:
+
+| Version | No quota | A quota on every source | Load average afterwards |
+| --- | --- | --- | --- |
+| Each commit reads its own tables | 92 | 159, with a policy in force too | 270 |
+| Table reads are batched across commits | 142 | 146 | 700 to 1,100 |
+
+The load moved the baseline by half, and the first pair ran minutes apart, so only the second pair compares like with like, and it only says that the cost is
+within the noise. In its profile, adding up each source's backups is 3.8% of the nodes' samples.

@@ -16,7 +16,8 @@ push out the real week. So each expiry carries the age that the backup must trul
 
 ## Where the work runs
 Planning inside the commit would put a read of the source's history on 16 replicas in the nightly window. The leader plans instead, every 30 s, reading only each
-source's head unless it has moved. The cost is that a policy's lock starts up to 30 s after the commit. The effect on the nightly window has not been measured.
+source's head unless it has moved. The cost is that a policy's lock starts up to 30 s after the commit. With a policy on every source, and the pass running every second, it was 2.2% of the nodes' samples
+in night 5 of `bench night --scale 0.1` (shared machine; the windows themselves were too noisy to compare).
 
 A first version slept until a catalog event woke it. A policy taking effect is a change to the map and raises no such event at the other site, and the end-to-end test
 took 30.6 s with a 2 s delay. The pass now runs on its timer alone, and does nothing when there is no policy.

@@ -40,3 +40,9 @@ is quadratic when a night's expiries meet a night's uploads.
 
 Three of these were caught only by the seeded run, in which every command is logged at any time, never or repeatedly.
 The scenario tests, written with those very faults in mind, passed without them.
+
+## On running clusters
+With 32 clients racing locks, erasures and expiries while a leader was killed, another paused, the link cut twice and a site restarted, one run gave 566 locks and
+549 erasures done, 373 refused as locked or gone, 3 unavailable and 9 unknown; every answer agreed with both sites' final listings and restores.
+A 2 s lock with 2 s of skew ended 4.06 s after its backup began. In memory, among a million backups, listing one source takes 17 µs and
+resolving the start of an ID 86 ms: printed IDs begin with their random bytes, so that is a scan (`BenchmarkListing`, shared machine).

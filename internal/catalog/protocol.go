@@ -92,7 +92,7 @@ func Advance(r kv.Reader, id vault.BackupID, request []byte) Progress {
 	case verdict != nil:
 		return Progress{Step: StepAnswer, Backup: b}
 	case b == nil:
-		return Progress{Step: StepAnswer, Refusal: Refused(vault.NotFound, "%v", NoSuchBackup(id))}
+		return Progress{Step: StepAnswer, Refusal: absent(r, id)}
 	case in == nil:
 		return Progress{Step: StepIntend, Sequence: b.Sequence + 1, Backup: b}
 	case bytes.Equal(in.Request, request):
@@ -100,4 +100,12 @@ func Advance(r kv.Reader, id vault.BackupID, request []byte) Progress {
 	default:
 		return Progress{Step: StepWait, Backup: b}
 	}
+}
+
+// absent names a redacted copy, so that nobody takes the rest of the data to be gone.
+func absent(r kv.Reader, id vault.BackupID) *Refusal {
+	if by := GetTombstone(r, id).GetErasure().GetReplacement(); len(by) == idSize {
+		return Refused(vault.NotFound, "%v: it was redacted, and replaced by %s", NoSuchBackup(id), vault.BackupID(by))
+	}
+	return Refused(vault.NotFound, "%v", NoSuchBackup(id))
 }
