@@ -47,6 +47,7 @@ type node struct {
 
 // Run runs a node until ctx ends or the node can no longer work.
 func Run(ctx context.Context, cfg *config.Node) (err error) {
+	paceCollector()
 	identity, err := cfg.Identity()
 	if err != nil {
 		return err
