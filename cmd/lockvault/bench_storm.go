@@ -32,7 +32,7 @@ and restores every server at once with cold caches. It fails if any byte differs
 restore asks the index. The last line is the aged storm's time in seconds.
 
 With --size the servers have that much in all, and the default chunk size. That needs about twice
-as much memory, and three times as much disk.`,
+as much memory, and three and a half times as much disk.`,
 		Example: "  lockvault bench storm\n  lockvault bench storm --size 10GB",
 		Args:    cobra.NoArgs,
 	}

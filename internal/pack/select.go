@@ -7,8 +7,14 @@ import (
 	"github.com/lockvault/lockvault/internal/refset"
 )
 
-// windowBytes is how much is read at once for small pieces. A smaller shard takes one read.
-const windowBytes = 16 << 10
+const (
+	// windowBytes is the most that is read at once for scattered pieces.
+	windowBytes = 256 << 10
+	// gapBytes is the most that is read between two pieces to save a read.
+	gapBytes = 32 << 10
+	// firstBytes is read in the hope that it holds the table, or all of a small shard.
+	firstBytes = 16 << 10
+)
 
 // window reads a stored shard, joining small reads that lie close together.
 type window struct {
@@ -21,28 +27,31 @@ type window struct {
 var windows = sync.Pool{New: func() any { return new(window) }}
 
 // read fills dst, with zeros where the disk gives nothing: checksums judge the outcome.
-func (w *window) read(dst []byte, at int) {
-	if at < w.at || at+len(dst) > w.at+w.filled {
-		if len(dst) >= windowBytes/4 {
+// It reads on as far as until, which is within windowBytes, for the next reads.
+func (w *window) read(dst []byte, at, until int) {
+	if !w.holds(at, at+len(dst)) {
+		if until <= at+len(dst) {
 			n, _ := w.from.ReadAt(dst, int64(at))
 			clear(dst[n:])
 			return
 		}
 		w.at = at
-		w.filled, _ = w.from.ReadAt(w.buffer[:], int64(at))
+		w.filled, _ = w.from.ReadAt(w.buffer[:until-at], int64(at))
 	}
 	clear(dst[copy(dst, w.buffer[at-w.at:w.filled]):])
 }
 
+func (w *window) holds(from, to int) bool { return from >= w.at && to <= w.at+w.filled }
+
 func (w *window) table() (*Shard, int, error) {
 	var head [headerBytes]byte
-	w.read(head[:], 0)
+	w.read(head[:], 0, firstBytes)
 	length, err := tableLength(head[:])
 	if err != nil {
 		return nil, 0, err
 	}
 	raw := make([]byte, length)
-	w.read(raw, 0)
+	w.read(raw, 0, 0)
 	s, err := ParseTable(raw)
 	return s, length, err
 }
@@ -104,8 +113,17 @@ func (s *Shard) copyOut(into *Buffer, w *window, start int, keep refset.Slots, i
 		}
 		i++
 	}
-	for _, r := range runs {
-		w.read(pieces[:r.length], r.at)
+	for i, r := range runs {
+		until := r.at + r.length
+		if !w.holds(r.at, until) {
+			for _, next := range runs[i+1:] {
+				if next.at-until > gapBytes || next.at+next.length-r.at > windowBytes {
+					break
+				}
+				until = next.at + next.length
+			}
+		}
+		w.read(pieces[:r.length], r.at, until)
 		pieces = pieces[r.length:]
 	}
 	return d, nil
