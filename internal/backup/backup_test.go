@@ -399,6 +399,8 @@ func TestOnlyACommitInDoubtIsUnknown(t *testing.T) {
 		want    vault.Kind
 	}{
 		"begin":                   {api.Begin.Name, []outcome{unsent}, false, vault.Unavailable},
+		"begin, then ended":       {api.Begin.Name, []outcome{unsent, {false, vault.NotFound}, {true, nil}}, false, 0},
+		"begin always ended":      {api.Begin.Name, []outcome{{false, vault.NotFound}}, false, vault.Unavailable},
 		"query":                   {api.Query.Name, []outcome{lost}, false, vault.Unavailable},
 		"put":                     {api.Put.Name, []outcome{lost}, false, vault.Unavailable},
 		"always busy":             {api.Put.Name, []outcome{{false, vault.Busy}}, false, vault.Unavailable},
@@ -439,6 +441,24 @@ func TestOnlyACommitInDoubtIsUnknown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, refusals := newGateway(t, 1024), []error{vault.Unknown, vault.Stale}
+		g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) (err error) {
+			if method == api.Abort.Name {
+				time.Sleep(2 * farewell)
+			}
+			if method == api.Commit.Name && len(refusals) > 0 {
+				err, refusals = refusals[0], refusals[1:]
+				return err
+			}
+			return serve()
+		}
+		g.backUp(newFolder(2, 100))
+		require.Len(t, g.backups, 1)
+	})
 }
 
 func TestAFailedPutStopsALargeBackupCleanly(t *testing.T) {

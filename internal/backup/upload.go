@@ -20,9 +20,10 @@ const (
 	leastPatience = 10 * time.Second
 	mostPatience  = 5 * time.Minute
 	// Past this many bytes of grants, an upload takes a checkpoint by itself.
-	maxGrantBytes = 256 << 10
-	gateShares    = 1 << 10
-	minRenewal    = 10 * time.Millisecond
+	maxGrantBytes  = 256 << 10
+	gateShares     = 1 << 10
+	minRenewal     = 10 * time.Millisecond
+	maxEndedBegins = 2
 	// An interrupted client waits this long to end its upload, or to hear of its commit.
 	farewell = 2 * time.Second
 )
@@ -50,15 +51,20 @@ type upload struct {
 
 func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCauseFunc) (*upload, *api.BeginReply, error) {
 	request := &api.BeginRequest{Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock}
-	for {
+	for ended := 0; ; {
 		known := job.Cluster.Map()
 		cell := known.CellFor(job.Source)
 		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
 		// A Begin whose answer is lost leaves an upload that times out unseen, unless its repeat reaches the same site.
 		request.Nonce, request.AskedAt = rand.Uint64(), u.began.UnixMilli()
 		reply, err := call(ctx, u, job.Cluster.Anywhere(cell).Harmless(), api.Begin, request)
+		// A repeat may find that its upload was opened, and has been ended since.
+		if vault.KindOf(err) == vault.NotFound && ended < maxEndedBegins {
+			ended++
+			continue
+		}
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, u.lost(err)
 		}
 		if u.id, err = vault.ID16[vault.BackupID](reply.Upload); err != nil {
 			return nil, nil, vault.Errorf(vault.Failed, "begin a backup: the answer is malformed: %v", err)
@@ -216,7 +222,11 @@ func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) e
 		return err
 	}
 	err := u.patient().Do(ctx, try)
-	if err != nil && vault.KindOf(err) != vault.NotFound && u.abort(ctx) && doubtful {
+	switch {
+	case err == nil || vault.KindOf(err) == vault.NotFound:
+	case !doubtful:
+		u.abort(ctx)
+	case u.ended(ctx):
 		// An earlier try may be on its way still. With the upload ended, asking again settles it.
 		if again := u.route.Do(ctx, try); again == nil || vault.KindOf(again) == vault.NotFound {
 			doubtful = false
@@ -238,10 +248,15 @@ func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) e
 	return err
 }
 
-// abort reports whether the upload has ended. One that it cannot reach times out.
-func (u *upload) abort(ctx context.Context) bool {
+// abort ends the upload if that takes only a moment. One that it cannot reach times out.
+func (u *upload) abort(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
 	defer cancel()
+	u.ended(ctx)
+}
+
+// ended ends the upload, and reports whether it has.
+func (u *upload) ended(ctx context.Context) bool {
 	_, err := api.Abort.Call(ctx, u.route.Harmless(), &api.AbortRequest{Upload: u.id[:]})
 	return err == nil
 }

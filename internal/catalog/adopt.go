@@ -77,6 +77,9 @@ func ToAdopt(r kv.Reader, id vault.BackupID) (commands []*Command) {
 		}
 		b.Keep, b.Lock = b.Keep.remainder(r, now), b.Lock.remainder(r, now)
 		b.Made = &Moment{Earlier: int64(Since(r, now, b.Made))}
+		if b.Sequence > FirstSequence {
+			adopt.Done = doneRequests(r, id)
+		}
 	}
 	return append(commands, &Command{Id: id[:], Op: &Command_Adopt{Adopt: adopt}})
 }
@@ -129,6 +132,10 @@ func (m *machine) adopt(id vault.BackupID, c *Adopt) (err error) {
 		err = m.adoptBackup(id, c)
 	default:
 		m.adoptChanges(mine, theirs)
+	}
+	// Judged anew, a hold that was placed would be refused as one that stands already (R5).
+	for _, request := range c.Done {
+		m.noteDone(id, request)
 	}
 	if c.Refs.GetStaged() > 0 {
 		deletePrefix(m, stageTable.key().id(id).u64(adoptNonce))
@@ -188,8 +195,8 @@ func (m *machine) adoptTombstone(id vault.BackupID, mine, theirs *Backup) {
 			m.putIntent(id, removal)
 		}
 	}
-	if request := gone.Erasure.GetRequest(); len(request) > 0 && id.Home() == m.at.Site {
-		m.Set(verdictKey(id, request), encode(&Verdict{Ended: true}))
+	if id.Home() == m.at.Site {
+		m.noteDone(id, gone.Erasure.GetRequest())
 	}
 	m.putBackup(id, &Backup{Sequence: theirs.Sequence, Gone: gone})
 }

@@ -31,6 +31,23 @@ func GetVerdict(r kv.Reader, id vault.BackupID, request []byte) *Verdict {
 	return decode[Verdict](r.Get(verdictKey(id, request)))
 }
 
+func (m *machine) noteDone(id vault.BackupID, request []byte) {
+	if len(request) > 0 {
+		m.Set(verdictKey(id, request), encode(&Verdict{Ended: true}))
+	}
+}
+
+// doneRequests returns the IDs of the requests that have changed a backup.
+func doneRequests(r kv.Reader, id vault.BackupID) (requests [][]byte) {
+	prefix := verdictKey(id, nil)
+	for k, raw := range kv.ScanPrefix(r, prefix) {
+		if decode[Verdict](raw).Refusal == nil {
+			requests = append(requests, slices.Clone(k[len(prefix):]))
+		}
+	}
+	return requests
+}
+
 // intend logs a change's intent, or its refusal. Either uses the sequence number up,
 // so the same command can never be judged a second time, by a later clock (R5).
 func (m *machine) intend(id vault.BackupID, in *Intent) error {
@@ -104,6 +121,9 @@ func (m *machine) decide(id vault.BackupID, c *Decide) (*Decision, error) {
 	}
 	b.Sequence, b.LastRefusal = in.Sequence, decision.Refusal
 	if decision.Refusal == nil {
+		if !in.Action.removes() {
+			m.noteDone(id, in.Request) // for a home that loses its log
+		}
 		m.enact(b, in)
 	} else {
 		m.putBackup(id, b)

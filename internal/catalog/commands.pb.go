@@ -1499,7 +1499,9 @@ type Adopt struct {
 	Backup *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	Refs   *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
 	// The ID is an upload of this home that only the twin remembers.
-	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// The IDs of the requests that were done, whose clients may still be asking.
+	Done          [][]byte `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1555,13 @@ func (x *Adopt) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *Adopt) GetDone() [][]byte {
+	if x != nil {
+		return x.Done
+	}
+	return nil
 }
 
 var File_internal_catalog_commands_proto protoreflect.FileDescriptor
@@ -1651,11 +1660,12 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\x86\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\x9a\x01\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandonedB1Z/github.com/lockvault/lockvault/internal/catalogb\x06proto3"
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x12\n" +
+	"\x04done\x18\x04 \x03(\fR\x04doneB1Z/github.com/lockvault/lockvault/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_commands_proto_rawDescOnce sync.Once

@@ -206,3 +206,19 @@ func TestPromisesHoldWhenCommandsAreLostRepeatedOrLate(t *testing.T) {
 		require.Positive(t, counts[outcome], "no run reached %s", outcome)
 	}
 }
+
+func TestR5_AHomeThatLostItsLogKnowsWhichRequestsWereDone(t *testing.T) {
+	w := newWorld(t)
+	id := w.backup(0, &Upload{Source: "records"}, refsOf(1))
+	requests := []*Intent{w.hold(Action_HOLD, "kept"), w.hold(Action_HOLD, "lifted"), w.hold(Action_RELEASE, "lifted")}
+	for _, in := range requests {
+		require.Zero(t, w.change(id, in))
+	}
+	rebuilt := newWorld(t)
+	rebuilt.do(0, ToAdopt(w.at(1), id)...)
+	for _, in := range requests {
+		progress := Advance(rebuilt.at(0), id, in.Request)
+		require.Equal(t, StepAnswer, progress.Step)
+		require.Nil(t, progress.Refusal)
+	}
+}
