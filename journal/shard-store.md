@@ -88,3 +88,21 @@ the same tree without it):
   window rewrote the whole store. Compaction now rests eight times as long as it works while the node
   serves backups or restores. That work is put off, not saved: chunks are reclaimed inside the window,
   and most of their bytes leave the disks just after it.
+
+## Reusing the memory of requests, and the data it spoilt
+
+Nodes spent about a sixth of a large backup allocating and collecting request bodies. fbb02d5 let a
+handler declare that it keeps nothing of a request once it has succeeded, and used that for shards,
+for packs sent to the twin, and for a client's put. The gain is unproven: two alternating runs on an
+overloaded machine cost 32.2 and 36.9 processor seconds before, and 34.4 and 29.6 after.
+
+A minute earlier, 094e2de had made a small put return before its flush. The two changes merged
+cleanly, and their packages' tests passed. Together they let a later request overwrite chunks that had
+passed R1 but were not yet coded. Both sites stored the wrong bytes under right checksums, and the
+backup committed. A run of backups under faults found it: 4 of 25 sampled backups would not restore,
+at either site. The client caught the wrong bytes. `check --read-data` did not, since it tests shards
+against their checksums and does not decrypt files.
+
+A client's put no longer gives up its memory (1b8f232). And since R1 speaks of the very bytes that are
+stored, `Append` now takes a checksum, which each site compares after it has coded the pack. A mistake
+of this kind, or a bit that flips meanwhile, fails the backup instead.

@@ -37,6 +37,14 @@ type Chunk struct {
 	Sealed []byte
 }
 
+// Sum carries a checksum on over the chunks. It guards them in memory, from their check to their coding (R1).
+func Sum(sum uint32, chunks []Chunk) uint32 {
+	for i := range chunks {
+		sum = crc32.Update(sum, castagnoli, chunks[i].Sealed)
+	}
+	return sum
+}
+
 // Shard is a parsed shard. It borrows the bytes that it was parsed from.
 type Shard struct {
 	Pack  vault.PackID

@@ -64,6 +64,7 @@ type newPack struct {
 	id     vault.PackID
 	chunks []pack.Chunk
 	bytes  int
+	sum    uint32
 
 	done   chan struct{}
 	cycles vault.Cycles
@@ -79,6 +80,7 @@ func (p *newPack) add(chunks []pack.Chunk, to *Pending) {
 		to.Refs = append(to.Refs, vault.Ref{Pack: p.id, Slot: uint16(len(p.chunks) + i)})
 		p.bytes += len(chunks[i].Sealed)
 	}
+	p.sum = pack.Sum(p.sum, chunks)
 	p.chunks, to.packs = append(p.chunks, chunks...), append(to.packs, p)
 }
 

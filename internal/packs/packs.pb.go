@@ -26,8 +26,10 @@ type StoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
 	// 32 bytes for each chunk.
-	Ids           []byte   `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
-	Sealed        [][]byte `protobuf:"bytes,3,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	Ids    []byte   `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
+	Sealed [][]byte `protobuf:"bytes,3,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	// pack.Sum of the chunks, as they were appended.
+	Sum           uint32 `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *StoreRequest) GetSealed() [][]byte {
 		return x.Sealed
 	}
 	return nil
+}
+
+func (x *StoreRequest) GetSum() uint32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
 }
 
 type StoreReply struct {
@@ -773,11 +782,12 @@ var File_internal_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_packs_packs_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/packs/packs.proto\x12\x0flockvault.packs\"L\n" +
+	"\x1ainternal/packs/packs.proto\x12\x0flockvault.packs\"^\n" +
 	"\fStoreRequest\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x16\n" +
-	"\x06sealed\x18\x03 \x03(\fR\x06sealed\"A\n" +
+	"\x06sealed\x18\x03 \x03(\fR\x06sealed\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\aR\x03sum\"A\n" +
 	"\n" +
 	"StoreReply\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1d\n" +

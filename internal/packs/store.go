@@ -56,7 +56,7 @@ func (s *Service) chooseCell() vault.CellID {
 func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 	ctx, cancel := context.WithTimeout(s.life, flushTimeout)
 	defer cancel()
-	request := &StoreRequest{Pack: p.id[:]}
+	request := &StoreRequest{Pack: p.id[:], Sum: p.sum}
 	request.Ids, request.Sealed = flatten(p.chunks)
 	var replies [vault.Sites]*StoreReply
 	both, ctx := errgroup.WithContext(ctx)
@@ -64,7 +64,7 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 		both.Go(func() error {
 			err := retry.For(ctx, storePatience, func() (err error) {
 				if at == s.self.SiteID() && p.id.Cell() == s.self.CellID() {
-					replies[at], err = s.storeHere(ctx, p.id, p.chunks)
+					replies[at], err = s.storeHere(ctx, p.id, p.chunks, p.sum)
 				} else {
 					replies[at], err = storeMethod.Call(ctx, s.config.Peers.Cell(at, p.id.Cell()), request)
 				}
@@ -124,22 +124,22 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *St
 		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
 	}
 	defer s.receiving.Release(weight(bytes, len(chunks)))
-	return s.storeHere(ctx, id, chunks)
+	return s.storeHere(ctx, id, chunks, request.Sum)
 }
 
 // storeHere codes a pack over this cell and registers it. It may be repeated.
-func (s *Service) storeHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk) (*StoreReply, error) {
-	return s.place(ctx, &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}, chunks)
+func (s *Service) storeHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+	return s.place(ctx, &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}, chunks, sum)
 }
 
 // place stores the chunks of the record's slots that are not trimmed. It starts again if it was
 // so slow that a fence overtook it.
-func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk) (*StoreReply, error) {
+func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
 	for i := range chunks {
 		record.Bytes += uint64(len(chunks[i].Sealed))
 	}
 	for {
-		reply, err := s.placeOnce(ctx, record, chunks)
+		reply, err := s.placeOnce(ctx, record, chunks, sum)
 		fenced := false
 		if vault.KindOf(err) == vault.Busy && record.Stripe != nil {
 			s.config.Log.View(func(r kv.Reader) { fenced = record.Stripe.Begun < packdir.FencedBefore(r) })
@@ -150,14 +150,14 @@ func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack
 	}
 }
 
-func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk) (*StoreReply, error) {
+func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
 	id := record.PackID()
 	// Read in this order, begun is before any registration of the pack, so removing it fences this write.
 	begun := s.config.Log.Applied()
 	if known := s.record(id); known != nil {
 		return &StoreReply{Cycle: known.Registered, FreeBytes: s.cell.Free()}, nil
 	}
-	nodes, err := s.cell.Write(ctx, id, record.AllSlots().AndNot(record.TrimmedSlots()), chunks, begun)
+	nodes, err := s.cell.Write(ctx, id, record.AllSlots().AndNot(record.TrimmedSlots()), chunks, sum, begun)
 	if err != nil {
 		return nil, err
 	}

@@ -203,3 +203,20 @@ func TestCacheIsBounded(t *testing.T) {
 	require.InDelta(t, cacheBytes>>20, c.packs.Len(), 2)
 	require.LessOrEqual(t, c.bytes, int64(cacheBytes))
 }
+
+func TestR1_ChunksThatChangeAfterTheirCheckAreNotStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		defer c.nodes[cellNodes].hang()()
+		_, err := c.nodes[0].Append(randomChunks(1, 100), Young)
+		require.NoError(t, err)
+		synctest.Wait() // the next pack now waits out the gap
+		chunks := randomChunks(3, 100)
+		pending, err := c.nodes[0].Append(chunks, Young)
+		require.NoError(t, err)
+		chunks[1].Sealed[7] ^= 1
+		_, err = pending.Wait(t.Context())
+		require.ErrorContains(t, err, "changed in memory")
+		require.Nil(t, c.nodes[0].record(pending.Refs[0].Pack))
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/shard"
@@ -293,7 +294,8 @@ func TestOrphansGoOnlyOnceTheyCanNeverBeRegistered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		id, begun := vault.NewPackID(0, 1, 1), c.nodes[0].peer.Log.Applied()
-		nodes, err := c.nodes[0].cell.Write(t.Context(), id, refset.Slots{1}, randomChunks(1, 100), begun)
+		chunks := randomChunks(1, 100)
+		nodes, err := c.nodes[0].cell.Write(t.Context(), id, refset.Slots{1}, chunks, pack.Sum(0, chunks), begun)
 		require.NoError(t, err)
 		compacted := make(chan error)
 		go func() { compacted <- c.nodes[0].Compact(t.Context()) }()
@@ -334,7 +336,7 @@ func TestR8_PullCopiesAPackWithoutItsReclaimedSlots(t *testing.T) {
 		id, chunks := vault.NewPackID(0, 1, 1), randomChunks(3, 100)
 		west := c.nodes[cellNodes]
 		require.ErrorIs(t, west.Pull(t.Context(), id), vault.NotFound)
-		_, err := c.nodes[0].storeHere(t.Context(), id, chunks)
+		_, err := c.nodes[0].storeHere(t.Context(), id, chunks, pack.Sum(0, chunks))
 		require.NoError(t, err)
 		s := stored{chunks[1:], []vault.Ref{{Pack: id, Slot: 1}, {Pack: id, Slot: 2}}}
 		c.reclaim(s.refs...)

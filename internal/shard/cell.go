@@ -129,10 +129,14 @@ type spread struct {
 }
 
 // Write codes the chunks, one for each slot, makes the shards durable on six different nodes, and returns which. A node that fails or
-// lags is replaced by a spare; a copy that loses the race is an orphan.
-func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, begun uint64) ([]uint32, error) {
+// lags is replaced by a spare; a copy that loses the race is an orphan. sum is
+// pack.Sum of the chunks, from when they were known to be right.
+func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64) ([]uint32, error) {
 	buffer := pack.NewBuffer()
 	shards := pack.Split(buffer, id, slots, chunks)
+	if pack.Sum(0, chunks) != sum {
+		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
+	}
 	w := &spread{cell: c, shards: &shards, begun: begun, spares: c.candidates()}
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
