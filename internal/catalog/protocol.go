@@ -24,8 +24,10 @@ func ToDecide(r kv.Reader, id vault.BackupID, sequence uint64, cancel bool) (com
 		decide.Backup = b.shared()
 		commands, decide.Refs = Staged(id, 0, b.EncodedRefs(r))
 		if len(commands) > 0 {
-			// Parts are staged under an open upload, which a rebuilt twin would lack.
-			commands = append([]*Command{ToJoin(&Upload{Id: b.Id, Source: b.Source})}, commands...)
+			// Parts are staged under an open upload, which a rebuilt twin would lack. A twin that has
+			// decided already refuses the join. The batch hides that, so that the driver hears the decision again.
+			join := BatchOf([]*Command{ToJoin(&Upload{Id: b.Id, Source: b.Source})})
+			commands = append([]*Command{join}, commands...)
 		}
 	}
 	return append(commands, &Command{Id: id[:], Op: &Command_Decide{Decide: decide}})

@@ -222,3 +222,13 @@ func TestR5_AHomeThatLostItsLogKnowsWhichRequestsWereDone(t *testing.T) {
 		require.Nil(t, progress.Refusal)
 	}
 }
+
+func TestR5_ALargeCommitWhoseDecisionWasLostIsRolledForward(t *testing.T) {
+	w := newWorld(t)
+	u := w.begin(east, &Upload{Source: "a"})
+	w.do(east, w.commitCommands(u, 1, refsOf(1, 2, 3, 4, 5, 6, 7, 8, 9))...)
+	require.Greater(t, GetBackup(w.at(east), u.ID()).RootParts, uint32(1))
+	w.askTwin(u.ID(), false) // and the answer is lost
+	w.carry(u.ID())
+	require.False(t, GetBackup(w.at(east), u.ID()).Unconfirmed)
+}

@@ -14,11 +14,11 @@ import (
 // packsPerView keeps each View short.
 const packsPerView = 256
 
-// verdict is what this replica's state says of some refs.
-type verdict struct {
-	missed, condemned refset.Set
+// Verdict is what one replica's state says of some refs.
+type Verdict struct {
+	Missed, Condemned refset.Set
 	// The replica may lag: it lacks a pack, or has not applied the epoch's cycle.
-	unsure, behind bool
+	Unsure, Behind bool
 }
 
 func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Request) (*Reply, error) {
@@ -28,8 +28,8 @@ func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Reques
 			return nil, err
 		}
 	}
-	v := s.judge(refs, epoch)
-	if v.unsure || v.behind {
+	v := Judge(s.log.View, refs, epoch)
+	if v.Unsure || v.Behind {
 		if err := s.log.Barrier(ctx); err != nil {
 			return nil, err
 		}
@@ -38,39 +38,40 @@ func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Reques
 				return nil, err
 			}
 		}
-		v = s.judge(refs, epoch)
+		v = Judge(s.log.View, refs, epoch)
 	}
-	if v.behind {
+	if v.Behind {
 		return nil, vault.Errorf(vault.Unavailable, "the cell has not applied cleanup cycle %d", epoch)
 	}
 	// Only the log can order a rescue against the sweep.
-	for _, encoded := range v.condemned.EncodeParts(partBytes) {
+	for _, encoded := range v.Condemned.EncodeParts(partBytes) {
 		result, err := (&packdir.Command{Rescue: &packdir.Rescue{Refs: encoded}}).Propose(ctx, s.log)
 		if err != nil {
 			return nil, err
 		}
-		if err := v.missed.MergeEncoded(result.Missed); err != nil {
+		if err := v.Missed.MergeEncoded(result.Missed); err != nil {
 			return nil, err
 		}
 	}
-	return &Reply{Missed: v.missed.Encode()}, nil
+	return &Reply{Missed: v.Missed.Encode()}, nil
 }
 
-func (s *Service) judge(refs refset.Set, epoch vault.Cycle) verdict {
-	v := verdict{missed: refset.Set{}, condemned: refset.Set{}}
+// Judge sorts out the refs that an upload wants under an epoch, by a replica's state as view shows it.
+func Judge(view func(func(kv.Reader)), refs refset.Set, epoch vault.Cycle) Verdict {
+	v := Verdict{Missed: refset.Set{}, Condemned: refset.Set{}}
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(refs)), packsPerView) {
-		s.log.View(func(r kv.Reader) {
+		view(func(r kv.Reader) {
 			// R10: a slot that is live before the epoch's cycle may be reclaimed under the upload.
-			v.behind = v.behind || packdir.Cycle(r) < epoch
+			v.Behind = v.Behind || packdir.Cycle(r) < epoch
 			for _, id := range ids {
 				p := packdir.Get(r, id)
-				v.unsure = v.unsure || p == nil
+				v.Unsure = v.Unsure || p == nil
 				missed, condemned := p.Classify(refs[id])
 				if !missed.Empty() {
-					v.missed[id] = missed
+					v.Missed[id] = missed
 				}
 				if !condemned.Empty() {
-					v.condemned[id] = condemned
+					v.Condemned[id] = condemned
 				}
 			}
 		})

@@ -2,6 +2,7 @@ package cleanup
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +34,7 @@ func BenchmarkMarkFiveNights(b *testing.B) {
 		require.NoError(b, err)
 	}
 	for b.Loop() {
-		_, err := newMarker(new(Service), nil).mark(b.Context(), state)
+		_, err := new(Unions).Mark(b.Context(), state, new(atomic.Uint64))
 		require.NoError(b, err)
 	}
 }

@@ -49,7 +49,7 @@ func newCoordinator(s *Service) *coordinator {
 }
 
 func (c *coordinator) newest() (record *Record) {
-	c.Log.View(func(r kv.Reader) { record = newest(r) })
+	c.Log.View(func(r kv.Reader) { record = Newest(r) })
 	return record
 }
 

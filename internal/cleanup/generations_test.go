@@ -82,7 +82,7 @@ func agreesWithFullTrace(w *world, m *marker) bool {
 		require.NoError(w, err)
 		want.Merge(refs)
 	}
-	all, err := m.mark(w.Context(), state)
+	all, err := m.unions.Mark(w.Context(), state, &m.marked)
 	require.NoError(w, err)
 	for cell, parts := range all {
 		for _, part := range parts {

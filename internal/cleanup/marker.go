@@ -20,7 +20,7 @@ type marker struct {
 	current *marking
 
 	tracing sync.Mutex // guards unions
-	unions  unions
+	unions  Unions
 }
 
 // marking is the marks of one snapshot.
@@ -28,12 +28,12 @@ type marking struct {
 	id    uint64
 	cycle vault.Cycle
 	done  chan struct{} // closed when the rest is set
-	marks marks
+	marks Marks
 	err   error
 }
 
 func newMarker(s *Service, catalogChanged *signal) *marker {
-	return &marker{Service: s, catalogChanged: catalogChanged, unions: unions{}}
+	return &marker{Service: s, catalogChanged: catalogChanged, unions: Unions{}}
 }
 
 // page answers one request. The marking itself lasts as long as tenure, since every cell waits for it.

@@ -21,7 +21,7 @@ func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := newest(store)
+	now := Newest(store)
 	begins := now.Finished && !next.Finished && next.Cycle == now.Cycle+1 && next.Cells >= now.Cells
 	finishes := !now.Finished && next.Finished && next.Cycle == now.Cycle && next.Cells == now.Cells
 	if begins || finishes || next.Recovered && next.Cycle > now.Cycle {
@@ -41,8 +41,8 @@ func decodeRecord(raw []byte) (*Record, error) {
 	return record, nil
 }
 
-// newest returns the site's newest cycle. Cycle 0 is finished from the start.
-func newest(r kv.Reader) *Record {
+// Newest returns the site's newest cycle. Cycle 0 is finished from the start.
+func Newest(r kv.Reader) *Record {
 	raw := r.Get(recordKey)
 	if raw == nil {
 		return &Record{Finished: true}
@@ -54,12 +54,13 @@ func newest(r kv.Reader) *Record {
 	return record
 }
 
-func (r *Record) encode() []byte {
+// Encode returns the record as Apply takes it.
+func (r *Record) Encode() []byte {
 	raw, _ := r.MarshalVT() // it has no field that can fail
 	return append([]byte{formatVersion}, raw...)
 }
 
 func (r *Record) propose(ctx context.Context, log rsm.Log) error {
-	_, err := log.Propose(ctx, rsm.Cleanup, r.encode())
+	_, err := log.Propose(ctx, rsm.Cleanup, r.Encode())
 	return err
 }

@@ -13,7 +13,7 @@ import (
 
 // Begun returns the newest cycle that a cell's state shows to have begun at its site.
 func Begun(r kv.Reader) vault.Cycle {
-	begun := max(packdir.Cycle(r), vault.Cycle(newest(r).Cycle))
+	begun := max(packdir.Cycle(r), vault.Cycle(Newest(r).Cycle))
 	if epoch := catalog.Epoch(r); epoch > 0 {
 		return max(begun, epoch+1)
 	}

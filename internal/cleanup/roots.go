@@ -3,6 +3,7 @@ package cleanup
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/kv"
@@ -13,7 +14,7 @@ import (
 
 // take returns this cell's marks for a cycle that has begun, which means that
 // every cell has applied the one before.
-func (m *marker) take(ctx context.Context, cycle vault.Cycle) (marks, error) {
+func (m *marker) take(ctx context.Context, cycle vault.Cycle) (Marks, error) {
 	epoch := cycle - 1
 	// Logged even if it is not new, so that the snapshot is later than the cycle's start.
 	if _, err := m.Log.Propose(ctx, rsm.Catalog, catalog.EpochCommand(epoch)); err != nil {
@@ -26,7 +27,7 @@ func (m *marker) take(ctx context.Context, cycle vault.Cycle) (marks, error) {
 	defer m.tracing.Unlock()
 	state, release := m.Log.Snapshot()
 	defer release()
-	return m.mark(ctx, state)
+	return m.unions.Mark(ctx, state, &m.marked)
 }
 
 // drain waits until no open upload holds an epoch before this one, which has been
@@ -57,19 +58,19 @@ func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
 	return nil
 }
 
-// mark returns all that the roots of one snapshot reach (R9). It reads only the
+// Mark returns all that the roots of one snapshot reach (R9). It reads only the
 // generations that have lost a member, and the members that others have gained.
-func (m *marker) mark(ctx context.Context, state kv.Reader) (marks, error) {
-	pinned, err := trace(ctx, catalog.UploadRoots(state), &m.marked)
+func (kept *Unions) Mark(ctx context.Context, state kv.Reader, work *atomic.Uint64) (Marks, error) {
+	pinned, err := trace(ctx, catalog.UploadRoots(state), work)
 	if err != nil {
 		return nil, err
 	}
-	all, known := encodeMarks(pinned), m.unions
-	m.unions = unions{}
+	all, known := encodeMarks(pinned), *kept
+	*kept = Unions{}
 	for _, generation := range catalog.Generations(state) {
 		u := known[generation.ID]
 		if u == nil || u.lastLoss != generation.LastLoss {
-			u = &union{marks: marks{}, lastLoss: generation.LastLoss}
+			u = &union{marks: Marks{}, lastLoss: generation.LastLoss}
 		}
 		gained, err := trace(ctx, func(yield func([]byte) bool) {
 			for index, root := range catalog.Roots(state, generation.ID, u.through) {
@@ -77,14 +78,14 @@ func (m *marker) mark(ctx context.Context, state kv.Reader) (marks, error) {
 					return
 				}
 			}
-		}, &m.marked)
+		}, work)
 		if err == nil {
 			err = u.grow(gained)
 		}
 		if err != nil {
 			return nil, err // and the union, which is now incomplete, is forgotten
 		}
-		m.unions[generation.ID] = u
+		(*kept)[generation.ID] = u
 		all.add(u.marks)
 	}
 	return all, nil

@@ -177,18 +177,18 @@ func TestR9_CycleBeginsOnlyAfterTheLastHasFinished(t *testing.T) {
 		{&Record{Cycle: 2, Cells: 2}, &Record{Cycle: 2, Cells: 2}},
 		{&Record{Cycle: 1, Cells: 2, Finished: true}, &Record{Cycle: 2, Cells: 2}},
 	} {
-		_, err := Apply(store, nil, step.command.encode())
+		_, err := Apply(store, nil, step.command.Encode())
 		require.NoError(t, err)
-		require.Equal(t, step.want.encode(), newest(store).encode())
+		require.Equal(t, step.want.Encode(), Newest(store).Encode())
 	}
 }
 
 func FuzzApply(f *testing.F) {
-	f.Add((&Record{Cycle: 1, Cells: 2}).encode())
+	f.Add((&Record{Cycle: 1, Cells: 2}).Encode())
 	f.Fuzz(func(t *testing.T, command []byte) {
 		store := new(kv.Mem)
 		_, _ = Apply(store, nil, command)
-		require.LessOrEqual(t, newest(store).Cycle, uint64(1))
+		require.LessOrEqual(t, Newest(store).Cycle, uint64(1))
 	})
 }
 

@@ -24,26 +24,26 @@ const (
 	maxAdditions = 16
 )
 
-// marks holds encoded refsets, which may overlap, by the cell of their packs.
+// Marks holds encoded refsets, which may overlap, by the cell of their packs.
 // Encoded, they are small to keep and ready to send.
-type marks map[vault.CellID][][]byte
+type Marks map[vault.CellID][][]byte
 
-func encodeMarks(set refset.Set) marks {
-	m := marks{}
+func encodeMarks(set refset.Set) Marks {
+	m := Marks{}
 	for cell, share := range set.ByCell() {
 		m[cell] = share.EncodeParts(partBytes)
 	}
 	return m
 }
 
-func (m marks) add(o marks) {
+func (m Marks) add(o Marks) {
 	for cell, parts := range o {
 		m[cell] = append(m[cell], parts...)
 	}
 }
 
 // merge removes the overlap.
-func (m marks) merge() error {
+func (m Marks) merge() error {
 	for cell, parts := range m {
 		set := refset.Set{}
 		for _, part := range parts {
@@ -59,14 +59,14 @@ func (m marks) merge() error {
 // union is the marks of one generation's backups. It grows when the generation
 // gains a member, and is thrown away when it loses one.
 type union struct {
-	marks     marks
+	marks     Marks
 	lastLoss  uint64 // the generation's, when the union was begun
 	through   uint64 // it has the members that joined up to this log index
 	additions int
 }
 
-// unions holds a union for each generation.
-type unions map[uint32]*union
+// Unions holds a union for each generation.
+type Unions map[uint32]*union
 
 func (u *union) grow(gained refset.Set) error {
 	if len(gained) == 0 {

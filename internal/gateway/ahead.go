@@ -35,7 +35,7 @@ func (g *Gateway) settleLater(u *upload, ids []vault.ChunkID, pending *packs.Pen
 }
 
 // awaitAhead adds to the upload's rights the refs that it was given ahead.
-func (u *upload) awaitAhead(ctx context.Context, r *rights, epochs vault.Cycles) error {
+func (u *upload) awaitAhead(ctx context.Context, r *Rights, epochs vault.Cycles) error {
 	ahead := u.ahead.Load()
 	if ahead != nil {
 		select {

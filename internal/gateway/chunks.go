@@ -55,7 +55,7 @@ func (g *Gateway) query(ctx context.Context, from *vault.Identity, request *api.
 			refs[i] = vault.Ref{}
 		}
 	}
-	return &api.QueryReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.issue(u.id, hits, joined.Epochs)}, nil
+	return &api.QueryReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.Issue(u.id, hits, joined.Epochs)}, nil
 }
 
 // tryClaim claims refs that the upload can do without, and returns those that it did not get.
@@ -106,7 +106,7 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
-	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.issue(u.id, refset.Of(refs...), liveAfter)}, nil
+	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.Issue(u.id, refset.Of(refs...), liveAfter)}, nil
 }
 
 // settle returns the refs to use for appended chunks, once they are durable at both sites.

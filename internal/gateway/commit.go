@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packs"
@@ -24,6 +25,9 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 		return nil, err
 	}
 	commit, err := g.makeDurable(ctx, u, request)
+	if vault.KindOf(err) == vault.Denied {
+		err = g.unlessBehind(ctx, u, err)
+	}
 	if err != nil {
 		return nil, harmless(err)
 	}
@@ -33,6 +37,18 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 	}
 	g.sessions.Remove(u.id)
 	return &api.CommitReply{Backup: backup}, nil
+}
+
+// unlessBehind lets a denial stand only if it was judged by all of the upload's checkpoints.
+// This replica may have lacked the last, and the client no longer has the grants that went into it.
+func (g *Gateway) unlessBehind(ctx context.Context, u *upload, denial error) error {
+	if err := g.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	if now, err := g.Twin.Upload(ctx, u.id); err != nil || now.Checkpoints != u.Checkpoints {
+		return catalog.StaleCheckpoint(u.id)
+	}
+	return denial
 }
 
 // commitAgain answers a commit whose upload has ended, perhaps by this very commit.
@@ -76,7 +92,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
-	unheld, err := rights.unheld(summary.Refs)
+	unheld, err := rights.Unheld(summary.Refs)
 	if err != nil {
 		return commit, err
 	}
@@ -139,7 +155,7 @@ func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot
 }
 
 // survey works out from the tree itself what the backup reaches (R2).
-func (g *Gateway) survey(ctx context.Context, u *upload, root treeRoot, rights *rights) (tree.Summary, error) {
+func (g *Gateway) survey(ctx context.Context, u *upload, root treeRoot, rights *Rights) (tree.Summary, error) {
 	if root.flush == nil && root.Pointer == u.parentRoot {
 		if parent, err := g.Twin.Backup(ctx, vault.BackupID(u.Parent)); err == nil {
 			return tree.Summary{Refs: rights.parent, Files: parent.Files, LogicalBytes: parent.LogicalBytes}, nil

@@ -53,14 +53,14 @@ type Config struct {
 type Gateway struct {
 	Config
 	codec    *chunk.Codec
-	grants   *grantSigner
+	grants   *GrantSigner
 	sessions *lru.Cache[vault.BackupID, *session]
 	refsets  *lru.Cache[vault.BackupID, refset.Set]
 }
 
 // New registers the gateway's calls.
 func New(config Config) (g *Gateway, err error) {
-	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: newGrantSigner(config.GrantSecret)}
+	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: NewGrantSigner(config.GrantSecret)}
 	if g.sessions, err = lru.New[vault.BackupID, *session](maxSessions); err != nil {
 		return nil, err
 	}

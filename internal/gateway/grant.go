@@ -21,13 +21,15 @@ const (
 	grantRefsAt   = grantCyclesAt + 8*vault.Sites
 )
 
-type grantSigner struct{ macs sync.Pool }
+// GrantSigner issues and checks grants.
+type GrantSigner struct{ macs sync.Pool }
 
-func newGrantSigner(secret [32]byte) *grantSigner {
-	return &grantSigner{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, secret[:]) }}}
+// NewGrantSigner returns a signer. All nodes share its secret.
+func NewGrantSigner(secret [32]byte) *GrantSigner {
+	return &GrantSigner{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, secret[:]) }}}
 }
 
-func (s *grantSigner) tag(upload vault.BackupID, body []byte) []byte {
+func (s *GrantSigner) tag(upload vault.BackupID, body []byte) []byte {
 	mac := s.macs.Get().(hash.Hash)
 	defer s.macs.Put(mac)
 	mac.Reset()
@@ -36,7 +38,8 @@ func (s *grantSigner) tag(upload vault.BackupID, body []byte) []byte {
 	return mac.Sum(nil)[:grantTagSize]
 }
 
-func (s *grantSigner) issue(upload vault.BackupID, refs refset.Set, liveAfter vault.Cycles) []byte {
+// Issue returns a grant of the refs to one upload.
+func (s *GrantSigner) Issue(upload vault.BackupID, refs refset.Set, liveAfter vault.Cycles) []byte {
 	encoded := refs.Encode()
 	grant := append(make([]byte, grantTagSize, grantRefsAt+len(encoded)), grantVersion)
 	for _, cycle := range liveAfter {
@@ -47,9 +50,9 @@ func (s *grantSigner) issue(upload vault.BackupID, refs refset.Set, liveAfter va
 	return grant
 }
 
-// redeem returns the refs that the grants cover: those that cleanup must spare
+// Redeem returns the refs that the grants cover: those that cleanup must spare
 // under the given epochs, and those that have to be claimed again.
-func (s *grantSigner) redeem(upload vault.BackupID, grants [][]byte, epochs vault.Cycles) (safe, stale refset.Set, err error) {
+func (s *GrantSigner) Redeem(upload vault.BackupID, grants [][]byte, epochs vault.Cycles) (safe, stale refset.Set, err error) {
 	safe, stale = refset.Set{}, refset.Set{}
 	for _, grant := range grants {
 		if len(grant) == 0 {

@@ -79,7 +79,7 @@ func (g *Gateway) checkpoint(ctx context.Context, u *upload, grants [][]byte) er
 	if err != nil {
 		return err
 	}
-	safe, stale, err := g.grants.redeem(u.id, grants, joined.Epochs)
+	safe, stale, err := g.grants.Redeem(u.id, grants, joined.Epochs)
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/lockvault/lockvault/internal/cases"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/cell"
@@ -54,7 +52,7 @@ func (n *node) assemble() error {
 		}
 	}
 	_, err := status.New(status.Config{
-		Peers: n.peers, Server: n.server, Clock: &n.clock, FS: vfs.Default, Dir: n.config.DataDir, Report: n.report,
+		Peers: n.peers, Server: n.server, Clock: &n.clock, FS: n.host.FS, Dir: n.config.DataDir, Report: n.report,
 	})
 	n.reporters = append(n.reporters, n.peers.Report)
 	return err
@@ -71,7 +69,7 @@ func (n *node) start(job func(context.Context)) {
 
 func (n *node) openCell() (err error) {
 	n.cell, err = cell.Open(cell.Config{
-		Peers: n.peers, Server: n.server, FS: vfs.Default, Dir: n.dir("cell"), Logger: n.logger,
+		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply,
@@ -85,7 +83,7 @@ func (n *node) openCell() (err error) {
 
 func (n *node) openSettings() (err error) {
 	n.settings, err = settings.New(settings.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir(settingsDir), Logger: n.logger,
+		Peers: n.peers, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			if n.index != nil {
@@ -107,13 +105,13 @@ func (n *node) openRebuild() error {
 
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("index"), Clock: &n.clock, Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("index"), Clock: &n.clock, Logger: n.logger,
 	}); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.index.Close)
 	if n.packs, err = packs.New(packs.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
 		Index: n.index, Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore,
 	}); err != nil {
 		return err
@@ -121,7 +119,7 @@ func (n *node) openStorage() (err error) {
 	n.closers = append(n.closers, n.packs.Close)
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: vfs.Default, Dir: n.dir("keys"), Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("keys"), Logger: n.logger,
 		Master: n.config.Derive(KeyWrapping),
 	}); err != nil {
 		return err

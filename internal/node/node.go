@@ -30,7 +30,15 @@ import (
 // ErrRestart means that the process must end at once. A new one will rejoin the cell.
 var ErrRestart = errors.New("the node must start again")
 
+// Host is what a node takes from its machine.
+type Host struct {
+	FS      vfs.FS
+	Network wire.Network
+	Logger  *slog.Logger
+}
+
 type node struct {
+	host   Host
 	config *config.Node
 	logger *slog.Logger
 	clock  clock.Wall
@@ -46,20 +54,25 @@ type node struct {
 }
 
 // Run runs a node until ctx ends or the node can no longer work.
-func Run(ctx context.Context, cfg *config.Node) (err error) {
+func Run(ctx context.Context, cfg *config.Node) error {
+	return RunOn(ctx, cfg, Host{FS: vfs.Default, Network: wire.TCP{}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+}
+
+// RunOn is Run on a host that may be simulated.
+func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	paceCollector()
 	identity, err := cfg.Identity()
 	if err != nil {
 		return err
 	}
-	n := &node{config: cfg, logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", cfg.Self().Name)}
+	n := &node{host: host, config: cfg, logger: host.Logger.With("node", cfg.Self().Name)}
 	n.server = wire.NewServer(wire.ServerConfig{TLS: cfg.ServerTLS(), Identify: pki.Identify, Admit: n.admit, Logger: n.logger})
-	known, err := settings.Cached(vfs.Default, n.dir(settingsDir), cfg.Map)
+	known, err := settings.Cached(host.FS, n.dir(settingsDir), cfg.Map)
 	if err != nil {
 		return err
 	}
 	n.peers = peers.New(peers.Config{
-		Identity: identity, Map: known, Server: n.server, TLS: cfg.ClientTLS(), Identify: pki.Identify,
+		Network: host.Network, Identity: identity, Map: known, Server: n.server, TLS: cfg.ClientTLS(), Identify: pki.Identify,
 	})
 	defer n.peers.Close()
 	stopObeying, err := devnode.Obey(cfg, devnode.Controls{
@@ -84,7 +97,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 }
 
 func (n *node) serve(ctx context.Context) error {
-	listener, err := wire.TCP{}.Listen(n.config.ListenAddress())
+	listener, err := n.host.Network.Listen(n.config.ListenAddress())
 	if err != nil {
 		return err
 	}

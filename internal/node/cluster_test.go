@@ -1,0 +1,166 @@
+package node_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/node"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// patience is in simulated time.
+const patience = 3 * time.Minute
+
+var (
+	siteNames = []string{"east", "west"}
+	nodeLogs  = flag.Bool("node-logs", false, "print the nodes' logs")
+)
+
+// cluster is two sites of real nodes in one process, with disks that forget what was not synced.
+type cluster struct {
+	t        *testing.T
+	secrets  *config.Cluster
+	network  wire.Memory
+	machines []*machine
+	clients  []*client.Client
+}
+
+type machine struct {
+	config  *config.Node
+	disk    *vfs.MemFS
+	process *process
+}
+
+// process is one run of a node, and its view of the network. Once it is dead it says nothing more.
+type process struct {
+	wire.Network
+	dead  atomic.Bool
+	stop  context.CancelFunc
+	ended chan error
+}
+
+func newCluster(t *testing.T) *cluster {
+	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: 10 * time.Second}
+	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
+	for s, name := range siteNames {
+		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})
+		for i := range config.MinCellNodes {
+			host := fmt.Sprintf("%s-%d", name, i)
+			m.Nodes = append(m.Nodes, &site.Node{Id: uint32(len(m.Nodes) + 1), Name: host, Site: uint32(s), Address: host + ":1"})
+		}
+	}
+	secrets, err := config.NewCluster(m)
+	require.NoError(t, err)
+	c := &cluster{t: t, secrets: secrets}
+	for _, n := range m.Nodes {
+		cfg, err := secrets.Node(n.NodeID(), "/data")
+		require.NoError(t, err)
+		c.machines = append(c.machines, &machine{config: cfg, disk: vfs.NewCrashableMem()})
+	}
+	c.start(c.machines)
+	return c
+}
+
+func (c *cluster) site(s int) []*machine {
+	return c.machines[s*config.MinCellNodes:][:config.MinCellNodes]
+}
+
+func (c *cluster) client(siteName string) *client.Client {
+	cfg, err := c.secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
+	require.NoError(c.t, err)
+	made, err := client.New(cfg, client.Options{Site: siteName, Cache: client.NoCache{}, Network: &c.network})
+	require.NoError(c.t, err)
+	c.clients = append(c.clients, made)
+	return made
+}
+
+func (c *cluster) start(machines []*machine) {
+	logger := slog.New(slog.DiscardHandler)
+	if *nodeLogs {
+		logger = slog.New(slog.NewTextHandler(c.t.Output(), nil))
+	}
+	for _, m := range machines {
+		ctx, stop := context.WithCancel(context.Background())
+		p := &process{Network: &c.network, stop: stop, ended: make(chan error, 1)}
+		host := node.Host{FS: m.disk, Network: p, Logger: logger}
+		m.process = p
+		go func() { p.ended <- node.RunOn(ctx, m.config, host) }()
+	}
+}
+
+// cutPower silences the machines at one instant. Each disk keeps a percentage of its unsynced blocks.
+func (c *cluster) cutPower(machines []*machine, percent int, random *rand.Rand) {
+	for _, m := range machines {
+		m.process.dead.Store(true)
+	}
+	for _, m := range machines {
+		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(random.Uint64(), 0))})
+		m.process.stop()
+	}
+	for _, m := range machines {
+		assert.NoError(c.t, <-m.process.ended, m.config.Self().Name)
+		m.process = nil
+	}
+}
+
+func (c *cluster) close() {
+	for _, made := range c.clients {
+		made.Close()
+	}
+	for _, m := range c.machines {
+		if m.process != nil {
+			m.process.stop()
+		}
+	}
+	time.Sleep(patience) // simulated time stops with the test, and the nodes' last timeouts must run out
+}
+
+func (p *process) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return p.mortal(p.Network.Dial(ctx, address))
+}
+
+func (p *process) Listen(address string) (net.Listener, error) {
+	inner, err := p.Network.Listen(address)
+	return listener{inner, p}, err
+}
+
+func (p *process) mortal(inner net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return conn{inner, p}, nil
+}
+
+type listener struct {
+	net.Listener
+	of *process
+}
+
+func (l listener) Accept() (net.Conn, error) { return l.of.mortal(l.Listener.Accept()) }
+
+type conn struct {
+	net.Conn
+	of *process
+}
+
+func (c conn) Write(p []byte) (int, error) {
+	if c.of.dead.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(p)
+}
