@@ -21,3 +21,6 @@ handshake, and then all the patience. Time spent dialling silent nodes now count
 
 A restore prefers its backup's home. Only the home lists an unconfirmed backup (R6), so asking the twin
 first could report as missing a backup that is there. It also spreads a storm as the backups were spread.
+
+On an overloaded machine, one restore of many failed at its opening call while nodes were being killed, with an error that named a
+dead node. The likely cause is an election that outlasted the 4 s. Opening now waits 15 s if any node can be reached, and still 4 s if none can.

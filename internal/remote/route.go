@@ -32,6 +32,7 @@ type Route struct {
 	sites    []vault.Site
 	lane     int
 	patience time.Duration
+	grace    time.Duration // replaces a shorter patience once a node has been reached
 	harmless bool
 }
 
@@ -64,6 +65,13 @@ func (r Route) Patient(d time.Duration) Route {
 	return r
 }
 
+// Graceful returns a route that keeps trying for d if nodes can be reached, although
+// they cannot serve yet. On a loaded cell an election can outlast Patience.
+func (r Route) Graceful(d time.Duration) Route {
+	r.grace = d
+	return r
+}
+
 // Harmless returns a route for calls that change nothing that a user can see.
 // Where their outcome is unknown, they fail as Unavailable.
 func (r Route) Harmless() Route {
@@ -88,6 +96,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()))
 		if err == nil {
 			err = try(node.SiteID(), r.cluster.pool.At(node.Address, node.NodeID()))
+			r.patience = max(r.patience, r.grace)
 			began = time.Now() // a call may rightly be slow, but a wait for silent nodes uses up patience
 		}
 		if !vault.Transient(err) || vault.KindOf(err) == vault.Busy || ctx.Err() != nil {

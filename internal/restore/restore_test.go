@@ -236,6 +236,21 @@ func TestASilentSiteCostsLittleTime(t *testing.T) {
 	})
 }
 
+func TestARestoreWaitsOutASlowElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGateways(t), time.Now()
+		g.kill(east)
+		g.onCall(func(vault.Site, string) error {
+			if time.Since(began) < 10*time.Second {
+				return vault.Errorf(vault.Unavailable, "no leader")
+			}
+			return nil
+		})
+		_, err := restoreTo(t, g.client(""), g.save(g.file("a", []byte("a"))), client.RestoreOptions{})
+		require.NoError(t, err)
+	})
+}
+
 func TestLostDataComesFromTheOtherSiteOrIsNamed(t *testing.T) {
 	g := newGateways(t)
 	a, b, c := g.file("a", random(4, 3*chunkBytes)), g.file("b", random(5, 3*chunkBytes)), g.file("c", []byte("c"))

@@ -71,7 +71,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	s := &Snapshot{chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
 	var reply *api.OpenReply
 	var opened vault.Site
-	err := route.Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
+	err := route.Graceful(patience).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
 		opened = site
 		reply, err = s.open(ctx, site, node)
 		return err
