@@ -25,7 +25,10 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 		return nil, err
 	}
 	commit, err := g.makeDurable(ctx, u, request)
-	if vault.KindOf(err) == vault.Denied {
+	if vault.KindOf(err) == vault.Denied && request.RefsAhead {
+		// The Put may have been repeated, and this node may remember the try whose answer was lost.
+		err = vault.Rekind(vault.Stale, err)
+	} else if vault.KindOf(err) == vault.Denied {
 		err = g.unlessBehind(ctx, u, err)
 	}
 	if err != nil {

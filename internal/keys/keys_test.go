@@ -230,3 +230,23 @@ func FuzzParseSlot(f *testing.F) {
 		}
 	})
 }
+
+func TestR15_AHolderThatLeftTheCellCountsAsAShardNotGone(t *testing.T) {
+	withUpload(t, func(w *world) {
+		w.commit()
+		holders, wrap := w.holders(), w.wrap()
+		wrap.Nodes[0], wrap.Nodes[1] = 100, 101 // no members
+		var silent []*testnet.Node
+		for _, at := range holders {
+			if node := w.net.Nodes[at]; at != 0 && slices.Contains(wrap.Nodes, node.Self().Id) && len(silent) < 2 {
+				node.Down.Store(true)
+				silent = append(silent, node)
+			}
+		}
+		for _, node := range silent {
+			require.ErrorIs(w, w.services[0].Destroy(w.Context(), w.id, wrap), vault.Unavailable)
+			node.Down.Store(false)
+		}
+		require.NoError(w, w.services[0].Destroy(w.Context(), w.id, wrap))
+	})
+}

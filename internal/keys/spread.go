@@ -177,13 +177,18 @@ func (s *Service) destroyEverywhere(ctx context.Context, doomed []wrapOf) ([]err
 
 	outcomes := make([]error, len(doomed))
 	for i, d := range doomed {
-		left := 0
+		// A holder that has left the cell keeps its shard. It cannot be waited for, but it counts.
+		left, departed := 0, len(d.wrap.GetNodes())
 		for m, node := range members {
-			if failed[m] && (d.wrap == nil || slices.Contains(d.wrap.Nodes, node.Id)) {
+			holds := slices.Contains(d.wrap.GetNodes(), node.Id)
+			if holds {
+				departed--
+			}
+			if failed[m] && (holds || d.wrap == nil) {
 				left++
 			}
 		}
-		if left > vault.ParityShards {
+		if left > max(vault.ParityShards-departed, 0) {
 			outcomes[i] = vault.Errorf(vault.Unavailable, "key of backup %s: %d nodes that hold its shards do not answer", d.id, left)
 		}
 	}

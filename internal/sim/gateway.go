@@ -16,6 +16,12 @@ import (
 // content stands for a chunk's bytes.
 type content int
 
+// stored is a chunk on a site's disks, with the index of the log at which it was last written.
+type stored struct {
+	content
+	begun uint64
+}
+
 // tree is what a backup is made of.
 type tree map[content]vault.Ref
 
@@ -186,9 +192,12 @@ func (t *task) put(id vault.BackupID, sent []content) (granted, error) {
 	var liveAfter vault.Cycles
 	for s, cells := range t.cells {
 		result, err := call(t, cells[pack.Cell()].anyNode(), func(t *task) (*packdir.Result, error) {
+			if known := packdir.Get(t.view(), pack); known != nil {
+				return &packdir.Result{Cycle: known.Registered}, nil
+			}
 			stripe := &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1, Begun: t.node.index}
 			for c, ref := range written {
-				t.chunks[s][ref] = c
+				t.chunks[s][ref] = stored{c, max(t.chunks[s][ref].begun, stripe.Begun)}
 			}
 			return t.proposePacks(&packdir.Command{Register: &packdir.Register{Pack: &packdir.Pack{Id: pack[:], Slots: uint32(len(sent)), Stripe: stripe}}})
 		})

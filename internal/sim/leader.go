@@ -8,13 +8,14 @@ import (
 
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/cleanup"
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// This file restates the order of steps in twin's chores and in package cleanup.
+// This file restates the order of steps in twin's chores and in packages cleanup and rebuild.
 
 const (
 	maxIntents = 64
@@ -46,6 +47,9 @@ func (w *world) lead(n *node) {
 	}
 	if n.cell.id == 0 {
 		chores = append(chores, func(t *task) { _ = t.runCycle() })
+	}
+	if w.chance(0.3) {
+		w.spawn(n, func(t *task) { _ = t.compare() })
 	}
 	for _, chore := range chores {
 		w.spawn(n, func(t *task) {
@@ -138,6 +142,36 @@ func (t *task) expire() {
 	}
 }
 
+// compare adopts all in which the twin is ahead, as a cell does when all of its nodes have restarted (R16).
+func (t *task) compare() error {
+	there, err := call(t, t.node.cell.twin().anyNode(), func(t *task) (kv.Reader, error) {
+		err := t.barrier()
+		return t.view(), err
+	})
+	if err != nil {
+		return err
+	}
+	for u := range catalog.Uploads(there) {
+		if mine := catalog.GetUpload(t.view(), u.ID()); !catalog.Ended(t.view(), u.ID()) && (mine == nil || mine.Checkpoints < u.Checkpoints) {
+			if err := t.tell(t.cells[u.ID().Home()][u.ID().Cell()].anyNode(), func(t *task) error {
+				_, err := t.propose(catalog.ToAbandon(u.ID()))
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	for summary := range slices.Chunk(catalog.Summaries(there, nil, len(t.stories)), catalog.SummarySize) {
+		if catalog.Behind(t.view(), summary) {
+			t.Counts["records adopted"]++
+			if _, err := t.propose(catalog.BatchOf(catalog.ToAdopt(there, vault.BackupID(summary)))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (t *task) runCycle() error {
 	cells := t.cells[t.node.cell.site]
 	if last := cleanup.Newest(t.view()); last.Finished {
@@ -208,7 +242,9 @@ func (t *task) trim() {
 	for p := range packdir.Dead(t.view()) {
 		trim.Packs = append(trim.Packs, &packdir.Trimmed{Pack: p.Id, Slots: p.Reclaimed})
 		for slot := range p.ReclaimedSlots().All() {
-			delete(t.chunks[t.node.cell.site], vault.Ref{Pack: p.PackID(), Slot: slot})
+			if disks, ref := t.chunks[t.node.cell.site], (vault.Ref{Pack: p.PackID(), Slot: slot}); disks[ref].begun < p.Stripe.Begun {
+				delete(disks, ref)
+			}
 		}
 	}
 	if len(trim.Packs) > 0 {

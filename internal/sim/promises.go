@@ -118,7 +118,7 @@ func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
 	}
 	w.checkKept(s, at, refs)
 	for want, ref := range s.tree {
-		if got, ok := w.chunks[at][ref]; !ok || got != want {
+		if got, ok := w.chunks[at][ref]; !ok || got.content != want {
 			w.fail(SavedTwice, "%v does not restore at site %d", s.id, at)
 		}
 	}

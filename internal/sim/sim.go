@@ -100,7 +100,7 @@ type world struct {
 
 	// What lies on disks outside the logs.
 	index  map[content]vault.Ref
-	chunks [vault.Sites]map[vault.Ref]content
+	chunks [vault.Sites]map[vault.Ref]stored
 	shards [vault.Sites]map[vault.BackupID][]uint64
 
 	stories []*story
@@ -117,7 +117,7 @@ func Run(config Config) Result {
 	w.Counts, w.partBytes = map[string]int{}, pick(w, 1, 48, 1<<16)
 	cells := pick(w, 2, 2, 3)
 	for s := range vault.Site(vault.Sites) {
-		w.chunks[s], w.shards[s] = map[vault.Ref]content{}, map[vault.BackupID][]uint64{}
+		w.chunks[s], w.shards[s] = map[vault.Ref]stored{}, map[vault.BackupID][]uint64{}
 		for id := range vault.CellID(cells) {
 			w.cells[s] = append(w.cells[s], w.newCell(s, id))
 		}
