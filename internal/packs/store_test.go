@@ -214,7 +214,9 @@ func TestR1_ChunksThatChangeAfterTheirCheckAreNotStored(t *testing.T) {
 		chunks := randomChunks(3, 100)
 		pending, err := c.nodes[0].Append(chunks, Young)
 		require.NoError(t, err)
+		c.nodes[0].shared.mu.Lock() // orders the change before the flush
 		chunks[1].Sealed[7] ^= 1
+		c.nodes[0].shared.mu.Unlock()
 		_, err = pending.Wait(t.Context())
 		require.ErrorContains(t, err, "changed in memory")
 		require.Nil(t, c.nodes[0].record(pending.Refs[0].Pack))
