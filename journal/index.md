@@ -23,9 +23,20 @@ The first plan was put-if-absent at the primary, which would then copy the entry
 
 Instead the gateway offers each entry to both owners at the same time. Every node is primary for half of its partitions, so a batch reaches all of them either way, and this adds no message. The primary's answer settles a race. If it is dead or refilling, the other answer is already there. When a race ends differently at the two sites, the gateway corrects the other one afterwards; if that is lost, the site merely points to another good copy.
 
-That last claim was too easy. After a fifth of a night, 8 of 13,724 second copies outlived cleanup. Until the correction arrives, a lookup at the other site can name the loser, and the upload that claims it keeps it alive. A test reproduces this. A hit on a pack less than a second old is now checked with the primary; such a hit has to wait for the pack's flush anyway.
+That last claim was too easy. After a fifth of a night, 8 of 13,724 second copies outlived cleanup. Until the correction arrives, a lookup at the other site can name the loser, and the upload that claims it keeps it alive. A test reproduces this. A hit on a pack less than a second old is now checked with the primary; such a hit has to wait for the pack's flush anyway. The next run of that size left none of 15,625.
 
-Requests are batched for the whole node, and not for each owner, because every upload touches every owner. The gap between batches then bounds the rate of messages, whatever the number of uploads. It began as 4 ms for lookups and 8 ms for publishes. In a profile of a fifth of a night, index calls were still a third of the CPU that nodes spent sending calls, so both were doubled. A request on a quiet node does not wait.
+## Gathering rows
+
+Every upload has a row or two for every owner, so the cost is in messages, not in entries. Two designs, with the index's calls for each backup in a fifth of a night on 16 nodes (a shared machine, so the rates that drive batching differed):
+
+| Design | Calls |
+|---|---|
+| Each gateway batches its uploads, and sends to every owner; other cells through a relay (e7c8e41) | 5.9 |
+| Rows meet at one hub in each cell, which batches for each owner | 2.8 |
+
+In the first, 1,000 nodes also opened about 180 connections each, since every gateway reached every cell. So a site of more than eight cells adds a stage: nodes of one ordinal share a router, which reaches the hubs. Routers and hubs hold nothing, and the next node stands in for a dead one. [A thousand nodes](thousand-nodes.md) has what that did and did not cure.
+
+Batches leave at most every 4 ms for lookups and 8 ms for publishes, at each stage. A request on a quiet node does not wait.
 
 ## Counting duplicates
 
@@ -38,6 +49,8 @@ One mechanism covers a restart, an empty or old disk, a damaged table, a new map
 1. It compares digests with the other site's owners, and pulls the partitions that differ.
 2. If they have a gap too, or do not answer, the site publishes again from the packs' tables, but only the packs made since then, with room for clock skew.
 3. It asks the pack directories which of its refs are gone, and drops those.
+
+At first an orderly stop was no special case, and step 2 sent each pack's rows by themselves. After `dev down` and `dev up`, 200 nodes were then still refilling 25 s later, since every message waited its turn at three stages. Now rows of many packs travel together, and two owners that both stopped in good order skip step 2.
 
 Whoever fails to deliver a change remembers the owner, and nudges it until it hears. So `Drop` never has to fail, and a dead index node does not hold up cleanup. If that witness dies too, a daily check finds the gap.
 

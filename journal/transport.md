@@ -46,6 +46,8 @@ On these figures resumption saved only a fifth, since Go always repeats the key 
 
 So Lockvault uses Ed25519, P-256 and resumption. P-256 is at best a tenth cheaper: it makes a key from a table, where X25519 runs a full ladder. What remains is the key exchange (a quarter), system calls (a quarter) and the key schedule's allocations inside `crypto/tls`.
 
+In profiles of a fifth of a night, the nodes' side of the handshake went from 4.9 to 3.1 core-seconds.
+
 A client keeps its ticket in its cache, sealed under its private key. All nodes share one ticket key, derived from the master secret, so that the client may come back to any of them. That lets a node forge a client, which it could already, since it issues certificates. It could also forge a node, so nodes may not resume. The ticket carries the certificate, whose expiry and revocation are checked on each call.
 
 The ML-KEM hybrid, which is Go's default, costs 0.2 to 0.5 ms more, on resumed connections too. Without it, recorded traffic is open to a future quantum computer, and that traffic includes chunk keys. This is a real loss, accepted for speed; `pki.baseTLS` is the one place to change it.
@@ -56,7 +58,9 @@ Checking the two certificates' signatures is 11% of the first row. A cache of ve
 
 Deadlines on calls cannot work: `gc --wait` may take hours. A caller instead judges silence on the connection, and pings only while it is owed something, so an idle cluster sends nothing.
 
-On a saturated machine silence may mean only that one end has had no CPU, and a false alarm adds retries to the overload. Two rules guard against that. A tick of the watch that itself fires late counts for an eighth. And a silence that ended well earns its node four times as much extra patience, for ten seconds: a starved node shows short silences before a long one, and a paused node shows none.
+On a saturated machine silence may mean only that one end has had no CPU, and a false alarm adds retries to the overload. Two rules guard against that. A tick of the watch that itself fires late counts for an eighth. And a silence that ended well earns four times as much extra patience, for ten seconds and for all nodes: a starved machine shows short silences before a long one, and a paused node shows none.
+
+At first a silence also closed the connection. On 1,000 starved nodes that would answer each false alarm with a handshake, the dearest thing to ask of a node that is behind. Now the calls fail, and the connection gets four seconds more.
 
 A node that refuses connections is tried afresh by every call, since that costs microseconds and a restart is then seen at once. A node that is silent fails calls immediately while one dial waits on it, and that dial completes the moment that it resumes.
 

@@ -21,11 +21,12 @@ const nudgePause = time.Second
 type gap struct {
 	since int64 // entries of packs made from then on, in Unix milliseconds
 	sole  bool  // the other site's copy may lack them too
+	kept  bool  // the node was only stopped in good order, and has all that it ever took
 }
 
-var noGap = gap{since: whole}
+var noGap = gap{since: whole, kept: true}
 
-func (g gap) join(o gap) gap { return gap{min(g.since, o.since), g.sole || o.sole} }
+func (g gap) join(o gap) gap { return gap{min(g.since, o.since), g.sole || o.sole, g.kept && o.kept} }
 
 // gaps is this node's own: the one that it is mending, and any that opened meanwhile.
 type gaps struct {
@@ -35,8 +36,8 @@ type gaps struct {
 	mending, next gap
 }
 
-func (g *gaps) init(wholeUntil int64) {
-	g.wake, g.mending, g.next = make(chan struct{}, 1), gap{since: wholeUntil}, noGap
+func (g *gaps) init(first gap) {
+	g.wake, g.mending, g.next = make(chan struct{}, 1), first, noGap
 }
 
 func (g *gaps) open(found gap) {
@@ -60,11 +61,13 @@ func (g *gaps) mended() {
 	g.mending = noGap
 }
 
-func (g *gaps) wholeUntil() int64 {
+func (g *gaps) all() gap {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return min(g.mending.since, g.next.since)
+	return g.mending.join(g.next)
 }
+
+func (g *gaps) wholeUntil() int64 { return g.all().since }
 
 // debts are the gaps that this node has left at others, which do not know of them yet.
 type debts struct {

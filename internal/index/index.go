@@ -7,7 +7,6 @@ package index
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -80,7 +79,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.life, s.end = context.WithCancel(context.Background())
-	s.gaps.init(wholeUntil)
+	s.gaps.init(gap{since: wholeUntil, kept: s.store.wasClosed})
 	s.debts.wake, s.recent.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.goneChecks = batch.New(goneLimits, s.askCellsOnce)
 	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
@@ -104,7 +103,7 @@ func (s *Service) Run(ctx context.Context) {
 // Close writes out what is still in memory.
 func (s *Service) Close() error {
 	s.end()
-	if err := errors.Join(s.flush(), s.store.close()); err != nil && !errors.Is(err, errClosed) {
+	if err := s.store.close(s.flush() == nil && s.gaps.all().kept); err != nil {
 		return fmt.Errorf("close the index: %w", err)
 	}
 	return nil

@@ -208,7 +208,9 @@ type PullReply struct {
 	Finished uint32 `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
 	After    []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// The owner has every entry from before this time, in Unix milliseconds.
-	WholeUntil    int64 `protobuf:"varint,4,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
+	WholeUntil int64 `protobuf:"varint,4,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
+	// It has lost nothing, and lacks only what came while it was stopped.
+	Kept          bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *PullReply) GetWholeUntil() int64 {
 		return x.WholeUntil
 	}
 	return 0
+}
+
+func (x *PullReply) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 type GoneRequest struct {
@@ -494,13 +503,14 @@ const file_internal_index_index_proto_rawDesc = "" +
 	"partitions\x18\x02 \x03(\rR\n" +
 	"partitions\x12\x18\n" +
 	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\fR\x05after\"r\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\"\x86\x01\n" +
 	"\tPullReply\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x1a\n" +
 	"\bfinished\x18\x02 \x01(\rR\bfinished\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x1f\n" +
 	"\vwhole_until\x18\x04 \x01(\x03R\n" +
-	"wholeUntil\"7\n" +
+	"wholeUntil\x12\x12\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"7\n" +
 	"\vGoneRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\"g\n" +

@@ -304,6 +304,23 @@ func TestAPowerCutAtBothSitesLosesNoEntryForLong(t *testing.T) {
 	})
 }
 
+func TestOnlyAnUncleanStopOfBothSitesNeedsThePacksTables(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		for round, stop := range []func(*node){func(n *node) { n.stop() }, (*node).crash} {
+			c.store(1000)
+			for _, n := range c.nodes {
+				stop(n)
+			}
+			for _, n := range c.nodes {
+				n.start()
+			}
+			settle()
+			c.requireCounts(uint64(round+1)*1000, 0)
+			require.Equal(t, round == 1, c.tablesRead.Load() > 0)
+		}
+	})
+}
+
 func TestADamagedStoreIsWipedAndRefilled(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		ids, refs := c.store(4000)

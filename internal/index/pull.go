@@ -23,11 +23,13 @@ func (s *Service) refill(ctx context.Context, missed gap) error {
 	since := int64(whole)
 	err := retry.For(ctx, pullPatience, func() error {
 		for owner, shared := range s.layout().counterparts() {
-			wholeUntil, err := s.pull(ctx, owner, shared)
+			theirs, err := s.pull(ctx, owner, shared)
 			if err != nil {
 				return err
 			}
-			since = min(since, max(wholeUntil, missed.since))
+			if !missed.kept || !theirs.kept {
+				since = min(since, max(theirs.since, missed.since))
+			}
 		}
 		return nil
 	})
@@ -41,31 +43,31 @@ func (s *Service) refill(ctx context.Context, missed gap) error {
 }
 
 // pull adds what one owner at the other site has in the shared partitions, and
-// returns the time until which that owner was whole.
-func (s *Service) pull(ctx context.Context, owner vault.NodeID, shared []uint32) (wholeUntil int64, err error) {
+// returns that owner's own gap.
+func (s *Service) pull(ctx context.Context, owner vault.NodeID, shared []uint32) (theirs gap, err error) {
 	request := &PullRequest{Owner: uint32(owner), Partitions: shared}
 	if request.Digests, err = s.digests(shared); err != nil {
-		return 0, err
+		return gap{}, err
 	}
-	for wholeUntil = whole; len(request.Partitions) > 0; {
+	for theirs = noGap; len(request.Partitions) > 0; {
 		reply, err := pullMethod.Call(ctx, site.Twin(s.peers), request)
 		if err != nil {
-			return 0, err
+			return gap{}, err
 		}
 		if int(reply.Finished) > len(request.Partitions) || len(reply.Rows)%pairBytes != 0 {
-			return 0, vault.Errorf(vault.Invalid, "node %d sent a malformed part of the index", owner)
+			return gap{}, vault.Errorf(vault.Invalid, "node %d sent a malformed part of the index", owner)
 		}
 		got := s.apply(opAdd, reply.Rows)
 		for i := range len(got) / answerBytes {
 			if got.status(i) == unreached {
-				return 0, vault.Errorf(vault.Unavailable, "this node cannot take index entries now")
+				return gap{}, vault.Errorf(vault.Unavailable, "this node cannot take index entries now")
 			}
 		}
-		wholeUntil = min(wholeUntil, reply.WholeUntil)
+		theirs = theirs.join(gap{since: reply.WholeUntil, kept: reply.Kept})
 		request.Partitions, request.Digests = request.Partitions[reply.Finished:], request.Digests[reply.Finished:]
 		request.After = reply.After
 	}
-	return wholeUntil, nil
+	return theirs, nil
 }
 
 // digests sums up each partition's pairs, in a way that does not depend on which ref wins.
@@ -108,7 +110,8 @@ func (s *Service) servePull(ctx context.Context, from *vault.Identity, request *
 	if slices.ContainsFunc(asked, func(p uint32) bool { return p >= partitions || !l.owned[p] }) {
 		return nil, vault.Errorf(vault.Unavailable, "%s does not own that part of the index under map %d", l.self.Name, l.siteMap.Version)
 	}
-	reply := &PullReply{WholeUntil: s.gaps.wholeUntil(), Finished: uint32(len(asked))}
+	missing := s.gaps.all()
+	reply := &PullReply{WholeUntil: missing.since, Kept: missing.kept, Finished: uint32(len(asked))}
 	own, err := s.digests(asked)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	rebuildReaders = 4 // tables that a cell reads at once
-	rebuildCells   = 8 // cells that rebuild at once for one asker
+	rebuildReaders = 16 // tables that a cell reads at once
+	rebuildCells   = 8  // cells that rebuild at once for one asker
 	// packLife is the longest from the making of a pack's ID to its publishing.
 	packLife = 10 * time.Minute
 )
@@ -76,34 +77,45 @@ func (s *Service) restorePacks(ctx context.Context, since int64) error {
 	}
 	state, release := s.log.Snapshot()
 	defer release()
-	var all errgroup.Group
+	var (
+		all  errgroup.Group
+		mu   sync.Mutex
+		rows []byte // of many packs, since each message waits its turn at every stage
+	)
 	all.SetLimit(rebuildReaders)
 	for pack := range packdir.All(state) {
 		if ctx.Err() != nil {
 			break
 		}
-		if !pack.Lost && pack.PackID().Made().UnixMilli() >= since && pack.ReclaimedSlots().Len() < int(pack.Slots) {
-			all.Go(func() error { return s.restorePack(ctx, pack) })
+		if pack.Lost || pack.PackID().Made().UnixMilli() < since || pack.ReclaimedSlots().Len() >= int(pack.Slots) {
+			continue
 		}
+		all.Go(func() error {
+			found, err := s.rowsOf(ctx, pack)
+			var full []byte
+			mu.Lock()
+			if rows = append(rows, found...); len(rows) >= maxRows/4*pairBytes {
+				full, rows = rows, nil
+			}
+			mu.Unlock()
+			return cmp.Or(err, s.tell(ctx, opAdd, full))
+		})
 	}
-	return cmp.Or(all.Wait(), ctx.Err())
+	err := all.Wait()
+	return cmp.Or(s.tell(ctx, opAdd, rows), err)
 }
 
-func (s *Service) restorePack(ctx context.Context, pack *packdir.Pack) error {
+func (s *Service) rowsOf(ctx context.Context, pack *packdir.Pack) (rows []byte, err error) {
 	tables := s.tables.Load()
 	if tables == nil {
-		return vault.Errorf(vault.Unavailable, "the packs' tables cannot be read yet")
+		return nil, vault.Errorf(vault.Unavailable, "the packs' tables cannot be read yet")
 	}
 	ids, err := (*tables)(ctx, pack)
-	if err != nil {
-		return err
-	}
-	var rows []byte
 	reclaimed := pack.ReclaimedSlots()
 	for slot, id := range ids {
 		if id != (vault.ChunkID{}) && !reclaimed.Has(uint16(slot)) {
 			rows = vault.Ref{Pack: pack.PackID(), Slot: uint16(slot)}.Append(append(rows, id[:]...))
 		}
 	}
-	return s.tell(ctx, opAdd, rows)
+	return rows, err
 }

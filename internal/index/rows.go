@@ -100,7 +100,8 @@ func (s *Service) apply(o op, rows []byte) answers {
 			}
 			e := old
 			if o == opNudge {
-				s.gaps.open(gap{since: int64(binary.BigEndian.Uint64(row[idBytes:])), sole: row[size-1] != 0})
+				since := int64(binary.BigEndian.Uint64(row[idBytes:]))
+				s.gaps.open(gap{since: since, sole: row[size-1] != 0, kept: since == whole})
 			} else if o != opLookup {
 				e = o.change(old, row[idBytes:], touched)
 				s.store.set(id, old, e)

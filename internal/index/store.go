@@ -18,15 +18,19 @@ const (
 	maxBuffered  = 2 * flushEntries
 )
 
+// closedSuffix names an empty file that is there only while a store that has lost nothing is closed.
+const closedSuffix = ".closed"
+
 var errClosed = vault.Errorf(vault.Unavailable, "the index is closed")
 
 // store is one node's entries: recent changes in memory, over a filter, over the
 // disk. No request waits for a write, and an empty store opens no database.
 type store struct {
-	fs     vfs.FS
-	dir    string
-	logger *slog.Logger
-	damage atomic.Pointer[error] // the disk cannot be trusted, and must be wiped
+	fs        vfs.FS
+	dir       string
+	logger    *slog.Logger
+	wasClosed bool                  // the last run lost nothing
+	damage    atomic.Pointer[error] // the disk cannot be trusted, and must be wiped
 
 	// flushing is held to flush, scan or wipe. Changing disk, filter or frozen takes mu too.
 	flushing  sync.Mutex
@@ -53,6 +57,10 @@ func openStore(fs vfs.FS, dir string, logger *slog.Logger) (s *store, wholeUntil
 		} else if err != nil {
 			s.damaged(err)
 		}
+	}
+	if s.wasClosed = fs.Remove(dir+closedSuffix) == nil; s.wasClosed {
+		folder, err := fs.OpenDir(fs.PathDir(dir))
+		s.wasClosed = err == nil && errors.Join(folder.Sync(), folder.Close()) == nil
 	}
 	s.publishCounts()
 	return s, s.counts.wholeUntil, nil
@@ -242,14 +250,24 @@ func (s *store) wipe() error {
 	return nil
 }
 
-func (s *store) close() error {
+// close leaves word for the next run if nothing has been lost.
+func (s *store) close(lostNothing bool) (err error) {
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old := s.disk
-	if s.disk, s.closed = nil, true; old == nil {
+	if s.closed {
 		return nil
 	}
-	return old.db.Close()
+	if s.closed = true; s.disk != nil {
+		err = s.disk.db.Close()
+	}
+	if s.disk = nil; err != nil || !lostNothing || len(s.active.winners) > 0 || s.damage.Load() != nil {
+		return err
+	}
+	word, err := s.fs.Create(s.dir+closedSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return word.Close()
 }

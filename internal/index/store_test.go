@@ -22,7 +22,7 @@ func TestTheStoreMatchesAMapThroughFlushesAndRestarts(t *testing.T) {
 		fs, model := vfs.NewMem(), map[vault.ChunkID]entry{}
 		s, _, err := openStore(fs, "entries", quiet)
 		require.NoError(t, err)
-		defer func() { require.NoError(t, s.close()) }()
+		defer func() { require.NoError(t, s.close(false)) }()
 		change := func(t *rapid.T) {
 			id := vault.ChunkID{rapid.SampledFrom([]byte{0, 1, 128, 255}).Draw(t, "id")}
 			ref := vault.Ref{Pack: vault.PackID{1}, Slot: rapid.Uint16Max(3).Draw(t, "slot")}
@@ -43,7 +43,7 @@ func TestTheStoreMatchesAMapThroughFlushesAndRestarts(t *testing.T) {
 			"flush": func(t *rapid.T) { require.NoError(t, s.flush(1)) },
 			"restart": func(t *rapid.T) {
 				require.NoError(t, s.flush(1))
-				require.NoError(t, s.close())
+				require.NoError(t, s.close(false))
 				s, _, err = openStore(fs, "entries", quiet)
 				require.NoError(t, err)
 			},
@@ -80,7 +80,7 @@ func benchNewChunks(b *testing.B, lookUp, put func([]vault.ChunkID), flush func(
 func BenchmarkNewChunks(b *testing.B) {
 	s, _, err := openStore(vfs.Default, b.TempDir(), quiet)
 	require.NoError(b, err)
-	defer func() { require.NoError(b, s.close()) }()
+	defer func() { require.NoError(b, s.close(false)) }()
 	require.NoError(b, s.flush(1))
 	benchNewChunks(b, func(ids []vault.ChunkID) {
 		for i := range ids {

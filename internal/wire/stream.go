@@ -31,6 +31,7 @@ type stream struct {
 	queued  int    // bytes in queue
 	round   uint64 // how often the queue has been taken for writing
 	writing bool
+	heavy   bool // the write under way holds more than pings and the like
 	closed  bool
 }
 
@@ -105,6 +106,7 @@ func (s *stream) writeQueue() (more bool) {
 	s.mu.Lock()
 	frames, size := s.queue, s.queued
 	s.queue, s.spare, s.queued = s.spare, nil, 0
+	s.heavy = size > len(frames)*headerBytes
 	if !s.closed {
 		s.round++
 	}
@@ -122,7 +124,7 @@ func (s *stream) writeQueue() (more bool) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.spare = frames[:0]
+	s.spare, s.heavy = frames[:0], false
 	s.writing = len(s.queue) > 0
 	return s.writing
 }

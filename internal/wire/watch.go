@@ -75,7 +75,9 @@ func (c *outbound) tick() {
 		w.ticking = false
 		c.tickAfter(idleTimeout)
 		c.mu.Unlock()
-	case w.silence >= patience+lastChance || w.silence >= patience && c.socket.Conn == nil:
+	case w.silence >= patience+lastChance,
+		w.silence >= patience && c.socket.Conn == nil,
+		w.silence >= patience && c.heavy: // only closing frees a caller who is stuck in a write
 		c.failLocked(c.silenceEnding())
 	case w.silence >= patience && (!w.givenUp || len(c.waiting) > 0):
 		w.givenUp, w.doubt = true, true

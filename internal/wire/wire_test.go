@@ -274,6 +274,22 @@ func TestAStarvedNodeIsNotAskedForANewHandshake(t *testing.T) {
 	})
 }
 
+// lent is a request that is written from where it lies.
+type lent struct{ blob }
+
+func (l *lent) Lend() (wire.Message, int32, []byte) { return &blob{}, 1, l.bytes }
+
+func TestAPausedNodeSoonFailsACallThatIsStillBeingWritten(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, _ *server) {
+		to, large := c.pool(source).At("a", 1), &lent{blob{make([]byte, 4<<20)}}
+		require.NoError(t, to.Call(t.Context(), sink.Name, large, &blob{}))
+		defer network.Pause("a")()
+		began := time.Now()
+		requireKind(t, vault.Unknown, to.Call(t.Context(), sink.Name, large, &blob{}))
+		require.LessOrEqual(t, time.Since(began), 1200*time.Millisecond)
+	})
+}
+
 func TestACallThatNeverLeftIsUnavailable(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
 		requireKind(t, vault.Unavailable, call(t, echo, c.pool(source).At("nowhere", 1)))
