@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +28,9 @@ type upload struct {
 
 // session is what this gateway has worked out for an upload, to save doing it again.
 type session struct {
-	mu         sync.Mutex // held during a Join
+	// turn holds a token while someone uses the next three, as during a Join. Unlike
+	// a mutex it can be given up waiting for, and lets simulated time pass.
+	turn       chan struct{}
 	joined     *twin.Joined
 	joinedAt   uint32 // the count of checkpoints that joined is for
 	key        *pendingKey
@@ -37,6 +38,10 @@ type session struct {
 
 	ahead atomic.Pointer[putAhead]
 }
+
+func newSession() *session { return &session{turn: make(chan struct{}, 1)} }
+
+func (s *session) endTurn() { <-s.turn }
 
 type pendingKey struct {
 	key     vault.BackupKey
@@ -62,7 +67,7 @@ func (g *Gateway) upload(ctx context.Context, from *vault.Identity, rawID []byte
 	}
 	s, ok := g.sessions.Get(id)
 	if !ok {
-		s = &session{}
+		s = newSession()
 		g.sessions.Add(id, s)
 	}
 	return &upload{record, s, id}, nil
@@ -70,9 +75,13 @@ func (g *Gateway) upload(ctx context.Context, from *vault.Identity, rawID []byte
 
 // join returns the epochs that the upload holds, once the twin has it too.
 func (g *Gateway) join(ctx context.Context, u *upload) (twin.Joined, error) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return g.joinLocked(ctx, u)
+	select {
+	case u.turn <- struct{}{}:
+		defer u.endTurn()
+		return g.joinLocked(ctx, u)
+	case <-ctx.Done():
+		return twin.Joined{}, vault.Errorf(vault.Unavailable, "upload %s: %w", u.id, context.Cause(ctx))
+	}
 }
 
 func (g *Gateway) joinLocked(ctx context.Context, u *upload) (twin.Joined, error) {
@@ -91,8 +100,8 @@ func (g *Gateway) joinLocked(ctx context.Context, u *upload) (twin.Joined, error
 func (g *Gateway) prepare(u *upload) {
 	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
 	defer cancel()
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	u.turn <- struct{}{}
+	defer u.endTurn()
 	if _, err := g.joinLocked(ctx, u); err == nil && u.key == nil {
 		u.key = g.writeKey(u.id)
 	}
@@ -101,8 +110,8 @@ func (g *Gateway) prepare(u *upload) {
 // takeKey returns a backup key whose shards are on their way to both sites. Each
 // is handed out once. The upload must have joined.
 func (g *Gateway) takeKey(u *upload) *pendingKey {
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	u.turn <- struct{}{}
+	defer u.endTurn()
 	early := u.key
 	u.key = nil
 	if early != nil && time.Since(early.began) < earlyKeyLife {

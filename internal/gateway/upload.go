@@ -34,7 +34,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	if err != nil {
 		return nil, harmless(err)
 	}
-	u := &upload{record, &session{}, vault.BackupID(record.Id)}
+	u := &upload{record, newSession(), vault.BackupID(record.Id)}
 	current := g.Peers.Map()
 	reply := &api.BeginReply{
 		Upload:     record.Id,
