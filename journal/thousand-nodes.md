@@ -1,6 +1,6 @@
 # A thousand nodes on one machine
 
-The aims: ready in 30 s; idle at 25 MB a node and 2 cores in all; and the full night in 20 s. The first two are met. **The night is not, by a factor of about fifty.** All figures are from 1,000 processes in 100 cells of 10, on 32 cores that were shared with other heavy work, one run each.
+The aims: ready in 30 s; idle at 25 MB a node and 2 cores in all; and the full night in 20 s. The first two are met. **The night is not: a twentieth of it takes 13 s, and the whole has not been run.** All figures are from 1,000 processes in 100 cells of 10, on 32 cores that were shared with other heavy work, one run each.
 
 ## Idle
 
@@ -29,7 +29,7 @@ On 200 nodes, five nights of 1,040 backups cost 27 to 39 ms of CPU for each back
 
 A later night costs 140 ms of CPU for each backup, against 4 ms on 16 nodes. Two things multiply:
 
-- **Nothing is batched.** The same backups are spread over 60 times as many nodes, so each node sees a request every few seconds and every batch holds one. A backup makes about 450 calls between nodes, against 12: 210 for Raft, 120 to 150 for the index, and 20 each for shards, key shards and clock readings. Those counts include the first night and start-up.
+- **Nothing is batched.** The same backups are spread over 60 times as many nodes, so each node sees a request every few seconds and every batch holds one. A backup makes about 450 calls between nodes, against 13: 210 for Raft, 120 to 150 for the index, and 20 each for shards, key shards and clock readings. Those counts include the first night and start-up.
 - **A call costs about 500 µs, against 50.** That is all CPU divided by all calls. Each one wakes a process whose caches are cold; a third of the time is in system calls.
 
 It feeds itself: slower nights mean emptier batches, and heartbeats and clock readings run by time and not by backup.
