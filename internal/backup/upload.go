@@ -222,6 +222,12 @@ func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) e
 		return err
 	}
 	err := u.patient().Do(ctx, try)
+	if vault.KindOf(err) == vault.Stale && !doubtful {
+		// The cluster is there, if perhaps slow, and an upload left open would hold cleanup up.
+		if _, abortErr := api.Abort.Call(ctx, u.patient().Harmless(), &api.AbortRequest{Upload: u.id[:]}); abortErr == nil {
+			return err
+		}
+	}
 	switch {
 	case err == nil || vault.KindOf(err) == vault.NotFound:
 	case !doubtful:
