@@ -28,6 +28,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return health.Ask(ctx, new(api.StatusRequest), c.statusRoutes()...)
 }
 
+// QuickStatus is Status for callers that ask often. It leaves DiskBytes as last measured.
+func (c *Client) QuickStatus(ctx context.Context) (*Status, error) {
+	return health.Ask(ctx, &api.StatusRequest{Quick: true}, c.statusRoutes()...)
+}
+
 // WaitHealthy returns once every node is up and caught up and all data is at full
 // redundancy. It fails as Unavailable if that takes longer than patience.
 func (c *Client) WaitHealthy(ctx context.Context, patience time.Duration) error {

@@ -54,7 +54,7 @@ Exits 1 if it finds damage, and 5 if a site cannot be checked. Use --site to che
 			return checkOutcome(checks)
 		},
 	}
-	cmd.Flags().BoolVar(&readData, "read-data", false, "read every shard, too")
+	cmd.Flags().BoolVar(&readData, "read-data", false, "also read every shard, and verify every chunk against its key")
 	return cmd
 }
 

@@ -4,6 +4,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -111,48 +112,66 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 	if err != nil {
 		return nil, err
 	}
+	if readData {
+		opened := &contents{service: s, taken: lost.Clone(), bad: lost.Clone()}
+		if err := eachBackup(ctx, state, atOnce, opened.open); err != nil {
+			return nil, err
+		}
+		lost = opened.bad
+	}
 
 	var mu sync.Mutex
 	reply := &api.CheckReply{}
+	return reply, eachBackup(ctx, state, atOnce, func(ctx context.Context, b *catalog.Backup) error {
+		var encoded [][]byte
+		s.Log.View(func(now kv.Reader) {
+			if still := catalog.GetBackup(now, b.ID()); still != nil {
+				encoded = still.EncodedRefs(now)
+			}
+		})
+		refs, _ := catalog.Union(encoded)
+		damage, err := s.judge(ctx, b, refs, lost, readData)
+		mu.Lock()
+		defer mu.Unlock()
+		if reply.Backups++; damage != nil {
+			if reply.DamagedBackups++; len(reply.Damage) < maxDamage {
+				reply.Damage = append(reply.Damage, damage)
+			}
+		}
+		return err
+	})
+}
+
+func eachBackup(ctx context.Context, state kv.Reader, atOnce int, visit func(context.Context, *catalog.Backup) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for b := range catalog.Backups(state) {
 		if groupCtx.Err() != nil {
 			break
 		}
-		reply.Backups++
-		refs, _ := catalog.Union(b.EncodedRefs(state))
-		group.Go(func() error {
-			damage, err := s.judge(groupCtx, b, refs, lost)
-			if damage != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				if reply.DamagedBackups++; len(reply.Damage) < maxDamage {
-					reply.Damage = append(reply.Damage, damage)
-				}
-			}
-			return err
-		})
+		group.Go(func() error { return visit(groupCtx, b) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// current returns a backup as it is now, or nil.
+func (s *service) current(ctx context.Context, id vault.BackupID) (b *catalog.Backup, err error) {
+	if err = s.Log.Barrier(ctx); err == nil {
+		s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) })
 	}
-	return reply, ctx.Err()
+	return b, err
 }
 
 // judge inspects a backup and logs any change in its state. A backup that was
 // erased, or whose key was rewritten, since the snapshot is not damaged by that.
-func (s *service) judge(ctx context.Context, b *catalog.Backup, refs, lost refset.Set) (*api.Damage, error) {
+// Only a check that has read the data takes the mark off again.
+func (s *service) judge(ctx context.Context, b *catalog.Backup, refs, lost refset.Set, readData bool) (*api.Damage, error) {
 	damage, err := s.inspect(ctx, b, refs, lost)
-	if damage == nil && err == nil && !b.Damaged {
+	if damage == nil && err == nil && (!b.Damaged || !readData) {
 		return nil, nil
 	}
-	if err := s.Log.Barrier(ctx); err != nil {
+	if b, err = s.current(ctx, b.ID()); b == nil {
 		return nil, err
-	}
-	id := b.ID()
-	if s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) }); b == nil {
-		return nil, nil
 	}
 	if damage, err = s.inspect(ctx, b, refs, lost); err != nil {
 		return nil, err

@@ -28,12 +28,16 @@ func (s *service) inspect(ctx context.Context, b *catalog.Backup, refs, lost ref
 	return damage, nil
 }
 
-func (s *service) walk(ctx context.Context, b *catalog.Backup, refs, lost refset.Set, damage *api.Damage) error {
+func (s *service) rootOf(ctx context.Context, b *catalog.Backup) (vault.Pointer, error) {
 	manifest, err := s.Keys.StartRead(b).Manifest(ctx)
 	if err != nil {
-		return err
+		return vault.Pointer{}, err
 	}
-	root, err := vault.ParsePointer(manifest.Root)
+	return vault.ParsePointer(manifest.Root)
+}
+
+func (s *service) walk(ctx context.Context, b *catalog.Backup, refs, lost refset.Set, damage *api.Damage) error {
+	root, err := s.rootOf(ctx, b)
 	if err != nil {
 		return err
 	}

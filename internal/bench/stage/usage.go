@@ -19,7 +19,7 @@ type Usage struct {
 // Usage reads the counters, through the first site.
 func (s *Stage) Usage(ctx context.Context) (u Usage, err error) {
 	u.OwnCPU, u.OwnMemory = status.ProcessUsage()
-	if u.Status, err = s.Sites[0].Status(ctx); err != nil {
+	if u.Status, err = s.Sites[0].QuickStatus(ctx); err != nil {
 		return u, err
 	}
 	for _, at := range u.Sites {
