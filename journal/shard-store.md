@@ -53,11 +53,35 @@ and needs no rule for a torn write. So segments are only ever rewritten. The lim
 `gc --wait` that finds dead chunks in every segment writes all that lives again, three times its size
 over both sites.
 
+For the 2 GiB image with 3% of its pages changed, that is 3.1 GB written to free 0.23 GB. It took the
+nodes 3.9 to 5.7 processor seconds, and 1.4 to 2.7 s of wall time at loads of 70 to 500. At the best
+write rate measured above, 5.6 GB/s, it cannot take under 0.55 s. Half the fastest peer's time is
+0.37 s, so this disk rules that target out unless `gc --wait` leaves erased bytes behind.
+
 ## Orphans
 
 A shard that is written but never logged must go, but only once its writer can no longer log it. Each
 shard records the log index at which it was begun. A node that finds one without a place raises the
 log's fence past it, and the log then refuses that writer, which starts again.
+
+## Faults on real processes
+
+Sixteen nodes, with one client backing up 20 KB and another 6 MB in a loop, at a load of about 400.
+One run each; no backup failed. The slowest backup, in ms:
+
+| Fault | 20 KB | 6 MB |
+| --- | --- | --- |
+| None | 164 | 240 |
+| A node killed | 193 | 319 |
+| A node of the client's site paused (two runs) | 1,243 and 1,361 | 1,175 and 1,415 |
+| A node of the other site paused (two runs) | 1,093 and 1,151 | 2,094 and 1,199 |
+
+The stalls come in steps of about a second, which is how long a connection waits for a silent node.
+Each node finds that out for itself, and calls to the other site are not hedged, so one backup can
+probably meet it twice. With a kill and two pauses within two seconds, the slowest backups of four
+runs took 1.3, 3.4, 4.2 and 7.3 s.
+
+A node that had lost its 283 MB of shards was restarted and healthy again in 3.2 s, and another in 3.1 s.
 
 ## Bugs that tests found
 
