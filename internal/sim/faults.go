@@ -71,7 +71,10 @@ func (w *world) strike() {
 		if w.weather.wild[c.site] {
 			reach = pick(w, time.Minute, 48*time.Hour, 10*site.Year)
 		}
-		offset := w.upTo(reach) * pick[time.Duration](w, 1, 1, -1)
+		offset := w.upTo(reach)
+		if slow := pick(w, false, false, true); slow {
+			offset = -offset
+		}
 		w.eachNode(c.site, func(n *node) {
 			if w.chance(0.8) {
 				n.offset = offset

@@ -173,6 +173,9 @@ func (w *world) checkKept(s *story, at vault.Site, refs refset.Set) {
 func (w *world) checkSettled() {
 	for _, s := range w.stories {
 		w.check(s)
+		if w.justFellDue(s) {
+			continue
+		}
 		home, away := catalog.GetBackup(w.state(s.id.Home(), s.id.Cell()), s.id), catalog.GetBackup(w.state(s.id.Home().Other(), s.id.Cell()), s.id)
 		if home == nil {
 			continue
@@ -193,11 +196,23 @@ func (w *world) checkSettled() {
 			w.Counts["chunks reclaimed"] += int(packdir.Sum(c.newest.state).ReclaimedChunks)
 		}
 		for _, s := range w.stories {
-			if secrets := len(w.shards[at][s.id]); secrets > 0 && catalog.GetBackup(w.state(vault.Site(at), s.id.Cell()), s.id) == nil {
-				w.fail(WorkResumes, "site %d keeps %d secrets of %v, which is no backup", at, secrets, s.id)
+			if w.straySecret(s, vault.Site(at)) && !w.justFellDue(s) {
+				w.fail(WorkResumes, "site %d keeps a secret of %v, which is no backup", at, s.id)
 			}
 		}
 	}
+}
+
+// justFellDue reports whether an expiry is under way that could not have begun sooner, because a fast
+// clock set its date well into the calm. That is new work, and tidy demands that it ends.
+func (w *world) justFellDue(s *story) bool {
+	last := s.sites[s.id.Home()].last
+	due := max(last.GetKeep().GetUntil(), last.GetLock().GetUntil()) + maxSkew.Milliseconds()
+	return catalog.GetIntent(w.state(s.id.Home(), s.id.Cell()), s.id).GetAction() == catalog.Action_EXPIRE && w.date()-due < (3*calmGap).Milliseconds()
+}
+
+func (w *world) straySecret(s *story, at vault.Site) bool {
+	return len(w.shards[at][s.id]) > 0 && catalog.GetBackup(w.state(at, s.id.Cell()), s.id) == nil
 }
 
 // checkFreshWork demands that each cell takes a backup and an erasure at the first try, and
@@ -211,7 +226,7 @@ func (t *task) checkFreshWork() {
 	}
 	for deadline := t.now + calmFor; !t.tidy(); t.sleep(calmGap) {
 		if t.now > deadline {
-			t.fail(WorkResumes, "intents stay outstanding, or cleanup leaves chunks that no backup reaches")
+			t.fail(WorkResumes, "intents or secrets stay, or cleanup leaves chunks that no backup reaches")
 		}
 	}
 }
@@ -220,6 +235,9 @@ func (w *world) tidy() bool {
 	for at, cells := range w.cells {
 		reached, kept := refset.Set{}, 0
 		for _, s := range w.stories {
+			if w.straySecret(s, vault.Site(at)) {
+				return false
+			}
 			if seen := s.sites[at]; seen.last != nil && !seen.removed {
 				reached.Merge(s.tree.refs())
 			}

@@ -44,7 +44,7 @@ const (
 	WorkResumes   Promise = "work resumes"
 )
 
-// Bug is a mistake that a run makes on purpose, to show that the checks notice.
+// A Bug is a mistake that a run makes on purpose, to show that the checks notice.
 type Bug int
 
 // The planted bugs.
