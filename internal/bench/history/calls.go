@@ -20,7 +20,7 @@ const hangLimit = 5 * time.Minute
 func (r *run) call(ctx context.Context, e *Event, request func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, hangLimit)
 	defer cancel()
-	e.Start = r.now()
+	r.begin(e)
 	err := request(ctx)
 	if r.now()-e.Start >= hangLimit {
 		e.Answer = hung

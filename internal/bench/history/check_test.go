@@ -89,6 +89,20 @@ func TestTheCheckNamesThePromiseThatIsBroken(t *testing.T) {
 	}
 }
 
+func TestARecordIsTrueWhereverItEnds(t *testing.T) {
+	var written strings.Builder
+	r, id := &recorder{began: time.Now(), out: &written}, vault.NewBackupID(0, 0, 1, 1)
+	backup, erase := &Event{Verb: verbBackup, ID: id}, &Event{Verb: verbErase, ID: id}
+	r.begin(backup)
+	r.add(backup, nil)
+	r.begin(erase)
+	r.add(&Event{Verb: verbRestore, ID: id, Start: r.now()}, vault.NotFound)
+	events, err := ReadRecord(strings.NewReader(written.String()))
+	require.NoError(t, err)
+	require.Len(t, events, 3)
+	require.Empty(t, Check(events).Violations)
+}
+
 func FuzzAnyRecordCanBeChecked(f *testing.F) {
 	f.Add(`{"verb":"backup","answer":"done","source":"s","bytes":1,"end":1}{"verb":"list","source":"s","answer":"done","listed":[{"bytes":1}]}`)
 	f.Add(`{"verb":"fault","start":5,"end":1}{"verb":"erase","start":9,"end":3}`)

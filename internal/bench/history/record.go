@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
@@ -49,9 +50,11 @@ var answers = map[client.Kind]string{
 
 // Event is one line of a record. Times count from the start of the run, on the monotonic clock.
 type Event struct {
-	Verb  string        `json:"verb"`
-	Start time.Duration `json:"start"`
-	End   time.Duration `json:"end"`
+	// A change is written twice under one Number: as unknown when it starts, and with its answer.
+	Number uint64        `json:"number,omitzero"`
+	Verb   string        `json:"verb"`
+	Start  time.Duration `json:"start"`
+	End    time.Duration `json:"end"`
 	// Site is 1 or 2 if the client was tied to the first or second site.
 	Site   int             `json:"site,omitzero"`
 	ID     client.BackupID `json:"id,omitzero"`
@@ -112,7 +115,8 @@ func (e *Event) String() string {
 
 // recorder keeps events in memory, and writes each as it ends.
 type recorder struct {
-	began time.Time
+	began   time.Time
+	changes atomic.Uint64
 
 	mu     sync.Mutex
 	out    io.Writer
@@ -121,6 +125,17 @@ type recorder struct {
 }
 
 func (r *recorder) now() time.Duration { return time.Since(r.began) }
+
+// begin starts an event. It writes a change at once, so that a record is true wherever it ends.
+func (r *recorder) begin(e *Event) {
+	e.Start = r.now()
+	if e.Verb != verbRestore && e.Verb != verbList && e.Verb != verbDemand {
+		e.Number = r.changes.Add(1)
+		asked := *e
+		asked.End, asked.Answer = e.Start, unknown
+		r.write(&asked)
+	}
+}
 
 // add ends an event with the answer that err stands for, unless it has one.
 func (r *recorder) add(e *Event, err error) {
@@ -131,10 +146,16 @@ func (r *recorder) add(e *Event, err error) {
 	if err != nil {
 		e.Error = err.Error()
 	}
-	line := e.String()
+	r.write(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.events = append(r.events, e)
+}
+
+func (r *recorder) write(e *Event) {
+	line := e.String()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.err == nil {
 		_, r.err = fmt.Fprintln(r.out, line)
 	}
@@ -142,6 +163,7 @@ func (r *recorder) add(e *Event, err error) {
 
 // ReadRecord reads what Run wrote.
 func ReadRecord(r io.Reader) (events []*Event, err error) {
+	asked := map[uint64]*Event{}
 	for decoder := json.NewDecoder(bufio.NewReader(r)); ; {
 		e := new(Event)
 		if err := decoder.Decode(e); errors.Is(err, io.EOF) {
@@ -152,6 +174,10 @@ func ReadRecord(r io.Reader) (events []*Event, err error) {
 		if e.Start < 0 || e.End < e.Start {
 			return nil, fmt.Errorf("event %d of the record ends before it starts", len(events)+1)
 		}
-		events = append(events, e)
+		if earlier := asked[e.Number]; earlier != nil && e.Number > 0 {
+			*earlier = *e
+		} else {
+			events, asked[e.Number] = append(events, e), e
+		}
 	}
 }
