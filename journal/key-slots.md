@@ -1,0 +1,23 @@
+# Key slots
+
+R14 asks that a key's shards be overwritten in place and never pass through a log. The question was how to make
+that cheap enough for 10,000 backups a second: twelve shard writes and four reads each.
+
+- **One file of 64-byte slots for each node.** A file for each shard would cost a create, a directory sync and an
+  unlink, and an unlink leaves the bytes on the disk. Here a sync of overwritten space took 0.14 ms, and 0.42 ms when
+  the file grew, so the file grows by 512 zeroed slots at a time.
+- **A batch shares its six nodes**, so it costs six calls and six syncs at each site, however many keys it holds.
+- **The wrapped key is in the log.** It is ciphertext under a secret that is not, and it spares the commit a second
+  place to look.
+- **Closing is judged after a barrier.** The first idea sent the writer's log index along with each shard, so that a
+  lagging node would not take an unknown upload for an ended one. Judging only what looks closed, and only after a
+  linearizable read, is simpler and costs nothing on the common path.
+- **Erasure asks every node of the cell**, not the six that the record names, since a failed write or an earlier
+  secret may have left shards elsewhere.
+
+The first version made all 16 nodes read each new backup's record, to see whether they held a stray shard: 4.3 of
+317 CPU-seconds in the baseline's profile. The commit's event now carries the secret that stays open, so a node that
+holds nothing else reads nothing.
+
+The file never shrinks. Truncating it would free 64 bytes a backup, and would hand blocks that once held shards back
+to the file system.
