@@ -111,19 +111,20 @@ func (c *Client) firstPages(ctx context.Context, request *api.ListRequest) ([]*c
 		return pages, err
 	}
 	current, err := c.cluster.Refresh(ctx)
-	if err != nil || len(current.Cells) == len(known.Cells) {
+	if err != nil || len(current.OpenCells()) == len(known.OpenCells()) {
 		return pages, err
 	}
 	return c.askCells(ctx, current, request)
 }
 
 func (c *Client) askCells(ctx context.Context, m *site.Map, request *api.ListRequest) ([]*cellPage, error) {
-	pages := make([]*cellPage, len(m.Cells))
+	cells := m.OpenCells()
+	pages := make([]*cellPage, len(cells))
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range pages {
+	for i, cell := range cells {
 		group.Go(func() (err error) {
-			pages[i] = &cellPage{cell: vault.CellID(i)}
-			pages[i].ListReply, err = c.page(ctx, vault.CellID(i), request)
+			pages[i] = &cellPage{cell: cell}
+			pages[i].ListReply, err = c.page(ctx, cell, request)
 			return err
 		})
 	}

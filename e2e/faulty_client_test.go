@@ -46,8 +46,8 @@ func (u *rawUpload) putAs(claimed, content []byte) (*api.PutReply, error) {
 	key := u.codec.Key(claimed)
 	sealed := u.codec.Seal(nil, &key, content)
 	return api.Put.Call(u.t.Context(), u.route, &api.PutRequest{
-Upload: u.id, Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed, Ahead: u.ahead,
-})
+		Upload: u.id, Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed, Ahead: u.ahead,
+	})
 }
 
 func (u *rawUpload) put(content []byte) (_ vault.Pointer, grant []byte) {
@@ -73,7 +73,7 @@ func (u *rawUpload) commit(grants [][]byte, chunks ...vault.Pointer) error {
 	root := vault.Pointer{Key: u.codec.Key(plain), Size: uint32(len(plain))}
 	_, err = api.Commit.Call(u.t.Context(), u.route, &api.CommitRequest{
 		Upload: u.id, Grants: grants, RefsAhead: u.ahead,
-Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: u.codec.Seal(nil, &root.Key, plain),
+		Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: u.codec.Seal(nil, &root.Key, plain),
 	})
 	return err
 }

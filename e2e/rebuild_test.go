@@ -159,3 +159,24 @@ func TestR16_ASiteThatIsRolledBackOrEmptiedCatchesUpFromItsTwin(t *testing.T) {
 	}
 	require.Zero(t, h.backup(h.folders[kept[0]], "a copy", "--site", "west").NewBytes>>16, "the index is back")
 }
+
+func TestR8_ACellThatCanNeverHaveALeaderStartsAgainFromItsTwin(t *testing.T) {
+	t.Parallel()
+	h := newHistory(startCluster(t))
+	doomed := h.add("doomed")
+	rollBack := h.imageDisks("east")
+	h.lock(h.add("kept"))
+	h.erase(doomed)
+
+	// Five are emptied while the rest run on.
+	h.loseDisks("east-0", "east-2", "east-3", "east-5", "east-7")
+	h.dev("start", "east")
+	h.standsAlone("east", "west")
+
+	// Some disks are of the history before that, some of the one since, and some are empty.
+	h.add("later")
+	rollBack("east-0", "east-1", "east-2", "east-3")
+	h.loseDisks("east-4")
+	h.dev("start", "east")
+	h.standsAlone("east", "west")
+}

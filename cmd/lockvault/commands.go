@@ -34,7 +34,7 @@ func (a *app) commands() []commandGroup {
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			a.checkCommand(),
 			a.quotaCommand(),
-			a.nodeCommand(),
+			a.nodeCommand(), a.cellCommand(), a.siteCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{
 			a.demoCommand(), a.devCommand(),

@@ -40,7 +40,7 @@ A TARGET is a node, a site, or "all".`,
 		d.onCluster("down", "Stop every node, and keep the data", (*dev.Cluster).Down),
 		d.onCluster("heal", "Mend the link between the sites", (*dev.Cluster).Heal),
 		d.onTarget("kill", "End nodes with SIGKILL", (*dev.Cluster).Kill),
-		d.onTarget("start", "Start nodes that are down", (*dev.Cluster).Start),
+		d.start(),
 		d.onTarget("pause", "Freeze nodes", (*dev.Cluster).Pause),
 		d.onTarget("resume", "Wake paused nodes", (*dev.Cluster).Resume),
 	)
@@ -90,6 +90,16 @@ func (d *devApp) onTarget(name, short string, act func(*dev.Cluster, context.Con
 		Example: example + "east-3\n" + example + "west",
 		RunE:    d.acting(func(ctx context.Context, c *dev.Cluster, args []string) error { return act(c, ctx, args[0]) }),
 	}
+}
+
+func (d *devApp) start() *cobra.Command {
+	var force bool
+	command := d.onTarget("start", "Start nodes that are down", func(c *dev.Cluster, ctx context.Context, target string) error {
+		c.ForceFromSurvivors = force
+		return c.Start(ctx, target)
+	})
+	forceFlag(command, &force)
+	return command
 }
 
 func (d *devApp) up() *cobra.Command {

@@ -3,7 +3,6 @@ package main
 import (
 	"io"
 	"path/filepath"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -61,11 +60,7 @@ PLAN is a YAML file with two sites. Each disk becomes a node, and a site needs a
 				a.note("warning: %s", warning)
 			}
 			return a.print(nodes, func(w io.Writer) {
-				rows := make([][]string, len(nodes))
-				for i, n := range nodes {
-					rows[i] = []string{n.Name, strconv.Itoa(n.Cell), n.Rack, n.Address, n.DataDir}
-				}
-				show.Table(w, []string{"NODE", "CELL", "RACK", "ADDRESS", "DISK"}, rows)
+				printNodes(w, nodes)
 				advice(w)
 			})
 		},

@@ -2,6 +2,9 @@ package main
 
 import (
 	"errors"
+	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,9 +19,10 @@ import (
 const restartPause = time.Second
 
 func (a *app) nodeCommand() *cobra.Command {
-	return &cobra.Command{
+	var force bool
+	command := &cobra.Command{
 		Use:   "node --config FILE",
-		Short: "Run one node of a cluster, until it is told to stop",
+		Short: "Run one node of a cluster; or add, replace or remove nodes",
 		Long: `Run one node of a cluster, until it is told to stop.
 
 FILE is the node's own config, which "lockvault init" makes. Logs go to standard error.`,
@@ -32,9 +36,12 @@ FILE is the node's own config, which "lockvault init" makes. Logs go to standard
 			if err != nil {
 				return err
 			}
+			settings.ForceFromSurvivors = force
 			err = node.Run(command.Context(), settings)
 			if errors.Is(err, node.ErrRestart) {
 				a.note("%v", err)
+				// The operator's word was for one start.
+				os.Args = slices.DeleteFunc(os.Args, func(arg string) bool { return strings.HasPrefix(arg, "--"+forceFlagName) })
 				if retry.Sleep(command.Context(), restartPause) {
 					return errors.Join(err, startAgain())
 				}
@@ -42,4 +49,14 @@ FILE is the node's own config, which "lockvault init" makes. Logs go to standard
 			return err
 		},
 	}
+	forceFlag(command, &force)
+	command.AddCommand(a.nodeAddCommand(), a.nodeReplaceCommand(), a.nodeRemoveCommand(), a.nodeConfigCommand())
+	return command
+}
+
+const forceFlagName = "force-from-survivors"
+
+func forceFlag(command *cobra.Command, force *bool) {
+	command.Flags().BoolVar(force, forceFlagName, false,
+		"if the cell's twin is gone too, start from a bare majority of its voters; changes are lost if one of their disks is old")
 }

@@ -43,6 +43,9 @@ type Config struct {
 	// MayFound, if set, is asked before an empty cell is founded, which happens only
 	// when every member says that it has no history. After an error it is asked again.
 	MayFound func(ctx context.Context) error
+	// MayAbandon, if set, is asked when every member answers and together they can never
+	// have a leader again. If it agrees, they drop their history and found the cell anew.
+	MayAbandon func(ctx context.Context) error
 	// ForceFromSurvivors is the operator's word that a bare majority of the voters may
 	// start from the best of their logs. Each of them needs it. If one of their disks
 	// was rolled back, acknowledged commands may be lost (R16).

@@ -28,6 +28,9 @@ func (c *Cell) join() error {
 	began := time.Now()
 	for pause := firstPollPause; c.life.Err() == nil; pause = min(2*pause, lastPollPause) {
 		answers, v := c.poll(c.config.ForceFromSurvivors && time.Since(began) > forceDelay)
+		if c.abandons(answers) {
+			v = verdict{action: forget, why: "the cell is starting again from its twin"}
+		}
 		var err error
 		switch v.action {
 		case proceed:
@@ -35,6 +38,9 @@ func (c *Cell) join() error {
 		case forget:
 			c.config.Logger.Warn("dropping a history that the cell has left behind; this node will copy the cell's")
 			err = c.disk.forget()
+			if v.why != "" && err == nil {
+				err = c.disk.heal()
+			}
 		case found:
 			v.why, err = c.found(answers)
 		case wait:
@@ -142,7 +148,11 @@ func (c *Cell) pollWhileLost() {
 			return
 		case <-c.replica.lost:
 		}
-		switch _, v := c.poll(false); v.action {
+		answers, v := c.poll(false)
+		if c.abandons(answers) {
+			v.action = forget
+		}
+		switch v.action {
 		case forget:
 			c.stop(vault.Errorf(vault.Failed, "the cell has left this node's history behind: start the node again to rejoin"))
 		case proceed:

@@ -43,20 +43,14 @@ func judge(answers []*Standing, members int, force bool) verdict {
 		return verdict{why: fmt.Sprintf("a new cell needs word from all of its %d nodes, and has it from %d", members, len(answers))}
 	case charter == nil:
 		return verdict{action: found}
-	case self.Charter != nil && self.Charter.Lineage != charter.Lineage:
-		if holders > members/2 {
-			return verdict{action: forget}
-		}
+	case holders <= members/2 && slices.ContainsFunc(answers, charter.differs):
 		return verdict{why: "the cell's nodes hold different histories"}
+	case charter.differs(self):
+		return verdict{action: forget}
 	}
 
 	kin := slices.DeleteFunc(slices.Clone(answers), func(a *Standing) bool { return a.Charter.GetLineage() != charter.Lineage })
-	best := slices.MaxFunc(kin, func(a, b *Standing) int {
-		if order := a.Last.compare(b.Last); order != 0 {
-			return order
-		}
-		return a.Commit.compare(b.Commit)
-	})
+	best := bestOf(kin)
 	if eraOf(best.Last.GetTerm()) > eraOf(self.Term) && self.Last.compare(genesis) > 0 {
 		if slices.ContainsFunc(kin, func(a *Standing) bool { return eraOf(a.Commit.GetTerm()) > eraOf(self.Term) }) {
 			return verdict{action: forget}
@@ -80,6 +74,20 @@ func judge(answers []*Standing, members int, force bool) verdict {
 		return verdict{why: fmt.Sprintf("the cell's leader, node %d, does not answer", nodeOf(v.leader))}
 	}
 	return v
+}
+
+// differs reports whether an answer is of another history.
+func (c *Charter) differs(a *Standing) bool {
+	return a.Charter != nil && a.Charter.Lineage != c.Lineage
+}
+
+func bestOf(kin []*Standing) *Standing {
+	return slices.MaxFunc(kin, func(a, b *Standing) int {
+		if order := a.Last.compare(b.Last); order != 0 {
+			return order
+		}
+		return a.Commit.compare(b.Commit)
+	})
 }
 
 // commonestCharter prefers the earliest answer's among equals.

@@ -103,6 +103,9 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 	}
 	state, release := s.Log.Snapshot()
 	defer release()
+	if !packdir.SiteWhole(state) {
+		return nil, vault.Errorf(vault.Unavailable, "the site is still copying keys or packs from the other")
+	}
 	all := refset.Set{}
 	for b := range catalog.Backups(state) {
 		refs, _ := catalog.Union(b.EncodedRefs(state)) // an unreadable refset is reported below

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// cyclesToReclaim is one cycle to condemn a slot and one to reclaim it.
-	cyclesToReclaim = 2
+	// CyclesToReclaim is one cycle to condemn a slot and one to reclaim it.
+	CyclesToReclaim = 2
 	// electionPatience is how long a GC call goes on after a cell first fails to answer.
 	electionPatience = 4 * time.Second
 )
@@ -54,7 +54,7 @@ func (s *Service) collect(ctx context.Context) ([]uint64, error) {
 	}
 	reclaimed := make([]uint64, vault.Sites)
 	return reclaimed, eachSite(ctx, func(ctx context.Context, at vault.Site) error {
-		if err := s.Cycles(ctx, at, cyclesToReclaim); err != nil {
+		if err := s.Cycles(ctx, at, CyclesToReclaim); err != nil {
 			return err
 		}
 		after, err := s.surveySite(ctx, at, compactMethod, patiently)

@@ -106,10 +106,10 @@ func TestR9_MarksComeInBoundedPagesOfOneSnapshot(t *testing.T) {
 			refs[w.write(0, vault.MaxSlots).Pack] = scattered
 		}
 		require.NoError(w, u.commitEncoded(0, refs.EncodeParts(catalog.PartBytes)...))
-		w.run(cyclesToReclaim)
+		w.run(CyclesToReclaim)
 		require.EqualValues(w, refs.Len(), w.cells[east][0].service.survey().ReclaimedChunks)
 
-		request := &MarksRequest{Cycle: cyclesToReclaim}
+		request := &MarksRequest{Cycle: CyclesToReclaim}
 		page, err := marksMethod.Call(w.Context(), w.gateway.Peers.Cell(east, 1), request)
 		require.NoError(w, err)
 		require.Less(w, page.SizeVT(), pageBytes+2*partBytes)

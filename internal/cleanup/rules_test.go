@@ -24,11 +24,11 @@ func TestR9_ASharedChunkGoesWithItsLastBackup(t *testing.T) {
 		shared, own := w.write(0, 1), w.write(0, 1)
 		first, second := w.begin(1, "a").commit(shared, own), w.begin(2, "b").commit(shared)
 		first.erase()
-		w.run(cyclesToReclaim)
+		w.run(CyclesToReclaim)
 		require.True(w, w.reclaimed(own))
 		require.False(w, w.reclaimed(shared))
 		second.erase()
-		w.run(cyclesToReclaim)
+		w.run(CyclesToReclaim)
 		require.True(w, w.reclaimed(shared))
 	})
 }
@@ -75,7 +75,7 @@ func TestR3_ParentErasedDuringAnUploadStaysPinned(t *testing.T) {
 			wait()
 		}
 		u.commit(kept)
-		w.run(cyclesToReclaim)
+		w.run(CyclesToReclaim)
 		require.False(w, w.reclaimed(kept))
 		require.True(w, w.reclaimed(dropped))
 	})
@@ -86,7 +86,7 @@ func TestR7_UploadThatWasEndedCannotCommit(t *testing.T) {
 	simulate(t, 1, nil, func(w *world) {
 		u := w.begin(0, "a")
 		ref := w.write(0, 1)
-		wait := w.runUntilBlocked(cyclesToReclaim)
+		wait := w.runUntilBlocked(CyclesToReclaim)
 		u.abort()
 		wait()
 		require.True(w, w.reclaimed(ref))
@@ -106,7 +106,7 @@ func TestR12_LongUploadKeepsItsChunksAndLetsCyclesRun(t *testing.T) {
 		}
 		require.EqualValues(w, 5, w.cycle())
 		u.commit(refs...)
-		w.run(cyclesToReclaim)
+		w.run(CyclesToReclaim)
 		for _, ref := range refs {
 			require.False(w, w.reclaimed(ref))
 		}
@@ -204,7 +204,7 @@ func TestR11_AnyChangeOfLeaderResumesTheCycle(t *testing.T) {
 					w.cells[east][1].elect()
 				}
 			}))
-			w.run(cyclesToReclaim)
+			w.run(CyclesToReclaim)
 			require.True(w, w.reclaimed(garbage))
 			require.False(w, w.reclaimed(kept))
 		})
@@ -242,7 +242,7 @@ func TestPromise4_CleanupRacingBackups(t *testing.T) {
 		for !over.Load() {
 			w.run(1)
 		}
-		w.run(cyclesToReclaim)
+		w.run(CyclesToReclaim)
 		var rescued, left uint64
 		for _, c := range w.cells[east] {
 			totals := packdir.Sum(c.state())

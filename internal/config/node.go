@@ -35,6 +35,8 @@ type Node struct {
 	// Map is the first map. The node keeps newer ones in DataDir.
 	Map *site.Map `json:"map"`
 
+	// ForceFromSurvivors is the operator's word for one start, and so is never in a file (R16).
+	ForceFromSurvivors bool `json:"-"`
 	// Dir is the folder that the config was loaded from, if any.
 	Dir string `json:"-"`
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -44,7 +45,9 @@ type Cluster struct {
 	Dir string
 	// Binary is the lockvault program that nodes are started from. Empty means this one.
 	Binary string
-	// Secrets makes credentials, and holds the cluster's first map.
+	// ForceFromSurvivors is passed to the nodes that are started.
+	ForceFromSurvivors bool
+	// Secrets makes credentials. Its map lists the nodes that are meant to run.
 	Secrets *config.Cluster
 }
 
@@ -83,6 +86,9 @@ func (c *Cluster) ClientConfig() string { return c.path(clientFile) }
 // NodeDir returns the folder that holds a node's config, log, profiles and data folder.
 func (c *Cluster) NodeDir(name string) string { return c.path(nodesDir, name) }
 
+// DataDir returns the folder that holds all that a node stores.
+func (c *Cluster) DataDir(name string) string { return filepath.Join(c.NodeDir(name), dataDir) }
+
 // Nodes describes the nodes of a target.
 func (c *Cluster) Nodes(target string) ([]Node, error) {
 	members, err := c.resolve(target)
@@ -100,7 +106,7 @@ func (c *Cluster) Nodes(target string) ([]Node, error) {
 		nodes[i] = Node{
 			Name: n.Name, Site: c.Secrets.Map.Sites[n.Site].Name, Cell: int(n.Cell), Address: n.Address,
 			PID: presence.PID, Up: up, Paused: up && isPaused(presence.PID),
-			DataDir: filepath.Join(dir, dataDir), Log: filepath.Join(dir, logFile),
+			DataDir: c.DataDir(n.Name), Log: filepath.Join(dir, logFile),
 		}
 	}
 	return nodes, nil
@@ -115,6 +121,9 @@ func (c *Cluster) resolve(target string) (nodes []*site.Node, err error) {
 		}
 	}
 	if nodes == nil {
+		nodes = slices.DeleteFunc(c.retired(), func(n *site.Node) bool { return n.Name != target })
+	}
+	if len(nodes) == 0 {
 		return nil, vault.Errorf(vault.Invalid, "no node or site is named %q: give east, west, %s, or a node from %s to %s",
 			target, All, m.Nodes[0].Name, m.Nodes[len(m.Nodes)-1].Name)
 	}

@@ -109,7 +109,7 @@ func (c *Cluster) create(ctx context.Context, options Options) error {
 	if err := config.WriteJSON(c.path(devnode.OrdersFile), orders); err != nil {
 		return err
 	}
-	if err := c.writeNodes(options.Capacity); err != nil {
+	if err := c.writeNodes(m.Nodes, options.Capacity); err != nil {
 		return err
 	}
 	return c.Secrets.Save(c.path(secretsFile))
@@ -128,7 +128,7 @@ func (c *Cluster) reopen(ctx context.Context, options Options) (err error) {
 		return vault.Errorf(vault.Invalid, "the cluster in %q was made with another %s: leave it out, or choose another folder", c.Dir, name)
 	}
 	if options.Capacity != 0 {
-		if err := c.writeNodes(options.Capacity); err != nil {
+		if err := c.writeNodes(m.Nodes, options.Capacity); err != nil {
 			return err
 		}
 	}
@@ -156,10 +156,10 @@ func layOut(addresses []string) *site.Map {
 	return m
 }
 
-func (c *Cluster) writeNodes(capacity uint64) error {
+func (c *Cluster) writeNodes(nodes []*site.Node, capacity uint64) error {
 	var group errgroup.Group
 	group.SetLimit(filesAtOnce)
-	for _, n := range c.Secrets.Map.Nodes {
+	for _, n := range nodes {
 		group.Go(func() error {
 			node, err := c.Secrets.Node(n.NodeID(), dataDir)
 			if err != nil {

@@ -61,7 +61,7 @@ func (c *Cluster) Profile(ctx context.Context, target string, on bool) error {
 func (c *Cluster) Orders() (*devnode.Orders, error) { return devnode.ReadOrders(c.Dir) }
 
 func (c *Cluster) orderAll(ctx context.Context, edit func(*devnode.Orders)) error {
-	return c.change(ctx, All, func(nodes []*site.Node) error { return c.order(ctx, nodes, edit) })
+	return c.change(ctx, All, func(nodes []*site.Node) error { return c.order(ctx, append(nodes, c.retired()...), edit) })
 }
 
 func (c *Cluster) orderEach(ctx context.Context, target string, edit func(*devnode.Orders, vault.NodeID)) error {

@@ -25,7 +25,7 @@ const (
 // or down. Ports belong to the machine, so the path does not follow $TMPDIR.
 func registryDir() string { return fmt.Sprint("/tmp/lockvault-ports-", os.Getuid()) }
 
-// withRegistry frees the blocks of this cluster and of removed ones, then runs do.
+// withRegistry frees the blocks of removed clusters, and of this one unless it exists, then runs do.
 func (c *Cluster) withRegistry(ctx context.Context, do func(registry string) error) error {
 	registry := registryDir()
 	if err := os.MkdirAll(registry, 0o700); err != nil {
@@ -38,7 +38,7 @@ func (c *Cluster) withRegistry(ctx context.Context, do func(registry string) err
 		}
 		for _, entry := range entries {
 			link := filepath.Join(registry, entry.Name())
-			if owner, err := os.Readlink(link); err == nil && (owner == c.Dir || missing(filepath.Join(owner, lockFile))) {
+			if owner, err := os.Readlink(link); err == nil && (owner == c.Dir && !c.exists() || missing(filepath.Join(owner, lockFile))) {
 				_ = os.Remove(link) // at worst, the block stays taken
 			}
 		}

@@ -41,7 +41,12 @@ func (c *Cluster) Start(ctx context.Context, target string) error {
 
 // Kill ends a target's nodes with SIGKILL, and returns once they are gone.
 func (c *Cluster) Kill(ctx context.Context, target string) error {
-	return c.change(ctx, target, func(nodes []*site.Node) error { return c.kill(ctx, nodes) })
+	return c.change(ctx, target, func(nodes []*site.Node) error {
+		if target == All {
+			nodes = append(nodes, c.retired()...)
+		}
+		return c.kill(ctx, nodes)
+	})
 }
 
 // Pause freezes a target's nodes. Their connections stay open.
@@ -62,6 +67,7 @@ func (c *Cluster) Resume(ctx context.Context, target string) error {
 // Down stops every node, paused ones too, and keeps the data.
 func (c *Cluster) Down(ctx context.Context) error {
 	return c.change(ctx, All, func(nodes []*site.Node) error {
+		nodes = append(nodes, c.retired()...)
 		if err := c.signal(nodes, syscall.SIGTERM, resumeSignal); err != nil {
 			return err
 		}
@@ -227,6 +233,9 @@ func (c *Cluster) spawn(nodeDir string) (command *exec.Cmd, err error) {
 	}
 	defer log.Close()
 	command = exec.CommandContext(context.Background(), binary, "node", "--config", filepath.Join(nodeDir, nodeFile))
+	if c.ForceFromSurvivors {
+		command.Args = append(command.Args, "--force-from-survivors")
+	}
 	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = nodeDir, log, log, detached()
 	// A later entry wins, so the caller's own GOMAXPROCS does.
 	threads := threadsPerNode(runtime.GOMAXPROCS(0), len(c.Secrets.Map.Nodes))

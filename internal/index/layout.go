@@ -58,12 +58,7 @@ func newLayout(m *site.Map, self *site.Node) *layout {
 			l.members[n.Site][n.Cell] = append(l.members[n.Site][n.Cell], n.NodeID())
 		}
 	}
-	var open []vault.CellID
-	for id, cell := range m.Cells {
-		if !cell.Joining {
-			open = append(open, vault.CellID(id))
-		}
-	}
+	open := m.OpenCells()
 	for p := range partition(partitions) {
 		l.cells[p] = highest(uint64(p), open)
 		if l.cells[p] == self.CellID() {

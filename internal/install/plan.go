@@ -53,12 +53,14 @@ func wrong(at *yaml.Node, format string, args ...any) error {
 }
 
 // ReadPlan reads a plan's file.
-func ReadPlan(file string) (*Plan, error) {
+func ReadPlan(file string) (*Plan, error) { return readPlan(file, parsePlan) }
+
+func readPlan(file string, parse func([]byte) (*Plan, error)) (*Plan, error) {
 	raw, err := config.ReadFile(file)
 	if err != nil {
 		return nil, vault.Errorf(vault.Invalid, "read %q: %v", file, err)
 	}
-	plan, err := parsePlan(raw)
+	plan, err := parse(raw)
 	if err != nil {
 		return nil, vault.Errorf(vault.Invalid, "%s: %s", file, strings.TrimPrefix(err.Error(), "yaml: "))
 	}
@@ -68,11 +70,14 @@ func ReadPlan(file string) (*Plan, error) {
 // parser holds what one host's entry needs to know of the rest of the file.
 type parser struct {
 	Plan
+	partial           bool // the file lists only hardware for a cluster that exists
 	port, metricsPort int
 	disksOn           map[string][]disk // by host
 }
 
-func parsePlan(raw []byte) (*Plan, error) {
+func parsePlan(raw []byte) (*Plan, error) { return new(parser).parse(raw) }
+
+func (p *parser) parse(raw []byte) (*Plan, error) {
 	var document, extra yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(raw))
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
@@ -85,7 +90,7 @@ func parsePlan(raw []byte) (*Plan, error) {
 	} else if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	p := &parser{port: defaultPort, disksOn: map[string][]disk{}}
+	p.port, p.disksOn = defaultPort, map[string][]disk{}
 	var sites *yaml.Node
 	err := readFields(document.Content[0], map[string]func(*yaml.Node) error{
 		"sites":               func(n *yaml.Node) error { sites = n; return nil },
@@ -110,7 +115,7 @@ func parsePlan(raw []byte) (*Plan, error) {
 }
 
 func (p *parser) readSites(sites *yaml.Node) error {
-	if err := eachPair(sites, p.readSite); err != nil {
+	if err := eachPair(sites, p.readSite); err != nil || p.partial {
 		return err
 	}
 	if len(p.sites) != vault.Sites {
@@ -154,7 +159,7 @@ func (p *parser) readSite(name, hosts *yaml.Node) error {
 			return wrong(host, "a site has at most %d disks", maxSiteNodes)
 		}
 	}
-	if len(s.disks) < config.MinCellNodes {
+	if len(s.disks) < config.MinCellNodes && !p.partial {
 		return wrong(name, "site %s has %d disks, and needs at least %d", s.name, len(s.disks), config.MinCellNodes)
 	}
 	p.sites = append(p.sites, s)

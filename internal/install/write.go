@@ -56,16 +56,7 @@ func (p *Plan) Write(dir string, cluster *config.Cluster, admin *config.Client) 
 	if err := sameNodes(planned, cluster.Map); err != nil {
 		return err
 	}
-	if entries, err := os.ReadDir(dir); len(entries) > 0 {
-		return vault.Errorf(vault.Invalid, "%q is not empty: choose a new folder, so that no cluster's secrets are lost", dir)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	// Of two runs at once, only one makes this folder.
-	if err := os.Mkdir(filepath.Join(dir, HostsDir), 0o700); err != nil {
+	if err := Claim(dir); err != nil {
 		return err
 	}
 	if err := cluster.Save(filepath.Join(dir, SecretsFile)); err != nil {
@@ -77,6 +68,20 @@ func (p *Plan) Write(dir string, cluster *config.Cluster, admin *config.Client) 
 		}
 	}
 	return admin.Save(filepath.Join(dir, AdminFile))
+}
+
+// Claim makes a new folder for configs.
+func Claim(dir string) error {
+	if entries, err := os.ReadDir(dir); len(entries) > 0 {
+		return vault.Errorf(vault.Invalid, "%q is not empty: choose a new folder, so that no cluster's secrets are lost", dir)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	// Of two runs at once, only one makes this folder.
+	return os.Mkdir(filepath.Join(dir, HostsDir), 0o700)
 }
 
 func writeNode(cluster *config.Cluster, n *site.Node, d disk, file string) error {

@@ -7,10 +7,18 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
+const fetchMap = "settings.fetch"
+
 // admit runs before every call.
 func (n *node) admit(from *vault.Identity, method string) error {
-	stage := n.rebuild.Stage()
+	stage, roll := n.rebuild.Stage(), n.roll.Load()
 	switch {
+	case method == fetchMap:
+		return nil // this is how the retired hear of it
+	case roll.retiresSelf:
+		return vault.Rekind(vault.Unavailable, n.errRetired())
+	case roll.retires(from) && method != rebuild.EndedMethod:
+		return vault.Errorf(vault.Unavailable, "%s has been replaced or removed", from.Name)
 	case stage >= rebuild.Stage_OPEN || n.answeredEarly(method):
 		return nil
 	case stage < rebuild.Stage_READING:
@@ -24,6 +32,5 @@ func (n *node) admit(from *vault.Identity, method string) error {
 // answeredEarly reports whether a method is safe on a node whose disk may be out of date.
 func (n *node) answeredEarly(method string) bool {
 	family, _, _ := strings.Cut(method, ".")
-	return family == "cell" || family == "peers" || family == "status" || method == "settings.fetch" ||
-		family == "rebuild" && n.rebuild.Joined()
+	return family == "cell" || family == "peers" || family == "status" || family == "rebuild" && n.rebuild.Joined()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/quota"
 	"github.com/lockvault/lockvault/internal/rebuild"
+	"github.com/lockvault/lockvault/internal/reshape"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/settings"
 	"github.com/lockvault/lockvault/internal/site"
@@ -70,6 +71,8 @@ func (n *node) start(job func(context.Context)) {
 func (n *node) openCell() (err error) {
 	n.cell, err = cell.Open(cell.Config{
 		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
+		ForceFromSurvivors: n.config.ForceFromSurvivors,
+		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply,
@@ -86,6 +89,7 @@ func (n *node) openSettings() (err error) {
 		Peers: n.peers, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
+			n.takeRoll(m)
 			if n.index != nil {
 				n.index.MapChanged()
 			}
@@ -147,6 +151,15 @@ func (n *node) openCatalog() (err error) {
 	if err != nil {
 		return err
 	}
+	// Old disks hold packs that the twin has reclaimed, and perhaps too few shards of them ever to be healthy.
+	n.rebuild.AfterCatchingUp(func(ctx context.Context) error {
+		return cleaner.Cycles(ctx, n.peers.Self().SiteID(), cleanup.CyclesToReclaim)
+	})
+	shaper := reshape.New(reshape.Config{
+		Peers: n.gated, Server: n.server, Log: n.rebuild.Settled(), Logger: n.logger,
+		Settings: n.settings, Rebuild: n.rebuild, Enlist: cleaner.Enlist, Audit: n.twin.Audit,
+	})
+	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)
 	n.reporters = append(n.reporters, n.twin.Report, cleaner.Report)
 	return nil

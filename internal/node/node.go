@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -24,6 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/rebuild"
 	"github.com/lockvault/lockvault/internal/settings"
+	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -48,6 +51,11 @@ type node struct {
 	keys   *keys.Service
 	services
 
+	identity *vault.Identity
+	roll     atomic.Pointer[roll]
+	retired  chan struct{} // closed once a map leaves this node out
+	retiring sync.Once
+
 	jobs      []func(context.Context) error // run once the node is ready
 	reporters []func(*api.NodeReport)
 	closers   []func() error // in the order opened
@@ -70,6 +78,10 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	known, err := settings.Cached(host.FS, n.dir(settingsDir), cfg.Map)
 	if err != nil {
 		return err
+	}
+	n.identity, n.retired = identity, make(chan struct{})
+	if n.takeRoll(known); n.roll.Load().retires(identity) {
+		return n.errRetired()
 	}
 	n.peers = peers.New(peers.Config{
 		Network: host.Network, Identity: identity, Map: known, Server: n.server, TLS: cfg.ClientTLS(), Identify: pki.Identify,
@@ -103,6 +115,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.server.Serve(listener) })
+	group.Go(func() error { return n.watchMap(running) })
 	ended := make(chan error, 2)
 	group.Go(func() error {
 		if err := n.cell.Run(running); err != nil {

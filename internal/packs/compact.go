@@ -97,6 +97,9 @@ func (s *Service) compactDisk(ctx context.Context, thorough bool) (scan time.Dur
 	}
 	if fence.Before > 0 {
 		if _, err = (&packdir.Command{Fence: fence}).Propose(ctx, s.config.Log); err == nil {
+			// This log has not got as far as these began, so they are from one that the cell has given up.
+			applied := s.config.Log.Applied()
+			s.store.Remove(slices.DeleteFunc(found.strays, func(h shard.Held) bool { return h.Begun <= applied }))
 			found = s.findDead(s.store.List()) // a stray may have got its place just before
 		}
 	}

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 
+	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -63,5 +64,17 @@ func (l gatedLog) Lead(job func(context.Context, uint64)) {
 		if l.service.await(ctx, func(stage Stage) bool { return stage >= l.from }) {
 			job(ctx, term)
 		}
+	})
+}
+
+// AfterCatchingUp runs job if this node, as leader, finds that its cell was behind its twin.
+func (s *Service) AfterCatchingUp(job func(context.Context) error) {
+	s.Settled().Lead(func(ctx context.Context, _ uint64) {
+		for s.wasBehind.Load() && job(ctx) != nil {
+			if !retry.Sleep(ctx, backfillPause) {
+				return
+			}
+		}
+		s.wasBehind.Store(false)
 	})
 }

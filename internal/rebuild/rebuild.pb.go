@@ -118,7 +118,9 @@ func (*Nothing) Descriptor() ([]byte, []int) {
 type StandingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the answer is held back a while if the stage is still this one.
-	Unless        *Stage `protobuf:"varint,1,opt,name=unless,proto3,enum=lockvault.rebuild.Stage,oneof" json:"unless,omitempty"`
+	Unless *Stage `protobuf:"varint,1,opt,name=unless,proto3,enum=lockvault.rebuild.Stage,oneof" json:"unless,omitempty"`
+	// Answer only with the cell's quorum.
+	Quorum        bool `protobuf:"varint,2,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,14 +162,23 @@ func (x *StandingRequest) GetUnless() Stage {
 	return Stage_CLOSED
 }
 
+func (x *StandingRequest) GetQuorum() bool {
+	if x != nil {
+		return x.Quorum
+	}
+	return false
+}
+
 // Standing is a node's account of its cell.
 type Standing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Stage   Stage                  `protobuf:"varint,1,opt,name=stage,proto3,enum=lockvault.rebuild.Stage" json:"stage,omitempty"`
 	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Applied uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	// It has every key and pack.
-	Whole         bool `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`
+	// It is known to have every key and pack.
+	Whole bool `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`
+	// It has finished any copying that it began, so its twin can be made again from it.
+	Complete      bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +237,13 @@ func (x *Standing) GetApplied() uint64 {
 func (x *Standing) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *Standing) GetComplete() bool {
+	if x != nil {
+		return x.Complete
 	}
 	return false
 }
@@ -712,15 +730,17 @@ var File_internal_rebuild_rebuild_proto protoreflect.FileDescriptor
 const file_internal_rebuild_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\x1finternal/catalog/commands.proto\"\t\n" +
-	"\aNothing\"S\n" +
+	"\aNothing\"k\n" +
 	"\x0fStandingRequest\x125\n" +
-	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01B\t\n" +
-	"\a_unless\"~\n" +
+	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
+	"\x06quorum\x18\x02 \x01(\bR\x06quorumB\t\n" +
+	"\a_unless\"\x9a\x01\n" +
 	"\bStanding\x12.\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageR\x05stage\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05whole\x18\x04 \x01(\bR\x05whole\"\xaf\x01\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"\xaf\x01\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +

@@ -3,7 +3,6 @@ package rebuild
 import (
 	"context"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/cases"
@@ -41,6 +40,7 @@ var (
 	summariesCall = wire.NewMethod[Page, Page]("rebuild.summaries", vault.RoleNode)
 	copyCall      = wire.NewMethod[CopyRequest, CopyReply]("rebuild.copy", vault.RoleNode)
 	registryCall  = wire.NewMethod[RegistryRequest, RegistryReply]("rebuild.registry", vault.RoleNode)
+	endedCall     = wire.NewMethod[Page, Page](EndedMethod, vault.RoleNode)
 	packsCall     = wire.NewMethod[Page, Page]("rebuild.packs", vault.RoleNode)
 )
 
@@ -58,6 +58,7 @@ func (s *Service) register() {
 	handle(s, summariesCall, serveSummaries)
 	handle(s, copyCall, serveCopy)
 	handle(s, registryCall, serveRegistry)
+	handle(s, endedCall, serveEnded)
 	handle(s, packsCall, servePacks)
 }
 
@@ -82,12 +83,20 @@ func (s *Service) serveStanding(ctx context.Context, _ *vault.Identity, request 
 		defer cancel()
 		s.await(ctx, func(stage Stage) bool { return stage != *request.Unless })
 	}
+	if request.Quorum {
+		if err := s.Log.Barrier(ctx); err != nil {
+			return nil, vault.Rekind(vault.Unavailable, err)
+		}
+	}
 	_, term := s.Log.Leader()
-	return &Standing{Stage: s.Stage(), Term: term, Applied: s.Log.Applied(), Whole: s.Whole()}, nil
+	return &Standing{Stage: s.Stage(), Term: term, Applied: s.Log.Applied(), Whole: s.Whole(), Complete: view(s, s.complete)}, nil
 }
 
 func (s *Service) servePull(ctx context.Context, _ *vault.Identity, request *Page) (*Nothing, error) {
 	id, err := vault.ID16[vault.PackID](request.Items)
+	if err == nil {
+		err = s.Log.Barrier(ctx) // a node of a history that the cell has given up may think that it has the pack
+	}
 	if err == nil {
 		err = s.packs.Pull(ctx, id)
 	}
@@ -128,12 +137,12 @@ func (s *Service) serveTrail(_ context.Context, state kv.Reader, request *TrailR
 }
 
 func (s *Service) serveAbandon(ctx context.Context, _ kv.Reader, request *Page) (*Nothing, error) {
+	ids, err := parseIDs(request.Items)
+	if err != nil {
+		return nil, err
+	}
 	var commands []*catalog.Command
-	for raw := range slices.Chunk(request.Items, idSize) {
-		id, err := vault.ID16[vault.BackupID](raw)
-		if err != nil {
-			return nil, err
-		}
+	for _, id := range ids {
 		commands = append(commands, catalog.ToAbandon(id))
 	}
 	return &Nothing{}, s.adopt(ctx, commands)
@@ -145,11 +154,11 @@ func serveSummaries(_ context.Context, state kv.Reader, after *Page) (*Page, err
 
 func serveCopy(_ context.Context, state kv.Reader, request *CopyRequest) (*CopyReply, error) {
 	reply, size := &CopyReply{Skip: request.Skip}, 0
-	for raw := range slices.Chunk(request.Ids, idSize) {
-		id, err := vault.ID16[vault.BackupID](raw)
-		if err != nil {
-			return nil, err
-		}
+	ids, err := parseIDs(request.Ids)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
 		commands := catalog.ToAdopt(state, id)
 		// A backup that was removed since the last reply has only its tombstone's command.
 		for _, command := range commands[min(int(reply.Skip), max(len(commands)-1, 0)):] {

@@ -45,6 +45,8 @@ type Config struct {
 type Keys interface {
 	Reconcile(ctx context.Context) error
 	Rewrite(ctx context.Context, b *catalog.Backup) error
+	Held() []vault.BackupID
+	Drop(ids []vault.BackupID) error
 }
 
 // Packs is this node's part in storing packs.
@@ -58,11 +60,12 @@ type Service struct {
 	keys  Keys
 	packs Packs
 
-	stage    atomic.Int32
-	joined   atomic.Bool            // the node has caught up with its own cell
-	progress atomic.Pointer[string] // what the leader is doing or waiting for
-	twinCame chan struct{}          // the twin has called
-	lacks    chan struct{}          // there may be keys or packs to fetch
+	stage     atomic.Int32
+	joined    atomic.Bool            // the node has caught up with its own cell
+	wasBehind atomic.Bool            // as leader, it found the twin ahead
+	progress  atomic.Pointer[string] // what the leader is doing or waiting for
+	twinCame  chan struct{}          // the twin has called
+	lacks     chan struct{}          // there may be keys or packs to fetch
 
 	mu      sync.Mutex
 	changed chan struct{} // closed when the stage does
@@ -115,7 +118,11 @@ func (s *Service) await(ctx context.Context, wanted func(Stage) bool) bool {
 
 // Whole reports whether this cell is known to have every pack that its twin has.
 func (s *Service) Whole() bool {
-	return s.Stage() >= Stage_OPEN && !slices.Contains(view(s, packdir.Lacking), s.Peers.Self().CellID())
+	return s.Stage() >= Stage_OPEN && view(s, s.complete)
+}
+
+func (s *Service) complete(r kv.Reader) bool {
+	return established(r) && !slices.Contains(packdir.Lacking(r), s.Peers.Self().CellID())
 }
 
 // Report follows the cell's own, and takes back what that cannot know.

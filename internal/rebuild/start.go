@@ -112,6 +112,7 @@ func (st *starter) lead(ctx context.Context) error {
 		return st.readMeanwhile(ctx, "Its cell is waiting for the site's cleanup cycle", err)
 	}
 	st.progress.Store(nil)
+	st.wasBehind.Store(st.behind)
 	return st.enter(ctx, Stage_SETTLED)
 }
 

@@ -54,6 +54,10 @@ func (c *Cluster) sample() (nodes []*site.Node) {
 			nodes = append(nodes, members[:min(len(members), maxAskedAround/cells)]...)
 		}
 	}
+	if len(c.sites) == 1 { // if its one site has been replaced, only the other can say where it is now
+		members := c.lineUp(c.Map(), c.sites[0].Other(), 0, 0)
+		nodes = append(nodes, members[:min(len(members), maxAskedAround/4)]...)
+	}
 	return nodes
 }
 
@@ -62,13 +66,18 @@ func (c *Cluster) getMap(ctx context.Context, from wire.Caller) error {
 	if err != nil {
 		return err
 	}
+	c.Learn(reply.Map)
+	return nil
+}
+
+// Learn takes up a map that a node has sent, if it is newer.
+func (c *Cluster) Learn(m *site.Map) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if supersedes(reply.Map, c.Map()) {
-		c.current.Store(reply.Map)
-		saveMap(c.cache, reply.Map)
+	if supersedes(m, c.Map()) {
+		c.current.Store(m)
+		saveMap(c.cache, m)
 	}
-	return nil
 }
 
 // supersedes reports whether m is a later map of the same cluster. No version

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -134,7 +135,11 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 func (s *Service) poll(ctx context.Context) error {
 	self := s.config.Peers.Self()
 	if self.Cell != 0 {
-		return s.fetch(ctx, s.config.Peers.Cell(self.SiteID(), 0))
+		err := s.fetch(ctx, s.config.Peers.Cell(self.SiteID(), 0))
+		if err != nil { // cell 0 may have been replaced, by a map that only the other site has
+			return errors.Join(err, s.fetch(ctx, site.Twin(s.config.Peers)))
+		}
+		return nil
 	}
 	reply, err := fetchMethod.Call(ctx, site.Twin(s.config.Peers), &FetchRequest{Have: s.Map().Version})
 	if err == nil && reply.Map != nil {

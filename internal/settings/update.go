@@ -38,12 +38,17 @@ func (s *Service) Update(ctx context.Context, change func(*site.Map) error) (*si
 // Supersede changes the map at this site alone, and raises the incarnation of the
 // other, which is lost (R8). change sees the raised incarnation.
 func (s *Service) Supersede(ctx context.Context, change func(*site.Map) error) (*site.Map, error) {
-	here := s.config.Peers.Self().SiteID()
-	// The lost site may have logged one version that never arrived, so that number is skipped.
-	return s.swap(ctx, here, []vault.Site{here}, 2, func(m *site.Map) error {
-		m.Sites[here.Other()].Incarnation++
+	return s.UpdateAlone(ctx, func(m *site.Map) error {
+		m.Sites[s.config.Peers.Self().SiteID().Other()].Incarnation++
 		return change(m)
 	})
+}
+
+// UpdateAlone changes the map at this site alone. The change must retire the other site's cell 0.
+func (s *Service) UpdateAlone(ctx context.Context, change func(*site.Map) error) (*site.Map, error) {
+	here := s.config.Peers.Self().SiteID()
+	// The lost cell may have logged one version that never arrived, so that number is skipped.
+	return s.swap(ctx, here, []vault.Site{here}, 2, change)
 }
 
 // swap brings the sites level, and then logs a change at one of them by compare-and-swap.

@@ -89,3 +89,32 @@ func mix(x uint64) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
+
+// NextNode returns the lowest ID that no node has ever had.
+func (m *Map) NextNode() vault.NodeID {
+	last := m.LastNode
+	for _, n := range m.Nodes {
+		last = max(last, n.Id)
+	}
+	return vault.NodeID(last + 1)
+}
+
+// NodeNamed finds a node by its name.
+func (m *Map) NodeNamed(name string) (*Node, error) {
+	for _, n := range m.Nodes {
+		if n.Name == name {
+			return n, nil
+		}
+	}
+	return nil, vault.Errorf(vault.Invalid, "the cluster has no node named %q", name)
+}
+
+// OpenCells returns the cells that may hold backups.
+func (m *Map) OpenCells() (open []vault.CellID) {
+	for id, cell := range m.Cells {
+		if !cell.Joining {
+			open = append(open, vault.CellID(id))
+		}
+	}
+	return open
+}

@@ -33,12 +33,14 @@ type Map struct {
 	// Exactly two, indexed by vault.Site.
 	Sites []*SiteInfo `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	// Indexed by vault.CellID. Each stands for a cell and its twin.
-	Cells         []*Cell      `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
-	Nodes         []*Node      `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Settings      *Settings    `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
-	Policies      *policy.Set  `protobuf:"bytes,13,opt,name=policies,proto3" json:"policies,omitempty"`
-	Quotas        []*Quota     `protobuf:"bytes,12,rep,name=quotas,proto3" json:"quotas,omitempty"`
-	Credentials   *Credentials `protobuf:"bytes,14,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Cells       []*Cell      `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	Nodes       []*Node      `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Settings    *Settings    `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Policies    *policy.Set  `protobuf:"bytes,13,opt,name=policies,proto3" json:"policies,omitempty"`
+	Quotas      []*Quota     `protobuf:"bytes,12,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Credentials *Credentials `protobuf:"bytes,14,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// The highest node ID ever given out, if that is no longer listed. An ID is never used twice.
+	LastNode      uint32 `protobuf:"varint,20,opt,name=last_node,json=lastNode,proto3" json:"last_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *Map) GetCredentials() *Credentials {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *Map) GetLastNode() uint32 {
+	if x != nil {
+		return x.LastNode
+	}
+	return 0
 }
 
 type SiteInfo struct {
@@ -603,7 +612,7 @@ var File_internal_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_site_map_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/site/map.proto\x12\x0elockvault.site\x1a\x1cinternal/policy/policy.proto\"\x9d\x03\n" +
+	"\x17internal/site/map.proto\x12\x0elockvault.site\x1a\x1cinternal/policy/policy.proto\"\xba\x03\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -614,7 +623,8 @@ const file_internal_site_map_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x18.lockvault.site.SettingsR\bsettings\x121\n" +
 	"\bpolicies\x18\r \x01(\v2\x15.lockvault.policy.SetR\bpolicies\x12-\n" +
 	"\x06quotas\x18\f \x03(\v2\x15.lockvault.site.QuotaR\x06quotas\x12=\n" +
-	"\vcredentials\x18\x0e \x01(\v2\x1b.lockvault.site.CredentialsR\vcredentials\"@\n" +
+	"\vcredentials\x18\x0e \x01(\v2\x1b.lockvault.site.CredentialsR\vcredentials\x12\x1b\n" +
+	"\tlast_node\x18\x14 \x01(\rR\blastNode\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\" \n" +

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+type (
+	// Shape is the cluster's sites, cells and nodes.
+	Shape = site.Map
+	// Reshaping is a change of which nodes the cluster has.
+	Reshaping = api.ReshapeRequest
+)
+
+// Shape returns the cluster's present shape.
+func (c *Client) Shape(ctx context.Context) (*Shape, error) { return c.cluster.Refresh(ctx) }
+
+// Reshape adds, drains or replaces nodes, and returns the new shape. The cluster finishes
+// the change by itself once the new nodes run, and is not healthy until then.
+func (c *Client) Reshape(ctx context.Context, change *Reshaping) (*Shape, error) {
+	route := c.cluster.Anywhere(0)
+	if change.Lost && len(change.Add) > 0 {
+		route = route.At(change.Add[0].SiteID().Other() % vault.Sites)
+	}
+	reply, err := api.Reshape.Call(ctx, route, change)
+	if err == nil {
+		err = reply.Map.Check()
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.cluster.Learn(reply.Map)
+	return reply.Map, nil
+}

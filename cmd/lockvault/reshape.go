@@ -1,0 +1,244 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/dev"
+	"github.com/lockvault/lockvault/internal/install"
+	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const progressEvery = time.Second
+
+const hardwareHelp = `
+
+--hardware is a YAML file like the plan of "lockvault init", with only the new hosts and disks.
+The new nodes' configs go to --out, and the cluster's new shape is noted in the --secrets file.
+On a development cluster, give only --dir: the new nodes are made and started.`
+
+// intention is what a command wants, once it has seen the cluster's shape.
+type intention struct {
+	change *client.Reshaping
+	// cells lists, for each site, the cells over which its new nodes are dealt.
+	cells [vault.Sites][]vault.CellID
+	// perCell is how many nodes a development cluster makes for each of them.
+	perCell int
+	// question is asked first, if set.
+	question string
+}
+
+// reshaper runs one command that changes the cluster's shape.
+type reshaper struct {
+	*app
+	dir, hardwarePath, secretsPath, out string
+	wait                                bool
+	yes                                 *bool
+
+	dev      *dev.Cluster
+	hardware *install.Hardware
+	secrets  *config.Cluster
+}
+
+// reshaping completes a command. adds says whether it brings new nodes.
+func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.Map, args []string) (*intention, error)) *cobra.Command {
+	r, flags := &reshaper{app: a}, command.Flags()
+	flags.StringVar(&r.dir, "dir", "", "act on the development cluster in this `FOLDER`")
+	flags.BoolVar(&r.wait, "wait", false, "show progress, and return only when the cluster is healthy")
+	if adds {
+		command.Long += hardwareHelp
+		flags.StringVar(&r.hardwarePath, "hardware", "", "the `FILE` that lists the new hosts and disks")
+		flags.StringVar(&r.secretsPath, "secrets", "", "the cluster's secrets `FILE`")
+		flags.StringVar(&r.out, "out", "", "the new `FOLDER` for the new nodes' configs")
+	}
+	r.yes = yesFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		ctx := command.Context()
+		if err := r.prepare(adds); err != nil {
+			return err
+		}
+		c, err := a.connect()
+		if err != nil {
+			return err
+		}
+		m, err := c.Shape(ctx)
+		if err == nil {
+			err = checkSecrets(r.secrets, m)
+		}
+		if err != nil {
+			return err
+		}
+		want, err := intend(m, args)
+		if err == nil && adds {
+			err = r.addNodes(ctx, m, want)
+		}
+		if err == nil && want.question != "" && !*r.yes {
+			err = a.confirm(ctx, want.question)
+		}
+		if err != nil {
+			return err
+		}
+		return r.carryOut(ctx, c, want.change)
+	}
+	return command
+}
+
+// prepare reads every file that the command needs, before anything changes.
+func (r *reshaper) prepare(adds bool) (err error) {
+	given := []string{r.hardwarePath, r.secretsPath, r.out}
+	switch {
+	case r.dir != "" && cmp.Or(given...) != "":
+		return vault.Errorf(vault.Invalid, "--dir goes without --hardware, --secrets and --out")
+	case r.dir != "":
+		if r.dev, err = dev.Open(r.dir); err == nil {
+			r.configPath, r.secrets = cmp.Or(r.configPath, r.dev.ClientConfig()), r.dev.Secrets
+		}
+	case adds && slices.Contains(given, ""):
+		return vault.Errorf(vault.Invalid, "give --hardware, --secrets and --out, or --dir for a development cluster")
+	case adds:
+		if r.hardware, err = install.ReadHardware(r.hardwarePath); err == nil {
+			r.secrets, err = config.LoadCluster(r.secretsPath)
+		}
+	}
+	return err
+}
+
+func checkSecrets(secrets *config.Cluster, m *site.Map) error {
+	if secrets != nil && !bytes.Equal(secrets.Map.ClusterId, m.ClusterId) {
+		return vault.Errorf(vault.Invalid, "the secrets and the config are of different clusters")
+	}
+	return nil
+}
+
+// addNodes puts the new nodes into the change.
+func (r *reshaper) addNodes(ctx context.Context, m *site.Map, want *intention) (err error) {
+	var nodes []*site.Node
+	if r.dev != nil {
+		nodes, err = r.dev.NewNodes(ctx, [...]int{want.perCell * len(want.cells[0]), want.perCell * len(want.cells[1])})
+	} else {
+		nodes, err = r.hardware.Nodes(m, slices.DeleteFunc(slices.Clone(m.Nodes), func(n *site.Node) bool {
+			return want.change.Lost && slices.Contains(want.cells[n.Site], n.CellID())
+		}))
+	}
+	if err == nil && len(nodes) == 0 {
+		err = vault.Errorf(vault.Invalid, "%s lists no disks", r.hardwarePath)
+	}
+	if err != nil {
+		return err
+	}
+	var dealt [vault.Sites]int
+	for i, n := range nodes {
+		cells, name := want.cells[n.Site], m.Sites[n.Site].Name
+		if len(cells) == 0 {
+			return vault.Errorf(vault.Invalid, "%s lists disks at %s, where this change adds none", r.hardwarePath, name)
+		}
+		n.Id, n.Cell = uint32(m.NextNode())+uint32(i), uint32(cells[dealt[n.Site]%len(cells)])
+		n.Name = fmt.Sprintf("%s-%d", name, n.Id-1) // like its ID, a name is never used twice
+		dealt[n.Site]++
+	}
+	want.change.Add = nodes
+	return nil
+}
+
+func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *client.Reshaping) error {
+	if r.hardware != nil {
+		if err := install.Claim(r.out); err != nil {
+			return err
+		}
+	}
+	m, err := c.Reshape(ctx, change)
+	if err != nil {
+		if r.hardware != nil {
+			_ = os.Remove(filepath.Join(r.out, install.HostsDir)) // so that the command can be run again
+		}
+		return err
+	}
+	nodes, err := r.configure(ctx, m, change.Add)
+	if err != nil {
+		return fmt.Errorf("the cluster has taken the change, but (see lockvault node config): %w", err)
+	}
+	if r.hardware != nil {
+		r.note("move the files in %s to /etc/lockvault/nodes/ on their hosts, and start the new nodes", show.Line(filepath.Join(r.out, install.HostsDir)))
+	}
+	if r.wait {
+		if err := r.showProgress(ctx, c); err != nil {
+			return err
+		}
+	}
+	return r.print(map[string]any{"finished": r.wait, "added": nodes}, func(w io.Writer) {
+		printNodes(w, nodes)
+		if r.wait {
+			show.Printf(w, "Done: the cluster is healthy.\n")
+		} else {
+			show.Printf(w, "The change has begun. lockvault status shows its progress, and is healthy once it is done.\n")
+		}
+	})
+}
+
+func printNodes(w io.Writer, nodes []install.Node) {
+	rows := make([][]string, len(nodes))
+	for i, n := range nodes {
+		rows[i] = []string{n.Name, strconv.Itoa(n.Cell), n.Rack, n.Address, n.DataDir}
+	}
+	if len(rows) > 0 {
+		show.Table(w, []string{"NODE", "CELL", "RACK", "ADDRESS", "DISK"}, rows)
+	}
+}
+
+// configure writes the new nodes' configs, and on a development cluster starts them.
+func (r *reshaper) configure(ctx context.Context, m *site.Map, added []*site.Node) ([]install.Node, error) {
+	nodes := []install.Node{}
+	switch {
+	case r.dev != nil:
+		for _, n := range added {
+			nodes = append(nodes, install.Node{Name: n.Name, Address: n.Address, Cell: int(n.Cell), DataDir: r.dev.DataDir(n.Name)})
+		}
+		return nodes, r.dev.Follow(ctx, m)
+	case r.hardware != nil:
+		r.secrets.Map = m
+		written, err := r.hardware.Write(r.out, r.secrets, added)
+		if err == nil {
+			err = r.secrets.Save(r.secretsPath)
+		}
+		return written, err
+	}
+	return nodes, nil
+}
+
+// showProgress returns once the cluster is healthy in its new shape.
+func (r *reshaper) showProgress(ctx context.Context, c *client.Client) error {
+	for shown := ""; retry.Sleep(ctx, progressEvery); {
+		status, err := c.Status(ctx)
+		if err != nil && !vault.Transient(err) {
+			return err
+		}
+		if err != nil {
+			continue
+		}
+		if status.Healthy {
+			return nil
+		}
+		const mostShown = 3
+		if now := strings.Join(status.Problems[:min(len(status.Problems), mostShown)], "; "); now != shown {
+			shown = now
+			r.note("%s", show.Line(now))
+		}
+	}
+	return context.Cause(ctx)
+}

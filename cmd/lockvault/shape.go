@@ -1,0 +1,166 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/install"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const hardwareExample = " --hardware new.yaml --secrets secrets.json --out new"
+
+func (a *app) siteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "site", Short: "Replace a site that is lost"}
+	command.AddCommand(a.reshaping(&cobra.Command{
+		Use: "replace SITE", Short: "Shut a lost site out for good, and build a new one from the other", Args: cobra.ExactArgs(1),
+		Long: `Shuts a lost site out for good, and builds a new one from the other. Backups can commit
+again once the new site has copied the catalog; keys and packs follow, locked backups first.
+It is refused while the site works, or while the other is an unfinished copy.`,
+		Example: "  lockvault site replace east" + hardwareExample + "\n  lockvault site replace east --dir /tmp/vault --yes --wait",
+	}, true, func(m *site.Map, args []string) (*intention, error) {
+		at, err := m.SiteNamed(args[0])
+		want := &intention{
+			change: &client.Reshaping{Lost: true, WholeSite: true}, perCell: config.MinCellNodes,
+			question: fmt.Sprintf("Shut every node of %s out for good?", show.Name(args[0])),
+		}
+		for cell := range vault.CellID(len(m.Cells)) {
+			want.cells[at] = append(want.cells[at], cell)
+		}
+		return want, err
+	}))
+	return command
+}
+
+func (a *app) cellCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cell", Short: "Add a cell, or replace one that is lost"}
+	command.AddCommand(a.reshaping(&cobra.Command{
+		Use: "add", Short: "Add a cell and its twin", Args: cobra.NoArgs,
+		Long: `Adds a cell at each site, of 8 to 16 nodes. It takes its share of sources, new packs and
+the index once both halves run. Nothing that is stored moves.`,
+		Example: "  lockvault cell add" + hardwareExample + "\n  lockvault cell add --dir /tmp/vault --wait",
+	}, true, func(m *site.Map, _ []string) (*intention, error) {
+		next := []vault.CellID{vault.CellID(len(m.Cells))}
+		return &intention{change: new(client.Reshaping), cells: [...][]vault.CellID{next, next}, perCell: config.MinCellNodes}, nil
+	}), a.reshaping(&cobra.Command{
+		Use: "replace SITE CELL", Short: "Shut a lost cell out for good, and build a new one from its twin", Args: cobra.ExactArgs(2),
+		Long: `Shuts out every node of a cell that has lost its quorum, and builds a new cell from its twin.
+A cell that has lost only disks needs no command: start its nodes again.
+It is refused while the cell works, or while its twin is an unfinished copy.`,
+		Example: "  lockvault cell replace east 3" + hardwareExample,
+	}, true, func(m *site.Map, args []string) (*intention, error) {
+		want, err := inCell(m, args, config.MinCellNodes)
+		want.change.Lost = true
+		want.question = fmt.Sprintf("Shut every node of cell %s at %s out for good?", show.Name(args[1]), show.Name(args[0]))
+		return want, err
+	}))
+	return command
+}
+
+// inCell intends new nodes for the cell that a site's name and a number stand for.
+func inCell(m *site.Map, args []string, nodes int) (*intention, error) {
+	want := &intention{change: new(client.Reshaping), perCell: nodes}
+	at, err := m.SiteNamed(args[0])
+	if err != nil {
+		return want, err
+	}
+	cell, err := strconv.Atoi(args[1])
+	if err != nil || cell < 0 || cell >= len(m.Cells) {
+		return want, vault.Errorf(vault.Invalid, "there is no cell %q: the cells are 0 to %d", args[1], len(m.Cells)-1)
+	}
+	want.cells[at] = []vault.CellID{vault.CellID(cell)}
+	return want, nil
+}
+
+func (a *app) nodeAddCommand() *cobra.Command {
+	return a.reshaping(&cobra.Command{
+		Use: "add SITE CELL", Short: "Add nodes to a cell", Args: cobra.ExactArgs(2),
+		Long:    "Adds nodes to a cell, which has 16 at most. They take their share of new shards and of the index.",
+		Example: "  lockvault node add east 0" + hardwareExample + "\n  lockvault node add east 0 --dir /tmp/vault",
+	}, true, func(m *site.Map, args []string) (*intention, error) { return inCell(m, args, 1) })
+}
+
+func (a *app) nodeReplaceCommand() *cobra.Command {
+	return a.reshaping(&cobra.Command{
+		Use: "replace NODE", Short: "Add a node in another's place, and remove that one", Args: cobra.ExactArgs(1),
+		Long: `Adds a node to another's cell, and removes that one, dead or alive, once its shards have moved.
+A new disk in the same host needs no command: start the node with an empty folder.`,
+		Example: "  lockvault node replace east-3" + hardwareExample + "\n  lockvault node replace east-3 --dir /tmp/vault",
+	}, true, func(m *site.Map, args []string) (*intention, error) {
+		old, err := m.NodeNamed(args[0])
+		if err != nil {
+			return nil, err
+		}
+		want := &intention{change: &client.Reshaping{Drain: []uint32{old.Id}}, perCell: 1}
+		want.cells[old.Site] = []vault.CellID{old.CellID()}
+		return want, nil
+	})
+}
+
+func (a *app) nodeRemoveCommand() *cobra.Command {
+	return a.reshaping(&cobra.Command{
+		Use: "remove NODE...", Short: "Move nodes' shards elsewhere, and then remove them", Args: cobra.MinimumNArgs(1),
+		Long: `Moves the nodes' shards to the rest of their cells, and only then removes them. A removed
+node stops, and never serves again. It is refused if a cell would have fewer than 8 nodes.`,
+		Example: "  lockvault node remove east-3 --wait",
+	}, false, func(m *site.Map, args []string) (*intention, error) {
+		want := &intention{change: new(client.Reshaping)}
+		for _, name := range args {
+			old, err := m.NodeNamed(name)
+			if err != nil {
+				return nil, err
+			}
+			want.change.Drain = append(want.change.Drain, old.Id)
+		}
+		return want, nil
+	})
+}
+
+func (a *app) nodeConfigCommand() *cobra.Command {
+	var disk, secretsPath, out string
+	command := &cobra.Command{
+		Use: "config NODE --disk PATH --secrets FILE --out FOLDER", Short: "Make a node's config again", Args: cobra.ExactArgs(1),
+		Example: "  lockvault node config east-17 --disk /srv/lockvault/0 --secrets secrets.json --out new",
+	}
+	command.Flags().StringVar(&disk, "disk", "", "the absolute `PATH` of the node's folder on its host")
+	command.Flags().StringVar(&secretsPath, "secrets", "", "the cluster's secrets `FILE`")
+	command.Flags().StringVar(&out, "out", "", "the new `FOLDER` to write")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if !filepath.IsAbs(disk) || secretsPath == "" || out == "" {
+			return vault.Errorf(vault.Invalid, "give --secrets, --out, and an absolute path as --disk")
+		}
+		secrets, err := config.LoadCluster(secretsPath)
+		if err != nil {
+			return err
+		}
+		c, err := a.connect()
+		if err != nil {
+			return err
+		}
+		m, err := c.Shape(command.Context())
+		if err == nil {
+			err = checkSecrets(secrets, m)
+		} else if vault.Transient(err) {
+			a.note("the cluster does not answer, so its shape is taken from the secrets")
+			m, err = secrets.Map, nil
+		}
+		if err != nil {
+			return err
+		}
+		secrets.Map = m
+		nodes, err := install.Rewrite(out, secrets, args[0], disk)
+		if err != nil {
+			return err
+		}
+		return a.print(nodes, func(w io.Writer) { show.Printf(w, "Wrote %s.\n", show.Line(filepath.Join(out, nodes[0].Config))) })
+	}
+	return command
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/rebuild"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const (
+	// mapCheck is how often a node that is out of touch asks whether the cluster has changed shape.
+	mapCheck   = 2 * time.Second
+	mapTimeout = 5 * time.Second
+	// lastErasures is how long a retired node may take over the erasures that it missed.
+	lastErasures = 30 * time.Second
+)
+
+// roll says which nodes a map has shut out for good (R8).
+type roll struct {
+	siteMap     *site.Map
+	listed      map[vault.NodeID]bool
+	next        vault.NodeID // this ID and later ones are from newer maps
+	retiresSelf bool
+}
+
+func (r *roll) retires(id *vault.Identity) bool {
+	return id.Has(vault.RoleNode) && (id.Incarnation < r.siteMap.Sites[id.Site].Incarnation || id.Node < r.next && !r.listed[id.Node])
+}
+
+func (n *node) takeRoll(m *site.Map) {
+	r := &roll{siteMap: m, listed: make(map[vault.NodeID]bool, len(m.Nodes)), next: m.NextNode()}
+	for _, listed := range m.Nodes {
+		r.listed[listed.NodeID()] = true
+	}
+	r.retiresSelf = r.retires(n.identity)
+	if n.roll.Store(r); r.retiresSelf {
+		n.retiring.Do(func() { close(n.retired) })
+	}
+}
+
+func (n *node) errRetired() error {
+	return vault.Errorf(vault.Failed, "%s has been replaced or removed, and will never serve again: wipe its disk", n.config.Self().Name)
+}
+
+// watchMap ends the node once it is retired. A node in a working cell is told of
+// new maps; any other may be left over from an old one, and must ask.
+func (n *node) watchMap(ctx context.Context) error {
+	ticker := time.NewTicker(mapCheck)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.retired:
+			ctx, cancel := context.WithTimeout(ctx, lastErasures)
+			defer cancel()
+			if err := n.rebuild.CatchUpOnErasures(ctx); err != nil {
+				n.logger.Warn("this node may keep key shards of erased backups", "error", err)
+			}
+			return n.errRetired()
+		case <-ticker.C:
+		}
+		if leader, _ := n.cell.Leader(); leader == 0 || n.rebuild.Stage() < rebuild.Stage_SETTLED {
+			n.askForMap(ctx)
+		}
+	}
+}
+
+// askForMap is repeated if it fails, as it does whenever the others are down.
+func (n *node) askForMap(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
+	defer cancel()
+	if n.settings.Refresh(ctx, site.Twin(n.peers)) != nil {
+		members := n.peers.Members()
+		if len(members) > 0 {
+			_ = n.settings.Refresh(ctx, n.peers.Node(members[rand.N(len(members))].NodeID()))
+		}
+	}
+}
