@@ -133,19 +133,34 @@ func (r *Reader) read(ctx context.Context, route remote.Route, into *Batch) erro
 }
 
 func (r *Reader) call(ctx context.Context, route remote.Route, refs []vault.Ref) (reply *api.ReadReply, from vault.Site, err error) {
-	request := &api.ReadRequest{Backup: r.ID[:], Refs: vault.AppendRefs(nil, refs), Critical: r.Critical}
 	err = route.Harmless().Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
 		if from = s; r.Enter != nil {
 			if err := r.Enter(ctx, s, node); err != nil {
 				return err
 			}
 		}
+		request := &api.ReadRequest{Backup: r.ID[:], Refs: vault.AppendRefs(nil, refs), Critical: r.Critical}
 		if reply, err = api.Read.Call(ctx, node, request); err != nil {
+			if vault.KindOf(err) == vault.Unavailable {
+				refs = fewerPacks(refs)
+			}
 			return err
 		}
 		return checkReply(reply, len(refs))
 	})
 	return reply, from, err
+}
+
+// fewerPacks keeps the first quarter of the packs of sorted refs. One pack that is out of a
+// site's reach fails a whole read there, and the other site may have the same trouble with another.
+func fewerPacks(refs []vault.Ref) []vault.Ref {
+	var ends []int
+	for i := range refs {
+		if i+1 == len(refs) || refs[i+1].Pack != refs[i].Pack {
+			ends = append(ends, i+1)
+		}
+	}
+	return refs[:ends[(len(ends)-1)/4]]
 }
 
 func checkReply(reply *api.ReadReply, asked int) error {

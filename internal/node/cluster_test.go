@@ -36,6 +36,7 @@ type cluster struct {
 	t        *testing.T
 	secrets  *config.Cluster
 	network  wire.Memory
+	mount    func(vfs.FS) vfs.FS
 	machines []*machine
 	clients  []*client.Client
 }
@@ -55,6 +56,10 @@ type process struct {
 }
 
 func newCluster(t *testing.T) *cluster {
+	return newClusterOn(t, func(disk vfs.FS) vfs.FS { return disk })
+}
+
+func newClusterOn(t *testing.T, mount func(vfs.FS) vfs.FS) *cluster {
 	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: 10 * time.Second}
 	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
 	for s, name := range siteNames {
@@ -66,7 +71,7 @@ func newCluster(t *testing.T) *cluster {
 	}
 	secrets, err := config.NewCluster(m)
 	require.NoError(t, err)
-	c := &cluster{t: t, secrets: secrets}
+	c := &cluster{t: t, secrets: secrets, mount: mount}
 	for _, n := range m.Nodes {
 		cfg, err := secrets.Node(n.NodeID(), "/data")
 		require.NoError(t, err)
@@ -97,7 +102,7 @@ func (c *cluster) start(machines []*machine) {
 	for _, m := range machines {
 		ctx, stop := context.WithCancel(context.Background())
 		p := &process{Network: &c.network, stop: stop, ended: make(chan error, 1)}
-		host := node.Host{FS: m.disk, Network: p, Logger: logger}
+		host := node.Host{FS: c.mount(m.disk), Network: p, Logger: logger}
 		m.process = p
 		go func() { p.ended <- node.RunOn(ctx, m.config, host) }()
 	}

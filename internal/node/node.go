@@ -63,15 +63,20 @@ type node struct {
 
 // Run runs a node until ctx ends or the node can no longer work.
 func Run(ctx context.Context, cfg *config.Node) error {
+	paceCollector()
 	return RunOn(ctx, cfg, Host{FS: vfs.Default, Network: wire.TCP{}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
 }
 
 // RunOn is Run on a host that may be simulated.
 func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
-	paceCollector()
 	identity, err := cfg.Identity()
 	if err != nil {
 		return err
+	}
+	var reserve *ballast
+	if !cfg.Dev { // a thousand of those share one disk
+		reserve = &ballast{fs: host.FS, dir: cfg.DataDir, logger: host.Logger}
+		host.FS = vfs.OnDiskFull(host.FS, reserve.release)
 	}
 	n := &node{host: host, config: cfg, logger: host.Logger.With("node", cfg.Self().Name)}
 	n.server = wire.NewServer(wire.ServerConfig{TLS: cfg.ServerTLS(), Identify: pki.Identify, Admit: n.admit, Logger: n.logger})
@@ -104,6 +109,9 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	}()
 	if err := n.assemble(); err != nil {
 		return fmt.Errorf("start %s: %w", cfg.Self().Name, err)
+	}
+	if reserve != nil {
+		n.start(reserve.keep)
 	}
 	return n.serve(ctx)
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// Patience outlasts an election, yet tells a person soon that the cluster is down.
 	Patience = 4 * time.Second
+	// grace applies once a node has been reached. On a loaded cell an election can outlast Patience.
+	grace = 10 * time.Second
 	// busyPatience applies while the nodes answer that they are only busy.
 	busyPatience = time.Minute
 	// hedgeAfter is how long a silent node is waited for before others are dialled too.
@@ -34,6 +36,7 @@ type Route struct {
 	patience time.Duration
 	grace    time.Duration // replaces a shorter patience once a node has been reached
 	harmless bool
+	ranked   bool // sites is in the order to try, whatever other calls have found
 }
 
 // At returns a route to one site only.
@@ -66,7 +69,7 @@ func (r Route) Patient(d time.Duration) Route {
 }
 
 // Graceful returns a route that keeps trying for d if nodes can be reached, although
-// they cannot serve yet. On a loaded cell an election can outlast Patience.
+// they cannot serve yet.
 func (r Route) Graceful(d time.Duration) Route {
 	r.grace = d
 	return r
@@ -130,7 +133,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 }
 
 // recover makes the next try differ from the one that failed at node, or at connecting if node is nil.
-func (r Route) recover(ctx context.Context, node *site.Node, failures int) {
+func (r *Route) recover(ctx context.Context, node *site.Node, failures int) {
 	if node == nil {
 		if failures == 1 {
 			_ = r.cluster.askAround(ctx, r.candidates(r.cluster.Map())) // the next try reports what is wrong
@@ -140,12 +143,18 @@ func (r Route) recover(ctx context.Context, node *site.Node, failures int) {
 	r.cluster.shunNode(node)
 	if failures%triesPerSite == 0 {
 		r.cluster.shunSite(node.SiteID())
+		// Other calls may be shunning the other site, which lacks what they need.
+		*r = r.Prefer(node.SiteID().Other())
+		r.ranked = true
 	}
 }
 
 // candidates lists the nodes in the order to try them: two of the better site, then both sites by turns.
 func (r Route) candidates(m *site.Map) []*site.Node {
-	sites := r.cluster.rank(r.sites)
+	sites := r.sites
+	if !r.ranked {
+		sites = r.cluster.rank(sites)
+	}
 	nodes := r.cluster.lineUp(m, sites[0], r.cell, r.lane)
 	if len(sites) == vault.Sites {
 		for i, other := range r.cluster.lineUp(m, sites[1], r.cell, r.lane) {

@@ -42,6 +42,7 @@ type gateways struct {
 	backups sync.Map // of vault.BackupID to its root
 	lost    [vault.Sites]sync.Map
 	spoiled [vault.Sites]sync.Map
+	away    [vault.Sites]sync.Map // of vault.PackID: too few of its nodes answer
 	reads   [vault.Sites]atomic.Int64
 	calls   atomic.Int64
 	served  atomic.Int64 // bytes
@@ -104,6 +105,12 @@ func (g *gateways) serve(server *wire.Server, s vault.Site) {
 		}
 		g.reads[s].Add(1)
 		refs, err := vault.ParseRefs(r.Refs)
+		for _, ref := range refs {
+			if _, away := g.away[s].Load(ref.Pack); away {
+				time.Sleep(time.Second)
+				return nil, vault.Errorf(vault.Unavailable, "too few of its nodes answer")
+			}
+		}
 		reply := new(api.ReadReply)
 		// Replies stop early, as a real gateway's may.
 		for _, ref := range refs[:min(len(refs), 300)] {

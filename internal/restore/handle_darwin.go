@@ -33,3 +33,5 @@ func (h handle) pathTo(name string) string {
 
 // syncAll makes all that is on the handle's file system durable.
 func (h handle) syncAll() error { return unix.Sync() }
+
+func (handle) writeBack(_, _ int64) {}

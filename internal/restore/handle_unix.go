@@ -19,7 +19,7 @@ const (
 	folderFlags = unix.O_RDONLY | unix.O_DIRECTORY
 	ownerWrites = 0o600
 	direntBytes = 8 << 10
-	fewFiles    = 64 // see syncFile
+	fewFiles    = 64 // see sync.go
 	// maxXattrListBytes is Linux's limit.
 	maxXattrListBytes = 64 << 10
 )
@@ -141,7 +141,15 @@ func (h handle) unlink(name string) error { return unix.Unlinkat(h.fd, name, 0) 
 func (h handle) truncate(size int64) error {
 	return uninterrupted(func() error { return unix.Ftruncate(h.fd, size) })
 }
-func (h handle) sync() error  { return uninterrupted(func() error { return unix.Fsync(h.fd) }) }
+
+// sync passes over what the file system cannot sync, as some do with folders.
+func (h handle) sync() error {
+	if err := uninterrupted(func() error { return unix.Fsync(h.fd) }); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOTSUP) {
+		return err
+	}
+	return nil
+}
+
 func (h handle) close() error { return unix.Close(h.fd) }
 
 func (h handle) rename(name string, to handle) error { return unix.Renameat(h.fd, name, to.fd, name) }

@@ -101,7 +101,15 @@ func (h handle) rmdir(name string) error   { return os.Remove(h.pathTo(name)) }
 func (h handle) unlink(name string) error  { return os.Remove(h.pathTo(name)) }
 func (h handle) truncate(size int64) error { return h.file.Truncate(size) }
 
-func (h handle) sync() error { return h.file.Sync() }
+// sync passes over folders, which Windows cannot sync.
+func (h handle) sync() error {
+	if h.file == nil {
+		return nil
+	}
+	return h.file.Sync()
+}
+
+func (handle) writeBack(_, _ int64) {}
 
 func (h handle) close() error {
 	if h.file == nil {

@@ -11,39 +11,25 @@ import (
 
 // place moves the staged entries into the destination, each under a running lease.
 func (j *job) place() error {
+	if j.created {
+		if err := j.syncParent(); err != nil {
+			return err
+		}
+	}
 	if !j.merging {
 		if err := j.fill(); err != nil {
 			return err
 		}
-	} else {
-		if err := j.syncRest(j.staging); err != nil {
-			return err
-		}
-		if err := j.merge(j.staging, j.root, ""); err != nil {
-			return fmt.Errorf("%w; part of the backup may be in place", err)
-		}
+	} else if err := j.merge(j.staging, j.root, ""); err != nil {
+		return fmt.Errorf("%w; part of the backup may be in place", err)
 	}
 	if err := removeAll(j.root, j.name); err != nil {
 		return fmt.Errorf("remove the staging folder: %w", err)
 	}
-	return j.settle(target{in: j.root, name: ".", self: j.root}, "", j.before, !j.merging)
-}
-
-// Files that are on disk must not give way to ones that a power cut would lose. A few are
-// synced one by one; many, with their whole file system, which waits for others' writes too.
-
-func (j *job) syncFile(file handle) error {
-	if j.merging && j.written.Add(1) <= fewFiles {
-		return file.sync()
+	if err := j.settle(target{in: j.root, name: ".", self: j.root}, "", j.before, !j.merging); err != nil {
+		return err
 	}
-	return nil
-}
-
-func (j *job) syncRest(staging handle) error {
-	if j.written.Load() > fewFiles {
-		return staging.syncAll()
-	}
-	return nil
+	return j.syncPlaced()
 }
 
 // fill moves everything into an empty destination, or nothing.
@@ -124,14 +110,17 @@ func (j *job) mergeFolders(from, to handle, name, path string, staged, present s
 	defer func() { _ = folder.close() }()
 	if v := j.volumes[path]; v == nil {
 		err = j.merge(source, folder, path)
-	} else if err = j.syncRest(v.staging); err == nil {
+	} else {
 		err = cmp.Or(j.merge(v.staging, folder, path), removeAll(folder, j.name))
 	}
 	if err != nil {
 		folder.relock(present)
 		return err
 	}
-	return j.settle(target{in: to, name: name, self: folder}, path, present, false)
+	if err := j.settle(target{in: to, name: name, self: folder}, path, present, false); err != nil || !j.singly() {
+		return err
+	}
+	return folder.sync()
 }
 
 // settle gives its metadata to a folder that was there before the staging. One that

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -55,7 +57,8 @@ type job struct {
 	// folders holds the entries of those that may have to be merged with the destination's.
 	folders map[string]*tree.Entry
 	volumes map[string]*volume // below the top, by path
-	written atomic.Int64       // files, while merging
+	changed atomic.Int64       // entries that need a sync
+	syncs   errgroup.Group
 
 	mu           sync.Mutex // guards the rest, and the functions of Options
 	result       Result
@@ -80,6 +83,7 @@ func Run(s *snapshot.Snapshot, path string, options Options) (Result, error) {
 	if j.destination, err = prepare(path, s.ID(), selection, options.Overwrite); err != nil {
 		return Result{}, describe(path, err)
 	}
+	j.syncs.SetLimit(maxSyncs)
 	if err = s.Finish(j.stage()); err == nil {
 		err = j.place()
 	}

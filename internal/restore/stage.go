@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,7 @@ func (j *job) stage() error {
 	})
 	batcher.Singly = j.resuming
 	workers.Go(func() error { return s.walk(root, batcher) })
-	err := workers.Wait()
+	err := cmp.Or(workers.Wait(), j.syncs.Wait())
 	for n := range s.open.Range {
 		_ = n.(*node).handle.close()
 	}
@@ -124,10 +125,13 @@ func (j *job) stage() error {
 			err = removeAll(v.staging, j.prefix)
 		}
 	}
+	if err == nil {
+		err = removeAll(j.staging, j.prefix)
+	}
 	if err != nil {
 		return err
 	}
-	return removeAll(j.staging, j.prefix)
+	return j.syncRest()
 }
 
 func (s *stager) walk(root *node, batcher *snapshot.Batcher[*node]) error {
@@ -327,11 +331,13 @@ func (s *stager) finish(n *node) error {
 	if s.make(n) == nil && !n.later && !n.entry.Implied && n.volume == n.parent.volume {
 		n.fail(s.setMetadata(target{in: n.parent.handle, name: n.name, self: n.handle}, n.entry, !s.resuming && n.volume.staging == s.staging))
 	}
-	if n.entry.Kind == tree.File && !n.later && n.failed() == nil {
-		n.fail(s.syncFile(n.handle))
-	}
 	if _, isOpen := s.open.LoadAndDelete(n); isOpen {
-		if n.fail(n.handle.close()); n.failed() != nil && n.entry.Kind == tree.File {
+		if n.failed() == nil {
+			n.fail(s.finishWith(n.handle))
+		} else {
+			_ = n.handle.close()
+		}
+		if n.failed() != nil && n.entry.Kind == tree.File {
 			if err := n.parent.handle.unlink(n.name); err != nil {
 				return fmt.Errorf("remove the incomplete %q: %w", n.entry.Path, err)
 			}

@@ -76,6 +76,9 @@ func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err er
 			pending = pending[:0]
 		}
 	}
+	if offset-p.Offset >= writeBackBytes {
+		file.writeBack(p.Offset, offset-p.Offset)
+	}
 	if p.Last && p.Extents[len(p.Extents)-1].IsHole() {
 		return file.truncate(offset)
 	}

@@ -1,0 +1,77 @@
+package node_test
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+)
+
+// sharedDisk is one that another program can fill. It then has only the room of a removed ballast.
+type sharedDisk struct {
+	vfs.FS
+	filled *atomic.Bool
+}
+
+const diskBytes = 100 << 20
+
+func (d sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.filled.Load() {
+		return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes / 100}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
+}
+
+func TestDisksFilledByAnotherProgramStopOnlyNewBackups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var filled atomic.Bool
+		c := newClusterOn(t, func(disk vfs.FS) vfs.FS {
+			var reserved atomic.Bool
+			return sharedDisk{errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				_, err := disk.Stat("/data/ballast")
+				if err == nil {
+					reserved.Store(true)
+				}
+				grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+				if grows && filled.Load() && (err == nil || !reserved.Load()) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})), &filled}
+		})
+		defer c.close()
+		admin := c.client("")
+		require.NoError(t, admin.WaitHealthy(t.Context(), patience))
+		save := func(content string) (*client.BackupResult, error) {
+			return admin.Backup(t.Context(), client.Stream("data", strings.NewReader(content)), client.BackupOptions{Source: "s"})
+		}
+		saved, err := save("kept")
+		require.NoError(t, err)
+
+		filled.Store(true)
+		time.Sleep(time.Second)
+		_, err = save("refused")
+		require.ErrorIs(t, err, client.Full)
+		_, err = admin.Describe(t.Context(), saved.ID)
+		require.NoError(t, err)
+		var got bytes.Buffer
+		require.NoError(t, admin.WriteFile(t.Context(), &got, saved.ID, "data", client.ReadOptions{}))
+		require.Equal(t, "kept", got.String())
+		_, err = admin.Erase(t.Context(), saved.ID)
+		require.NoError(t, err)
+		_, err = admin.GC(t.Context())
+		require.NoError(t, err)
+		for _, m := range c.machines {
+			require.Empty(t, m.process.ended, m.config.Self().Name)
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package restore
+
+import "fmt"
+
+// Contents are durable before they get their names, and names before the restore
+// succeeds: whoever hears of that may erase the backup. A few entries are synced one by
+// one; many, with their whole file system, which waits for others' writes too.
+
+const (
+	// maxSyncs run at once, so that they share the file system's journal writes.
+	maxSyncs = 16
+	// The disk starts on a stretch of this size at once, which leaves little for the last sync.
+	writeBackBytes = 1 << 20
+)
+
+// singly counts a changed entry, and reports whether it is one of the few.
+func (j *job) singly() bool { return j.changed.Add(1) <= fewFiles }
+
+// finishWith takes over the handle of an entry that is whole.
+func (j *job) finishWith(h handle) error {
+	if !j.singly() {
+		return h.close()
+	}
+	j.syncs.Go(func() error {
+		if err := h.sync(); err != nil {
+			_ = h.close()
+			return fmt.Errorf("write to the disk: %w", err)
+		}
+		return h.close()
+	})
+	return nil
+}
+
+// syncRest covers the entries that were not synced singly.
+func (j *job) syncRest() error {
+	if j.changed.Load() <= fewFiles {
+		return nil
+	}
+	err := j.staging.syncAll()
+	for _, v := range j.volumes {
+		if err == nil {
+			err = v.staging.syncAll()
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("write to the disk: %w", err)
+	}
+	return nil
+}
+
+// syncParent keeps the name of a destination that the restore made.
+func (j *job) syncParent() error {
+	parent, err := j.root.openFolder("..")
+	if err != nil {
+		return j.root.syncAll() // a folder may take new entries, and yet refuse to be read
+	}
+	defer func() { _ = parent.close() }()
+	return parent.sync()
+}
+
+// syncPlaced keeps the renames. Unless folders were merged, they changed only the top one.
+func (j *job) syncPlaced() error {
+	if err := j.root.sync(); err != nil || !j.merging {
+		return err
+	}
+	return j.syncRest()
+}
