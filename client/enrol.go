@@ -36,11 +36,17 @@ func Enrol(ctx context.Context, token, configPath string, options Options) (*Con
 	if err != nil {
 		return nil, err
 	}
-	enrolled, err := c.certify(ctx, api.Enrol, key, configPath)
+	enrolled, err := c.certify(ctx, api.Enrol, key)
+	if err == nil {
+		err = enrolled.Save(configPath)
+	}
 	if err == nil || errors.Is(err, Denied) {
 		_ = os.Remove(keyPath) // a leftover is only a second copy of the config's key
 	}
-	return enrolled, err
+	if err != nil {
+		return nil, err
+	}
+	return enrolled, nil
 }
 
 // pendingKey keeps the key on disk before the token is spent on it, so a lost reply loses nothing.
@@ -62,7 +68,7 @@ func pendingKey(path string) (ed25519.PrivateKey, error) {
 
 // RenewIfDue replaces the config at a path, which must be this client's, by one with a
 // new key and certificate once a third of the certificate's life has passed. Until
-// then it makes no call. The command line does this after each command that succeeds.
+// then it makes no call. The command line does this after each command that does its work.
 func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed bool, err error) {
 	id, err := c.config.Identity()
 	if err != nil || !pki.RenewalDue(id, c.cluster.Map().GetCredentials().GetDate()) {
@@ -71,12 +77,15 @@ func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed boo
 	if configPath, err = filepath.EvalSymlinks(configPath); err != nil {
 		return false, err
 	}
-	_, err = c.certify(ctx, api.RenewCredential, pki.NewKey(), configPath)
+	certified, err := c.certify(ctx, api.RenewCredential, pki.NewKey())
+	if err == nil {
+		err = certified.Renew(configPath)
+	}
 	return err == nil, err
 }
 
 func (c *Client) certify(
-	ctx context.Context, method wire.Method[api.CertifyRequest, api.CertifyReply], key ed25519.PrivateKey, path string,
+	ctx context.Context, method wire.Method[api.CertifyRequest, api.CertifyReply], key ed25519.PrivateKey,
 ) (*Config, error) {
 	reply, err := method.Call(ctx, c.cluster.Anywhere(0).Harmless(), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
 	if err != nil {
@@ -85,12 +94,8 @@ func (c *Client) certify(
 	if len(reply.DedupSecret) != len(config.Secret{}) {
 		return nil, vault.Errorf(Failed, "the cluster sent a malformed secret")
 	}
-	certified := &Config{
+	return &Config{
 		Trust: c.config.Trust, Credential: &pki.Credential{Certificate: reply.Certificate, Key: key},
 		DedupSecret: config.Secret(reply.DedupSecret), Map: reply.Map,
-	}
-	if err := certified.Save(path); err != nil {
-		return nil, err
-	}
-	return certified, nil
+	}, nil
 }

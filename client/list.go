@@ -160,20 +160,21 @@ func (c *Client) Resolve(ctx context.Context, name, source string) (BackupID, er
 		return id, notWhole
 	}
 	// An erased backup resolves too: only its home can say that its erasure is complete (R15).
+	// It counts against a live one, or the prefix that named it would come to name another.
+	found := false
 	for _, erased := range []bool{false, true} {
-		found := false
 		for listing, err := range c.list(ctx, &api.ListRequest{Source: source, IdPrefix: prefix, Erased: erased, Limit: 2}) {
 			if err != nil {
 				return BackupID{}, err
 			}
-			if found {
+			if found && listing.ID != id {
 				return BackupID{}, vault.Errorf(Invalid, "several backups start with %s: give more of the ID", prefix)
 			}
 			id, found = listing.ID, true
 		}
-		if found {
-			return id, nil
-		}
+	}
+	if found {
+		return id, nil
 	}
 	return BackupID{}, vault.Errorf(NotFound, "no such backup: no ID starts with %s", prefix)
 }

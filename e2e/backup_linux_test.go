@@ -2,14 +2,19 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/vault"
 )
 
 func TestR17_ABadBackupIsNeverCalledGood(t *testing.T) {
@@ -78,6 +83,20 @@ func backUpUnreadableFiles(t *testing.T, c *cluster) {
 	var result saved
 	require.NoError(t, json.Unmarshal(stdout, &result))
 	require.Equal(t, "open", c.ok("cat", result.ID, "open"))
+
+	// A machine whose every backup is incomplete still renews its credential.
+	aging, err := c.handle().Secrets.Client(vault.Identity{
+		Name: "guarded", Roles: vault.RoleSource, Source: "guarded", Expires: time.Now().AddDate(0, 0, 9).Unix(),
+	})
+	require.NoError(t, err)
+	require.NoError(t, aging.Save(home+"/client.json"))
+	if os.Geteuid() == 0 {
+		require.NoError(t, errors.Join(os.Chown(home, nobody, nobody), os.Chown(home+"/client.json", nobody, nobody)))
+	}
+	backUp(7)
+	renewed, err := client.LoadConfig(home + "/client.json")
+	require.NoError(t, err)
+	require.NotEqual(t, aging.Credential.Certificate, renewed.Credential.Certificate)
 }
 
 func interruptABackup(t *testing.T, c *cluster) {

@@ -156,24 +156,28 @@ func checkRenewal(t *testing.T, secretsPath string) {
 	require.NoError(t, err)
 	aging := vault.Identity{Name: "aging", Serial: "aging", Roles: vault.RoleAuditor, Expires: time.Now().Add(24 * time.Hour).Unix()}
 	u := newUser(t, filepath.Join(t.TempDir(), "aging.json"))
-	use := func(code int) *vault.Identity {
+	use := func(code int, args ...string) *vault.Identity {
 		made, err := secrets.Client(aging)
 		require.NoError(t, err)
 		require.NoError(t, made.Save(u.config))
-		require.Equal(t, code, u.run("list").code)
+		require.NoError(t, os.Chmod(u.config, 0o640))
+		require.Equal(t, code, u.run(args...).code)
+		info, err := os.Stat(u.config)
+		require.NoError(t, err)
+		require.EqualValues(t, 0o640, info.Mode(), "its group must still be able to use it")
 		made, err = config.LoadClient(u.config)
 		require.NoError(t, err)
 		id, err := made.Identity()
 		require.NoError(t, err)
 		return id
 	}
-	renewed := use(0)
+	renewed := use(0, "list")
 	require.Greater(t, renewed.Expires, time.Now().AddDate(1, 0, 0).Unix())
 	require.Equal(t, []any{aging.Serial, aging.Roles}, []any{renewed.Serial, renewed.Roles})
 	u.ok("list")
 
 	aging.Expires = time.Now().Add(-24 * time.Hour).Unix()
-	require.Equal(t, aging, *use(8))
+	require.Equal(t, aging, *use(8, "list"))
 }
 
 func TestDebianPackage(t *testing.T) {

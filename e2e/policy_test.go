@@ -33,7 +33,7 @@ func policiesLockAndExpire(c *cluster, folder string) {
 		require.Equal(c.t, [2]bool{i == 0, i > 0}, [2]bool{effect.Lock != nil, effect.Expire != nil})
 	}
 	c.as(vault.Identity{Name: "admin", Roles: vault.RoleAdmin}).fails(8, append([]string{"policy", "set"}, rules...)...)
-	c.fails(2, "policy", "set", "wards", "--sources", "ward-*", "--zone", "Mars/Olympus")
+	c.fails(2, "policy", "set", "wards", "--sources", "ward-*", "--daily", "1", "--zone", "Mars/Olympus")
 	c.fails(4, "policy", "undo", "wards")
 
 	c.ok(append([]string{"policy", "set"}, rules...)...)

@@ -29,7 +29,8 @@ func (a *app) run(ctx context.Context, args []string) int {
 	root.SetArgs(args)
 	command, err := root.ExecuteContextC(ctx)
 	if a.client != nil {
-		if err == nil {
+		// Some machines have a file that no backup can read.
+		if err == nil || vault.KindOf(err) == vault.Incomplete {
 			a.renewIfDue(ctx)
 		}
 		a.client.Close()

@@ -100,6 +100,8 @@ newest backup and its newest complete one are always kept.`,
 	}
 	rules := ruleFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("sources"))
+	// A policy that only locks, or says nothing, would expire all else after two days.
+	command.MarkFlagsOneRequired(append([]string{"keep-all"}, policy.TierNames[:]...)...)
 	command.RunE = a.withPolicies(func(command *cobra.Command, args []string, c *client.Client, set *client.Policies) error {
 		return a.changePolicy(command.Context(), c, set, args[0], rules())
 	})

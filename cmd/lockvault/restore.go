@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,9 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
   lockvault restore 3fa9 /var/lib/records --site west --critical
   lockvault restore 3fa9 --tar | ssh spare tar -xpf - --acls --xattrs -C /srv`,
 		Args: func(command *cobra.Command, args []string) error {
+			if slices.Contains(options.Paths, "") { // an unset variable, most likely
+				return errors.New(`--path is empty: leave it out to restore everything`)
+			}
 			if !asTar {
 				return cobra.ExactArgs(2)(command, args)
 			}

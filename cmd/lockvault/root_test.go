@@ -36,6 +36,17 @@ func TestBadInputGivesOneLineAndItsExitCode(t *testing.T) {
 	}
 }
 
+func TestALeftOutValueNeverMeansEverything(t *testing.T) {
+	for want, args := range map[string][]string{
+		"--path is empty": {"restore", "3fa9", "/srv", "--overwrite", "--path", ""},
+		"keep-all":        {"policy", "set", "records", "--sources", "*", "--lock-monthly", "7y"},
+	} {
+		code, _, stderr := runLine(t, args...)
+		assert.Equal(t, 2, code)
+		assert.Contains(t, stderr, want)
+	}
+}
+
 func TestExitCodes(t *testing.T) {
 	for kind, want := range map[vault.Kind]int{
 		vault.Failed: 1, vault.Invalid: 2, vault.Locked: 3, vault.NotFound: 4, vault.Unavailable: 5, vault.Unknown: 6,

@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/site"
@@ -31,14 +33,26 @@ func LoadClient(path string) (*Client, error) {
 }
 
 // Save writes the config. It never replaces a file by one that LoadClient would refuse.
-func (c *Client) Save(path string) error {
+func (c *Client) Save(path string) error { return c.save(path, nil) }
+
+// Renew is Save over an existing config, whose owner and mode it keeps: a command
+// that root runs must not take the config away from those who use it.
+func (c *Client) Renew(path string) error {
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return c.save(path, old)
+}
+
+func (c *Client) save(path string, like fs.FileInfo) error {
 	if err := c.check(); err != nil {
 		return fmt.Errorf("write client config %q: %w", path, err)
 	}
-	return WriteJSON(path, struct {
+	return writeJSON(path, struct {
 		header
 		*Client
-	}{header{clientKind, formatVersion}, c})
+	}{header{clientKind, formatVersion}, c}, like)
 }
 
 // ClientTLS returns the settings for dialling nodes.

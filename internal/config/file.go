@@ -1,6 +1,6 @@
 // Package config reads and writes the files that give a node or a client its
 // place in a cluster. What Load returns is whole and consistent; what Save leaves
-// on disk is the old file or the new one, readable by its owner alone.
+// on disk is the old file or the new one, and a new one is readable by its owner alone.
 package config
 
 import (
@@ -80,10 +80,13 @@ func ReadFile(path string) (raw []byte, err error) {
 }
 
 // WriteJSON replaces a file, atomically and durably, by one that only its owner can read.
-func WriteJSON(path string, value any) error {
+func WriteJSON(path string, value any) error { return writeJSON(path, value, nil) }
+
+// writeJSON gives the file the owner and mode of like, if that is not nil.
+func writeJSON(path string, value any, like fs.FileInfo) error {
 	raw, err := json.MarshalIndent(value, "", " ")
 	if err == nil {
-		err = replace(path, append(raw, '\n'))
+		err = replace(path, append(raw, '\n'), like)
 	}
 	if err != nil {
 		return fmt.Errorf("write %q: %w", path, err)
@@ -91,13 +94,15 @@ func WriteJSON(path string, value any) error {
 	return nil
 }
 
-func replace(path string, content []byte) error {
+func replace(path string, content []byte, like fs.FileInfo) error {
 	dir := filepath.Dir(path)
 	file, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	if _, err = file.Write(content); err == nil && like != nil {
+		err = ownLike(file, like)
+	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -28,6 +29,8 @@ const (
 const (
 	cacheBytes      = 32 << 20 // taken only as blocks are read
 	bloomBitsPerKey = 10
+	// compactionPause follows a failure, which Pebble would repeat at once for as long as the disk is full.
+	compactionPause = time.Second
 )
 
 var errNewerFormat = vault.Errorf(vault.Invalid, "the index was written by a newer release")
@@ -51,7 +54,15 @@ func openDisk(fs vfs.FS, dir string, logger *slog.Logger, corrupt func(error)) (
 		FS: fs, DisableWAL: true, CacheSize: cacheBytes, MemTableSize: 64 << 10,
 		FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{logger},
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { corrupt(info.Details) }},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { corrupt(info.Details) },
+			BackgroundError: func(err error) {
+				logger.Warn("cannot compact the index", "error", err)
+				if !pebble.IsCorruptionError(err) { // that has the store wiped
+					time.Sleep(compactionPause)
+				}
+			},
+		},
 	}
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)

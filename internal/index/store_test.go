@@ -4,11 +4,16 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -119,4 +124,26 @@ func BenchmarkNewChunksInPlainPebble(b *testing.B) {
 		}
 		require.NoError(b, changes.Commit(pebble.NoSync))
 	}, db.Flush)
+}
+
+func TestAFailingCompactionDoesNotSpin(t *testing.T) {
+	var failures atomic.Int64
+	full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpCreate || !strings.HasSuffix(op.Path, ".sst") {
+			return nil
+		}
+		failures.Add(1)
+		return syscall.ENOSPC
+	}))
+	began := time.Now()
+	d, _, err := openDisk(full, "entries", quiet, func(error) {})
+	require.NoError(t, err)
+	changes := newBuffer()
+	changes.set(&vault.ChunkID{1}, entry{}, entry{winner: vault.Ref{Slot: 1}})
+	for failures.Load() == 0 {
+		require.NoError(t, d.ingest(changes, summary{}))
+	}
+	time.Sleep(compactionPause / 4)
+	require.LessOrEqual(t, failures.Load(), 2+int64(time.Since(began)/compactionPause))
+	require.NoError(t, d.db.Close())
 }

@@ -144,8 +144,12 @@ func TestRemovedPackStaysGoneAndLeavesNothing(t *testing.T) {
 	f.cycle()
 	require.Len(t, slices.Collect(Dead(&f.store)), 1)
 	f.do(trimAll(1, 2))
-	_, err := f.try(register(1, 2, 0))
-	require.ErrorIs(t, err, vault.Busy)
+	for range 5 {
+		_, err := f.try(register(1, 2, 0))
+		require.ErrorIs(t, err, vault.Busy)
+		require.Nil(t, Get(&f.store, slot(1, 0).Pack))
+		f.cycle()
+	}
 	for k := range f.store.Scan(nil, nil) {
 		require.Contains(t, []byte{cycleTable, totalsTable, fenceTable}, k[1])
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -86,4 +88,34 @@ func TestAnyCallOutlastsASlowElection(t *testing.T) {
 			require.NoError(t, err)
 		}
 	})
+}
+
+func TestARefusedACLOpensAFileToNobody(t *testing.T) {
+	g := newGateways(t)
+	file := g.file("payroll", []byte("secret"))
+	file.Mode, file.Xattrs = 0o664, []tree.Xattr{{Name: snapshot.AccessACL, Value: "no file system takes this"}}
+	dest, err := restoreTo(t, g.client(""), g.save(file), client.RestoreOptions{})
+	require.NoError(t, err)
+	info, err := os.Stat(dest + "/payroll")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+}
+
+func TestThePrefixOfAnErasedBackupNeverNamesAnother(t *testing.T) {
+	g := newGateways(t)
+	live, erased := vault.NewBackupID(0, east, 1, 0x1a93f), vault.NewBackupID(0, east, 1, 0x2a93f)
+	for _, server := range g.servers[east] {
+		api.List.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.ListRequest) (*api.ListReply, error) {
+			id := map[bool]vault.BackupID{false: live, true: erased}[r.Erased]
+			if !strings.HasPrefix(id.String(), r.IdPrefix) {
+				return new(api.ListReply), nil
+			}
+			return &api.ListReply{Backups: []*api.Backup{{Id: id[:]}}, Positions: [][]byte{id[:]}}, nil
+		})
+	}
+	_, err := g.client("east").Resolve(t.Context(), "3fa9", "")
+	require.ErrorIs(t, err, vault.Invalid)
+	id, err := g.client("east").Resolve(t.Context(), "3fa901", "")
+	require.NoError(t, err)
+	require.Equal(t, live, id)
 }

@@ -7,7 +7,10 @@ import (
 	"github.com/lockvault/lockvault/internal/tree"
 )
 
-const setIDBits = 0o6000
+const (
+	setIDBits = 0o6000
+	othersAll = 0o077
+)
 
 // target is an entry on disk. Files and folders are open as self.
 type target struct {
@@ -48,7 +51,10 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 		}
 	}
 	if at := xattrIndex(e, snapshot.AccessACL); at >= 0 {
-		keep(t.setXattr(e.Xattrs[at]))
+		if err := t.setXattr(e.Xattrs[at]); err != nil {
+			keep(err)
+			mode &^= othersAll // the group's bits were the ACL's mask, and it may have kept some others out
+		}
 	}
 	if e.Kind != tree.Symlink {
 		keep(t.chmod(mode))

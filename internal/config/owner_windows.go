@@ -1,0 +1,9 @@
+package config
+
+import (
+	"io/fs"
+	"os"
+)
+
+// ownLike leaves the file the access that it inherits from its folder.
+func ownLike(*os.File, fs.FileInfo) error { return nil }
