@@ -108,6 +108,7 @@ func (s *Service) serveDestroy(_ context.Context, _ *vault.Identity, request *Bl
 
 func (s *Service) serveWrap(ctx context.Context, _ *vault.Identity, request *Blob) (*WrapReply, error) {
 	keys, err := parseItems(request, namedKeySize, func(raw []byte) (namedKey, error) {
+		s.clients.Served()
 		return namedKey{id: vault.BackupID(raw), key: vault.BackupKey(raw[idSize:])}, nil
 	})
 	if err != nil {

@@ -21,7 +21,9 @@ import (
 const (
 	// repairsAtOnce paces repair, and lets it share batches.
 	repairsAtOnce = 256
-	repairPause   = time.Second
+	// repairStep is how many are begun between rests, on a node that is busy with backups.
+	repairStep  = 2 * repairsAtOnce
+	repairPause = time.Second
 	// memberCheck is how often a leader looks for dead and leaving nodes.
 	memberCheck = 2 * time.Second
 	// deadGrace spares a node that is only restarting the rewrite of all its keys.
@@ -127,7 +129,13 @@ func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed fu
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(repairsAtOnce)
-	for _, id := range ids {
+	began := time.Now()
+	for i, id := range ids {
+		// A rewrite costs about as much as a small backup, and a node holds shards of most keys.
+		if i > 0 && i%repairStep == 0 && !s.urgent() {
+			s.clients.Rest(ctx, time.Since(began))
+			began = time.Now()
+		}
 		group.Go(func() (err error) {
 			if b := s.backup(id); b != nil && needed(b) {
 				err = s.Rewrite(ctx, b)
@@ -144,6 +152,12 @@ func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed fu
 		s.Logger.Warn("some keys could not be repaired yet", "keys", len(failed), "error", err)
 	}
 	return failed
+}
+
+// urgent reports whether some keys may have no shard to spare at this site.
+func (s *Service) urgent() bool {
+	_, anyDead := s.usableNodes()
+	return anyDead && s.ownRepairs.Load() > 0 || s.strandedKeys.Load() > 0 && s.worstMissing.Load() >= vault.ParityShards
 }
 
 // Rewrite wraps a backup's key under a fresh secret at this site, and closes the

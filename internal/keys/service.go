@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/yield"
 )
 
 // callTimeout bounds one batch, however its peers behave.
@@ -48,7 +49,8 @@ type Config struct {
 // Service is one node's part in keeping its cell's keys.
 type Service struct {
 	Config
-	slots *slotFile
+	slots   *slotFile
+	clients *yield.Meter
 
 	diskWrites *batch.Batcher[[]Slot, struct{}]
 	writes     *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
@@ -80,7 +82,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{Config: config, slots: slots, noticed: newIDSet(), lacking: newIDSet(), examineAll: make(chan struct{}, 1)}
+	s := &Service{Config: config, slots: slots, clients: yield.NewMeter(), noticed: newIDSet(), lacking: newIDSet(), examineAll: make(chan struct{}, 1)}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
 	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))
 	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))
@@ -101,7 +103,7 @@ func bounded[In, Out any](run func(context.Context, []In) ([]Out, error)) func([
 }
 
 // Close releases the slot file.
-func (s *Service) Close() error { return s.slots.file.Close() }
+func (s *Service) Close() error { return s.slots.close() }
 
 // Writing is a key on its way to both sites.
 type Writing = batch.Ticket[namedKey, [vault.Sites]*catalog.Wrap]
@@ -109,6 +111,7 @@ type Writing = batch.Ticket[namedKey, [vault.Sites]*catalog.Wrap]
 // Write starts to wrap the key under a fresh secret at each site. The upload must
 // be open at both.
 func (s *Service) Write(id vault.BackupID, key *vault.BackupKey) Writing {
+	s.clients.Served()
 	return s.writes.Add(namedKey{id: id, key: *key}, 1)
 }
 

@@ -29,6 +29,7 @@ var freeSlot [SlotSize]byte
 type slotFile struct {
 	file    vfs.File
 	writing sync.Mutex // held from choosing slots until they are synced
+	closed  bool       // guarded by writing
 
 	mu    sync.RWMutex
 	first map[vault.BackupID]uint32 // heads a list of the backup's slots
@@ -146,7 +147,18 @@ func (f *slotFile) unlink(name secretName) {
 	}
 }
 
+// close waits for the write under way. A batch may outlive its callers, and is then refused.
+func (f *slotFile) close() error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.closed = true
+	return f.file.Close()
+}
+
 func (f *slotFile) writeAt(raw []byte, at uint32) error {
+	if f.closed {
+		return vault.Errorf(vault.Unavailable, "the key slots are closed")
+	}
 	_, err := f.file.WriteAt(raw, int64(at)*SlotSize)
 	return err
 }

@@ -51,20 +51,25 @@ type machine struct {
 type process struct {
 	wire.Network
 	dead  atomic.Bool
+	muted atomic.Pointer[chan struct{}] // closed when it may speak and hear again
 	stop  context.CancelFunc
 	ended chan error
 }
 
-func newCluster(t *testing.T) *cluster {
-	return newClusterOn(t, func(disk vfs.FS) vfs.FS { return disk })
-}
+func newCluster(t *testing.T) *cluster { return newClusterOn(t, asItIs) }
+
+func asItIs(disk vfs.FS) vfs.FS { return disk }
 
 func newClusterOn(t *testing.T, mount func(vfs.FS) vfs.FS) *cluster {
+	return newClusterOf(t, config.MinCellNodes, mount)
+}
+
+func newClusterOf(t *testing.T, siteNodes int, mount func(vfs.FS) vfs.FS) *cluster {
 	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: 10 * time.Second}
 	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
 	for s, name := range siteNames {
 		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})
-		for i := range config.MinCellNodes {
+		for i := range siteNodes {
 			host := fmt.Sprintf("%s-%d", name, i)
 			m.Nodes = append(m.Nodes, &site.Node{Id: uint32(len(m.Nodes) + 1), Name: host, Site: uint32(s), Address: host + ":1"})
 		}
@@ -82,13 +87,16 @@ func newClusterOn(t *testing.T, mount func(vfs.FS) vfs.FS) *cluster {
 }
 
 func (c *cluster) site(s int) []*machine {
-	return c.machines[s*config.MinCellNodes:][:config.MinCellNodes]
+	count := len(c.machines) / vault.Sites
+	return c.machines[s*count:][:count]
 }
 
-func (c *cluster) client(siteName string) *client.Client {
+func (c *cluster) client(siteName string) *client.Client { return c.clientOn(siteName, &c.network) }
+
+func (c *cluster) clientOn(siteName string, network wire.Network) *client.Client {
 	cfg, err := c.secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
 	require.NoError(c.t, err)
-	made, err := client.New(cfg, client.Options{Site: siteName, Cache: client.NoCache{}, Network: &c.network})
+	made, err := client.New(cfg, client.Options{Site: siteName, Cache: client.NoCache{}, Network: network})
 	require.NoError(c.t, err)
 	c.clients = append(c.clients, made)
 	return made
@@ -163,7 +171,27 @@ type conn struct {
 	of *process
 }
 
+// mute holds all of the process's traffic, as a pause does, until resume is called.
+func (p *process) mute() (resume func()) {
+	over := make(chan struct{})
+	p.muted.Store(&over)
+	return func() { close(over) }
+}
+
+func (p *process) waitWhileMuted() {
+	if over := p.muted.Load(); over != nil {
+		<-*over
+	}
+}
+
+func (c conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.of.waitWhileMuted()
+	return n, err
+}
+
 func (c conn) Write(p []byte) (int, error) {
+	c.of.waitWhileMuted()
 	if c.of.dead.Load() {
 		return 0, net.ErrClosed
 	}

@@ -100,6 +100,7 @@ type sharing struct {
 // Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
 // It gives Busy while too much is under way.
 func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
+	s.clients.Served()
 	total := 0
 	for i := range chunks {
 		if len(chunks[i].Sealed) > pack.MaxChunkBytes {

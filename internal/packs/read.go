@@ -138,6 +138,9 @@ func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Prior
 	if err := s.Complete(ctx, packsOf(refs)); err != nil {
 		return nil, err
 	}
+	if priority < Background {
+		s.clients.Served()
+	}
 	leave, err := s.gate.enter(ctx, priority, len(refs))
 	if err != nil {
 		return nil, err

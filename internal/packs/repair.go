@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,10 +25,15 @@ var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.descri
 // repair rebuilds the jobs' shards on this node.
 func (s *Service) repair(ctx context.Context, jobs []job) error {
 	packs, indexes := make([]*packdir.Pack, len(jobs)), make(map[*packdir.Pack]int, len(jobs))
+	urgent := false // some pack has no shard to spare at this site
 	for i, j := range jobs {
+		urgent = urgent || j.gone >= vault.ParityShards
 		packs[i], indexes[j.pack] = j.pack, j.index
 	}
 	return inBatches(ctx, slices.Values(packs), true, func(batch []*packdir.Pack) error {
+		if began := time.Now(); !urgent {
+			defer func() { s.clients.Rest(ctx, batchWorkers*time.Since(began)) }()
+		}
 		// A node that came back during a long repair keeps the shards that have not moved yet.
 		batch = slices.DeleteFunc(batch, func(p *packdir.Pack) bool { return s.isBack(p.Stripe.Nodes[indexes[p]]) })
 		return s.repairBatch(ctx, batch, indexes)

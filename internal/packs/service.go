@@ -24,6 +24,7 @@ import (
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/yield"
 )
 
 // Index is this site's copy of the chunk index.
@@ -64,6 +65,7 @@ type Service struct {
 	sending, receiving *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
 	gate               gate
+	clients            *yield.Meter
 	cache              cache
 
 	doubted, swept, trimmed bell
@@ -78,7 +80,7 @@ type Service struct {
 // New opens the node's shards and registers its methods.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers),
+		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: yield.NewMeter(),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		doubted: make(bell, 1), swept: make(bell, 1), trimmed: make(bell, 1),
 	}

@@ -120,6 +120,7 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *St
 	if err != nil {
 		return nil, err
 	}
+	s.clients.Served()
 	if !s.receiving.TryAcquire(weight(bytes, len(chunks))) {
 		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
 	}

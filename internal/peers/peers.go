@@ -1,5 +1,6 @@
 // Package peers connects a node to the others. It dials only the nodes that are
-// asked for, and sends nothing of its own unless someone asks who is alive.
+// asked for, and sends nothing of its own unless someone asks who is alive,
+// or a node has fallen silent.
 package peers
 
 import (
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/site"
@@ -60,17 +63,19 @@ type node struct {
 	remote  *wire.Remote
 	caller  wire.Caller // remote, behind the link if it is at the other site
 	pinging atomic.Bool
+	doubts  rate.Sometimes
 }
 
 // New returns the node's Peers, and has the server answer pings.
 func New(config Config) *Peers {
 	p := &Peers{identity: config.Identity, server: config.Server, local: config.Server.Local(config.Identity)}
 	for s := range p.pools {
-		p.pools[s] = wire.NewPool(wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify})
+		p.pools[s] = wire.NewPool(wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify, OnDoubt: p.spreadDoubt})
 	}
 	p.link.set(false, false)
 	p.SetMap(config.Map)
 	ping.Handle(config.Server, func(context.Context, *vault.Identity, *Ping) (*Ping, error) { return &Ping{}, nil })
+	api.Doubt.Handle(config.Server, p.serveDoubt)
 	config.Server.Screen(p.screen)
 	return p
 }
@@ -125,7 +130,7 @@ func (p *Peers) node(id vault.NodeID) *node {
 			return nil
 		}
 		remote := p.pools[listed.Site].At(listed.Address, id)
-		n := &node{remote: remote, caller: remote}
+		n := &node{remote: remote, caller: remote, doubts: rate.Sometimes{Interval: doubtGap}}
 		if listed.Site != v.self.Site {
 			n.caller = farCaller{&p.link, remote}
 		}
@@ -159,7 +164,9 @@ func (p *Peers) Cell(s vault.Site, cell vault.CellID) wire.Caller {
 
 // Alive implements site.Peers. It never waits: a node counts as alive until it
 // fails a call, and one not heard from lately is pinged for the next asker's sake.
-func (p *Peers) Alive(id vault.NodeID) bool {
+func (p *Peers) Alive(id vault.NodeID) bool { return p.alive(id, freshFor) }
+
+func (p *Peers) alive(id vault.NodeID, fresh time.Duration) bool {
 	if id == p.identity.Node {
 		return true
 	}
@@ -167,7 +174,7 @@ func (p *Peers) Alive(id vault.NodeID) bool {
 	if n == nil || wire.Down(n.caller) {
 		return false
 	}
-	if !n.remote.HeardWithin(freshFor) && n.pinging.CompareAndSwap(false, true) {
+	if !n.remote.HeardWithin(fresh) && n.pinging.CompareAndSwap(false, true) {
 		go func() {
 			defer n.pinging.Store(false)
 			_, _ = ping.Call(context.Background(), n.caller, &Ping{}) // the remote remembers the outcome

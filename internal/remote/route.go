@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -94,11 +95,19 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 	var failingSince time.Time
 	var givenUp error
 	var unknown bool
+	var silent *site.Node // the last try's node, if it was waited for in vain
 	err := retry.For(ctx, max(busyPatience, r.patience), func() error {
 		began := time.Now()
 		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()))
 		if err == nil {
-			err = try(node.SiteID(), r.cluster.pool.At(node.Address, node.NodeID()))
+			next := r.cluster.pool.At(node.Address, node.NodeID())
+			if silent != nil { // or this node would wait for that one all over again
+				doubt := &api.DoubtRequest{Node: silent.Id, Silence: int64(wire.DefaultPatience), Spread: api.DoubtRequest_CELLS}
+				go func() { _, _ = api.Doubt.Call(ctx, next, doubt) }()
+			}
+			if err, silent = try(node.SiteID(), next), nil; err != nil && next.Silent() {
+				silent = node
+			}
 			r.patience = max(r.patience, r.grace)
 			began = time.Now() // a call may rightly be slow, but a wait for silent nodes uses up patience
 		}

@@ -22,6 +22,8 @@ type PoolConfig struct {
 	Identify Identify
 	// Patience replaces DefaultPatience. It grows by itself for a remote that has been slow lately.
 	Patience time.Duration
+	// OnDoubt, if set, is told of a node that has been silent for DoubtAfter, or longer if it is often slow.
+	OnDoubt func(vault.NodeID)
 }
 
 // Pool holds connections to nodes. It dials them when needed and closes them when idle.
@@ -33,6 +35,7 @@ type Pool struct {
 	// bulkReplies holds the methods that have had a large reply.
 	bulkReplies atomic.Pointer[[]string]
 	leeway      leeway
+	lastSlow    atomic.Pointer[Remote]
 
 	mu      sync.Mutex
 	remotes map[remoteKey]*Remote

@@ -141,6 +141,9 @@ func (r *Remote) Down() bool {
 	return true
 }
 
+// Silent reports whether the node is down in the way that costs a wait to find out.
+func (r *Remote) Silent() bool { return health(r.state.Load()) == silent }
+
 // HeardWithin reports whether the node gave a sign of life in the last d.
 func (r *Remote) HeardWithin(d time.Duration) bool {
 	last := time.Duration(r.lastHeard.Load())
@@ -166,6 +169,19 @@ func (r *Remote) CalledUs() {
 		r.lastHeard.Store(int64(r.pool.now()))
 		r.redial()
 	}
+}
+
+// Doubt takes word that another has found the node silent for so long. The node is
+// pinged, and is down only if it stays silent here too, for the rest of the patience.
+func (r *Remote) Doubt(silence time.Duration) {
+	r.mu.Lock()
+	if r.pool.closed.Load() || health(r.state.Load()) != healthy {
+		r.mu.Unlock()
+		return
+	}
+	c := r.open(0)
+	r.mu.Unlock()
+	c.takeHearsay(silence)
 }
 
 // lost learns from a connection's end.
@@ -231,19 +247,24 @@ func (r *Remote) close() {
 }
 
 // wasSlow records a silence that ended well. A node that is short of CPU shows short
-// silences before a long one, and so do its neighbours. One that has already been
-// given up on may have been paused instead, so it earns less, and only for itself.
+// silences before a long one. If a second node does, their neighbours will too. One that has
+// already been given up on may have been paused instead, so it earns less, and only for itself.
 func (r *Remote) wasSlow(silence time.Duration, givenUp bool) {
 	if now := r.pool.now(); givenUp {
 		r.leeway.raise(now, r.leeway.at(now)+time.Second)
 	} else if silence > 0 {
-		r.pool.leeway.raise(now, 4*silence)
+		r.leeway.raise(now, 4*silence)
+		if last := r.pool.lastSlow.Swap(r); last != nil && last != r && last.leeway.at(now) > 0 {
+			r.pool.leeway.raise(now, max(4*silence, last.leeway.at(now)))
+		}
 	}
 }
 
-func (r *Remote) patience() time.Duration {
+func (r *Remote) patience() time.Duration { return r.pool.config.Patience + r.extraPatience() }
+
+func (r *Remote) extraPatience() time.Duration {
 	now := r.pool.now()
-	return r.pool.config.Patience + max(r.leeway.at(now), r.pool.leeway.at(now))
+	return max(r.leeway.at(now), r.pool.leeway.at(now))
 }
 
 // leeway is patience earned by slowness, which lapses. Times are by the pool's clock.

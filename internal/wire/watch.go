@@ -15,6 +15,8 @@ const (
 	// lastChance is how long a connection outlives its calls. If the remote is only
 	// overloaded, a new handshake would be the worst thing to ask of it.
 	lastChance = 4 * time.Second
+	// DoubtAfter is the silence at which a ping has gone unanswered for a tick.
+	DoubtAfter = 2 * tickInterval
 	// pingAnyway keeps the server sure of a caller that only listens.
 	pingAnyway = 10 * time.Second
 	// idleTimeout closes a connection that nobody uses, well before the server would.
@@ -29,7 +31,9 @@ type watch struct {
 	ticking  bool // else the timer is the idle timeout
 	doubt    bool // no call waits, but the remote still owes a sign of life
 	givenUp  bool // the silence has already failed the calls
+	told     bool // OnDoubt has heard of the silence
 	reads    uint64
+	hearsay  time.Duration // how long another had found the remote silent when this silence began
 	silence  time.Duration // of the remote, on all of its connections
 	quiet    time.Duration // of this connection
 	unpinged time.Duration
@@ -42,6 +46,7 @@ func (c *outbound) startWatch() {
 		return
 	}
 	w.ticking, w.givenUp, w.silence, w.quiet, w.reads = true, false, 0, 0, c.remote.reads.Load()
+	w.told, w.hearsay = false, 0
 	c.heard.Store(false)
 	c.tickAfter(tickInterval)
 }
@@ -70,7 +75,8 @@ func (c *outbound) tick() {
 	heard := c.heard.Swap(false)
 	w.doubt = w.doubt && !heard
 	c.count(heard, late)
-	switch patience := c.remote.patience(); {
+	c.tellDoubt()
+	switch patience := c.patience(); {
 	case c.established && len(c.waiting) == 0 && !w.doubt:
 		w.ticking = false
 		c.tickAfter(idleTimeout)
@@ -95,6 +101,38 @@ func (c *outbound) tick() {
 	}
 }
 
+// patience is how long this connection's own silence may last. One silence costs one wait:
+// what others have waited counts too, and so does the verdict of another lane.
+func (c *outbound) patience() time.Duration {
+	if c.lane != 0 && health(c.remote.state.Load()) == silent {
+		return tickInterval
+	}
+	return max(c.remote.patience()-c.watch.hearsay, tickInterval)
+}
+
+func (c *outbound) tellDoubt() {
+	w, r := &c.watch, c.remote
+	if tell := r.pool.config.OnDoubt; tell != nil && !w.told && w.silence >= DoubtAfter+r.extraPatience()/2 && health(r.state.Load()) == healthy {
+		w.told = true
+		go tell(r.node)
+	}
+}
+
+// takeHearsay pings, and counts a silence that another has seen unless the remote is heard.
+func (c *outbound) takeHearsay(silence time.Duration) {
+	c.mu.Lock()
+	if !c.closed {
+		w := &c.watch
+		if c.startWatch(); w.silence == 0 { // the ping gets a whole tick
+			w.reads = c.remote.reads.Load()
+			c.tickAfter(tickInterval)
+		}
+		w.told, w.hearsay = true, max(silence-w.silence, 0)
+	}
+	c.mu.Unlock()
+	c.ping()
+}
+
 func (c *outbound) silenceEnding() ending {
 	return ending{cause: c.unreachable(errors.New("it does not answer")), state: silent}
 }
@@ -111,7 +149,7 @@ func (c *outbound) count(heard bool, late time.Duration) {
 	}
 	if reads := c.remote.reads.Load(); reads != w.reads {
 		c.remote.wasSlow(w.silence-tickInterval, w.givenUp) // the first silent tick comes before any ping
-		w.reads, w.silence, w.givenUp = reads, 0, false
+		w.reads, w.silence, w.givenUp, w.told, w.hearsay = reads, 0, false, false, 0
 	} else {
 		w.silence += weight
 	}
