@@ -45,6 +45,7 @@ type checker struct {
 	byAttempt  map[attempt]*life
 	bySource   map[string][]*life
 	byID       map[client.BackupID]*life
+	losses     []*Event // the faults in which a cell lost its log
 	violations []Violation
 }
 
@@ -52,10 +53,10 @@ type checker struct {
 func Check(events []*Event) *Result {
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
 	c := &checker{byAttempt: map[attempt]*life{}, bySource: map[string][]*life{}, byID: map[client.BackupID]*life{}}
-	losses := slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return !e.LosesLog })
+	c.losses = slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return !e.LosesLog })
 	for _, e := range events {
 		if e.Verb == verbBackup {
-			l := &life{backup: e, losses: losses}
+			l := &life{backup: e, losses: c.losses}
 			c.lives, c.bySource[e.Source] = append(c.lives, l), append(c.bySource[e.Source], l)
 			c.byAttempt[attempt{e.Source, e.Bytes}] = l
 		}
@@ -124,6 +125,9 @@ func (c *checker) file(e *Event) {
 		}
 	}
 	switch {
+	case e.Answer == damaged && e.Site > 0 && slices.ContainsFunc(c.losses, func(f *Event) bool {
+		return f.LosesShards && f.Start < e.End && e.Start < f.End
+	}):
 	case e.Answer == damaged:
 		c.violate(cleanupIsSafe, e, nil, "%s found damage", e.Verb)
 	case e.Answer == hung:

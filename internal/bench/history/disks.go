@@ -25,6 +25,13 @@ func (s *striker) empty(names ...string) {
 	}
 }
 
+// emptyMost takes more shards than a site can spare, and perhaps its cell's quorum.
+func (s *striker) emptyMost() {
+	names := s.wholeCell()
+	s.event.LosesShards = true
+	s.empty(names[:3+s.random.IntN(len(names)-3)]...)
+}
+
 // rollBack copies disks, lets their nodes catch up and work, kills them and any others, and puts the copies back.
 func (s *striker) rollBack(names []string, others ...string) {
 	for _, name := range names {

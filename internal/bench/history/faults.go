@@ -36,6 +36,7 @@ func faults() []fault {
 		{"pause a site", false, func(s *striker) { s.pause(s.site()) }},
 		{"kill everything", false, func(s *striker) { s.kill(dev.All) }},
 		{"kill everything and roll a disk back", false, func(s *striker) { s.rollBack(s.ofCell(1), dev.All) }},
+		{"empty most of a cell", false, (*striker).emptyMost},
 		{"empty a whole cell", false, func(s *striker) { s.empty(s.wholeCell()...) }},
 		{"roll a whole cell back", false, func(s *striker) { s.rollBack(s.wholeCell()) }},
 		{"cut the link", false, func(s *striker) { s.cut(false) }},

@@ -84,6 +84,8 @@ type Event struct {
 	Mild bool `json:"mild,omitzero"`
 	// LosesLog means that a cell forgets all that its twin had not heard.
 	LosesLog bool `json:"loses_log,omitzero"`
+	// LosesShards means that for a while some data is at one site only.
+	LosesShards bool `json:"loses_shards,omitzero"`
 }
 
 // Listed is one backup in an answer.
