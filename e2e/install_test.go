@@ -54,6 +54,7 @@ func runNodes(t *testing.T, dir string, nodes []install.Node, site string) (kill
 		stops = append(stops, func() {
 			_, _ = lifeline.Close(), keeper.Wait()
 			assert.NotRegexp(t, crashReport, log.String())
+			checkLog(t, log.String())
 		})
 	}
 	kill = sync.OnceFunc(func() {
@@ -65,18 +66,24 @@ func runNodes(t *testing.T, dir string, nodes []install.Node, site string) (kill
 	return kill
 }
 
-// TestInstallToDisaster follows docs/install.md, from a plan to the loss of a site.
-func TestInstallToDisaster(t *testing.T) {
-	t.Parallel()
-	takeSeat(t)
-	safe, disks, work := t.TempDir(), t.TempDir(), t.TempDir()
-	plan := fmt.Sprintf("port: %d\nsites:\n", freePorts(16))
+// loopbackPlan describes the sites north and south, each of eight folders under disks.
+func loopbackPlan(port int, disks string) string {
+	plan := fmt.Sprintf("port: %d\nsites:\n", port)
 	for _, site := range []string{"north", "south"} {
 		plan += "  " + site + ":\n    - host: 127.0.0.1\n      disks:\n"
 		for disk := range 8 {
 			plan += fmt.Sprintf("        - %s/%s/%d\n", disks, site, disk)
 		}
 	}
+	return plan
+}
+
+// TestInstallToDisaster follows docs/install.md, from a plan to the loss of a site.
+func TestInstallToDisaster(t *testing.T) {
+	t.Parallel()
+	takeSeat(t)
+	safe, disks, work := t.TempDir(), t.TempDir(), t.TempDir()
+	plan := loopbackPlan(freePorts(16), disks)
 	planPath, secretsPath, made := filepath.Join(safe, "cluster.yaml"), filepath.Join(safe, "secrets.json"), filepath.Join(work, "made")
 	writeFile(t, planPath, []byte(plan))
 	var nodes []install.Node

@@ -31,6 +31,8 @@ func (a *app) commands() []commandGroup {
 		{"Running a cluster:", []*cobra.Command{
 			a.gcCommand(),
 			a.statusCommand(),
+			a.reportCommand(),
+			a.dashboardCommand(),
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			a.checkCommand(),
 			a.quotaCommand(),

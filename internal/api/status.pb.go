@@ -240,8 +240,10 @@ type CellReport struct {
 	RemovedBackups  uint64 `protobuf:"varint,15,opt,name=removed_backups,json=removedBackups,proto3" json:"removed_backups,omitempty"`
 	// How long the oldest reclaimed byte has waited on disk, in nanoseconds.
 	OldestDeadByteAge int64 `protobuf:"varint,16,opt,name=oldest_dead_byte_age,json=oldestDeadByteAge,proto3" json:"oldest_dead_byte_age,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only from cell 0: the site's cleanup cycle is failing or overdue. An idle site runs none, so age alone does not say.
+	CycleHeldUp   bool `protobuf:"varint,40,opt,name=cycle_held_up,json=cycleHeldUp,proto3" json:"cycle_held_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -386,6 +388,13 @@ func (x *CellReport) GetOldestDeadByteAge() int64 {
 	return 0
 }
 
+func (x *CellReport) GetCycleHeldUp() bool {
+	if x != nil {
+		return x.CycleHeldUp
+	}
+	return false
+}
+
 var File_internal_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_api_status_proto_rawDesc = "" +
@@ -416,7 +425,7 @@ const file_internal_api_status_proto_rawDesc = "" +
 	"mapVersion\x12\x1f\n" +
 	"\vshard_reads\x182 \x01(\x04R\n" +
 	"shardReads\x12(\n" +
-	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\"\xb5\x04\n" +
+	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\"\xd9\x04\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -438,7 +447,8 @@ const file_internal_api_status_proto_rawDesc = "" +
 	"\x10reclaimed_chunks\x18\r \x01(\x04R\x0freclaimedChunks\x12%\n" +
 	"\x0erescued_chunks\x18\x0e \x01(\x04R\rrescuedChunks\x12'\n" +
 	"\x0fremoved_backups\x18\x0f \x01(\x04R\x0eremovedBackups\x12/\n" +
-	"\x14oldest_dead_byte_age\x18\x10 \x01(\x03R\x11oldestDeadByteAgeB-Z+github.com/lockvault/lockvault/internal/apib\x06proto3"
+	"\x14oldest_dead_byte_age\x18\x10 \x01(\x03R\x11oldestDeadByteAge\x12\"\n" +
+	"\rcycle_held_up\x18( \x01(\bR\vcycleHeldUpB-Z+github.com/lockvault/lockvault/internal/apib\x06proto3"
 
 var (
 	file_internal_api_status_proto_rawDescOnce sync.Once

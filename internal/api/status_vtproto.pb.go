@@ -80,6 +80,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.RescuedChunks = m.RescuedChunks
 	r.RemovedBackups = m.RemovedBackups
 	r.OldestDeadByteAge = m.OldestDeadByteAge
+	r.CycleHeldUp = m.CycleHeldUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -280,6 +281,18 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CycleHeldUp {
+		i--
+		if m.CycleHeldUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.OldestDeadByteAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDeadByteAge))
@@ -490,6 +503,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.OldestDeadByteAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestDeadByteAge))
+	}
+	if m.CycleHeldUp {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1273,6 +1289,26 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CycleHeldUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CycleHeldUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2077,6 +2113,26 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CycleHeldUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CycleHeldUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,7 +109,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	report.Cell.CycleAge = int64(time.Since(*s.appliedAt.Load()))
 	if t := s.tenure.Load(); t != nil && t.coordinator != nil {
 		if problem := t.coordinator.problem(); problem != "" {
-			report.Problems = append(report.Problems, problem)
+			report.Problems, report.Cell.CycleHeldUp = append(report.Problems, problem), true
 		}
 	}
 }

@@ -16,6 +16,8 @@ type Cluster struct {
 	// Writable means that every cell, at both sites, can commit backups.
 	Writable bool   `json:"writable"`
 	Sites    []Site `json:"sites"`
+	// Time is the median of the clocks that answered.
+	Time time.Time `json:"time"`
 	// Problems say why the cluster is not healthy, the gravest first.
 	Problems []string `json:"problems"`
 	// Warnings need attention, and endanger no data.
@@ -98,6 +100,7 @@ func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 	for _, site := range reply.Sites {
 		j.Sites = append(j.Sites, j.site(site))
 	}
+	j.Time = time.UnixMilli(j.trueTime).UTC()
 	j.explain(now)
 	j.Healthy = len(j.Problems) == 0
 	return &j.Cluster

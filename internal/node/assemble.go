@@ -43,6 +43,7 @@ type services struct {
 	index    *index.Service
 	packs    *packs.Service
 	twin     *twin.Service
+	status   *status.Service
 }
 
 // assemble builds the services from the bottom up.
@@ -52,7 +53,8 @@ func (n *node) assemble() error {
 			return err
 		}
 	}
-	_, err := status.New(status.Config{
+	var err error
+	n.status, err = status.New(status.Config{
 		Peers: n.peers, Server: n.server, Clock: &n.clock, FS: n.host.FS, Dir: n.config.DataDir, Report: n.report,
 	})
 	n.reporters = append(n.reporters, n.peers.Report)

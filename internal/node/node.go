@@ -122,6 +122,9 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	group, running := errgroup.WithContext(ctx)
+	if err := n.serveMetrics(running, group); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	group.Go(func() error { return n.server.Serve(listener) })
 	group.Go(func() error { return n.watchMap(running) })
 	ended := make(chan error, 2)

@@ -95,11 +95,16 @@ func (s *Service) cell(ctx context.Context, request *api.StatusRequest) *api.Cel
 			}
 		})
 	}
-	_, err := ping.Call(ctx, site.Twin(peers), new(api.Empty))
+	cell.TwinAnswers = s.TwinAnswers(ctx)
 	asking.Wait()
-	cell.TwinAnswers = err == nil
 	cell.Age(began)
 	return cell
+}
+
+// TwinAnswers reports whether a call to this cell's twin is answered.
+func (s *Service) TwinAnswers(ctx context.Context) bool {
+	_, err := ping.Call(ctx, site.Twin(s.config.Peers), new(api.Empty))
+	return err == nil
 }
 
 // Cluster returns the reports of all the nodes that answer, at both sites.

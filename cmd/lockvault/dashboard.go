@@ -1,0 +1,126 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"io"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/dashboard"
+	"github.com/lockvault/lockvault/internal/report"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func (a *app) dashboardCommand() *cobra.Command {
+	var address, certificate, key, passwordFile, history string
+	window := units.Duration(report.DefaultWindow)
+	command := &cobra.Command{
+		Use:   "dashboard",
+		Short: "Serve a read-only web page of last night's backups and the cluster's health",
+		Long: `Serves a read-only web page, behind a password, until it is interrupted. It needs the
+auditor role. Without --password-file it makes a password and prints it.
+Any address but loopback needs --tls-cert and --tls-key.`,
+		Args: cobra.NoArgs,
+		Example: `  lockvault dashboard --config auditor.json
+  lockvault dashboard --listen :8443 --tls-cert cert.pem --tls-key key.pem --password-file password.txt`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			path, err := a.auditorConfig()
+			if err != nil {
+				return err
+			}
+			password, made, err := dashboardPassword(passwordFile)
+			if err != nil {
+				return err
+			}
+			board, err := dashboard.New(dashboard.Config{
+				Connect: a.eachTime(path), Password: password, Window: time.Duration(window), Zone: time.Local,
+				History: cmp.Or(history, path+".space"), Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
+			})
+			if err != nil {
+				return err
+			}
+			listener, url, err := dashboard.Listen(address, certificate, key)
+			if err != nil {
+				return err
+			}
+			defer listener.Close()
+			if err := a.print(map[string]string{"url": url, "password": made}, func(w io.Writer) {
+				if show.Printf(w, "The dashboard is at %s\n", url); made != "" {
+					show.Printf(w, "Its password is %s\n", made)
+				}
+			}); err != nil {
+				return err
+			}
+			return board.Serve(command.Context(), listener)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&address, "listen", "127.0.0.1:7380", "the `ADDRESS` to serve on")
+	flags.StringVar(&certificate, "tls-cert", "", "a PEM `FILE` with the certificate to show to browsers")
+	flags.StringVar(&key, "tls-key", "", "a PEM `FILE` with its key")
+	flags.StringVar(&passwordFile, "password-file", "", "a `FILE` that holds the password")
+	flags.StringVar(&history, "history", "", "the `FILE` that records space over time (default: the config's path and .space)")
+	flags.Var(&window, "window", "each source should have a backup this recent")
+	return command
+}
+
+// auditorConfig returns the config's path, if it can read all that the dashboard shows.
+func (a *app) auditorConfig() (string, error) {
+	cfg, err := a.config()
+	if err != nil {
+		return "", err
+	}
+	self, err := cfg.Identity()
+	if err != nil {
+		return "", err
+	}
+	if !self.Has(vault.RoleAuditor) {
+		return "", vault.Errorf(vault.Denied, "the dashboard needs the auditor role: make one with \"lockvault credential issue dashboard --role auditor --out FILE\"")
+	}
+	c, err := client.New(cfg, client.Options{Site: a.site})
+	if err != nil {
+		return "", err
+	}
+	c.Close()
+	return a.configFile()
+}
+
+// dashboardPassword returns the password, and again as made if it is a new one.
+func dashboardPassword(file string) (password, made string, err error) {
+	if file == "" {
+		made = rand.Text()
+		return made, made, nil
+	}
+	raw, err := config.ReadFile(file)
+	if err != nil {
+		return "", "", vault.Errorf(vault.Invalid, "read the password from %q: %v", file, err)
+	}
+	return strings.TrimSpace(string(raw)), "", nil
+}
+
+// eachTime reads the config afresh for each use, because a dashboard outlives its certificate.
+func (a *app) eachTime(path string) dashboard.Connect {
+	return func(ctx context.Context, use func(report.Cluster) error) error {
+		c, err := client.Open(path, client.Options{Site: a.site})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if err := use(c); err != nil {
+			return err
+		}
+		if _, err := c.RenewIfDue(ctx, path); err != nil {
+			a.note("the credential was not renewed: %v", err)
+		}
+		return nil
+	}
+}

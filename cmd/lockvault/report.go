@@ -1,0 +1,56 @@
+package main
+
+import (
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/internal/report"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// reportRows is how many sources each table shows without --all.
+const reportRows = 20
+
+func (a *app) reportCommand() *cobra.Command {
+	var asCSV, all bool
+	window := units.Duration(report.DefaultWindow)
+	command := &cobra.Command{
+		Use:   "report",
+		Short: "Show missed sources, growth, deduplication and erasure deadlines",
+		Long: `Shows which sources have no backup in the window, or only incomplete ones, and sums up
+growth, deduplication, locks and open erasure requests. It needs the auditor or the
+administrator role, and exits 0 whatever it finds.`,
+		Args: cobra.NoArgs,
+		Example: `  lockvault report
+  lockvault report --window 7d --csv > week.csv`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if asCSV && a.json {
+				return vault.Errorf(vault.Invalid, "give --csv or --json, not both")
+			}
+			c, err := a.connect()
+			if err != nil {
+				return err
+			}
+			made, err := report.Make(command.Context(), c, time.Duration(window), time.Local)
+			if err != nil {
+				return err
+			}
+			if asCSV {
+				return made.WriteCSV(a.stdout)
+			}
+			limit := reportRows
+			if all {
+				limit = math.MaxInt
+			}
+			return a.print(made, func(w io.Writer) { made.WriteText(w, limit) })
+		},
+	}
+	command.Flags().Var(&window, "window", "each source should have a backup this recent")
+	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
+	command.Flags().BoolVar(&all, "all", false, "list every source that is found, as CSV and JSON do")
+	return command
+}

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/metrics"
+	"github.com/lockvault/lockvault/internal/web"
+)
+
+// serveMetrics starts before the node has caught up, so that one which never does is seen.
+func (n *node) serveMetrics(ctx context.Context, group *errgroup.Group) error {
+	if n.config.MetricsAddress == "" {
+		return nil
+	}
+	listener, err := n.host.Network.Listen(n.config.MetricsAddress)
+	if err != nil {
+		return fmt.Errorf("serve metrics: %w", err)
+	}
+	group.Go(func() error { return web.Serve(ctx, listener, metrics.Handler(n.status, n.peers, n.logger), n.logger) })
+	return nil
+}

@@ -1,0 +1,65 @@
+# Alert rules for Lockvault. They expect the nodes to be scraped as the job "lockvault".
+# Rules on a cell's figures drop the node's labels, so that a new leader does not restart their timers.
+groups:
+  - name: lockvault
+    rules:
+      - alert: LockvaultNotScraped
+        expr: absent(up{job="lockvault"})
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: 'The job "lockvault" has no targets, so no other alert can fire.'}
+      - alert: LockvaultNodeDown
+        expr: up{job="lockvault"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: 'The node at {{ $labels.instance }} does not answer.'}
+      - alert: LockvaultNodeUnwell
+        expr: lockvault_node_caught_up == 0 or lockvault_node_problems > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: '{{ $labels.node }} is behind or has a problem. Run lockvault status.'}
+      - alert: LockvaultCellWithoutLeader
+        expr: max by (site, cell) (lockvault_node_leader) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has no leader, so backups are refused.'}
+      - alert: LockvaultOtherSiteUnreachable
+        expr: max by (site, cell) (lockvault_cell_twin_reachable) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} cannot reach its twin, so backups are refused.'}
+      - alert: LockvaultDataDegraded
+        expr: max by (site, cell) (lockvault_cell_degraded_packs + lockvault_cell_degraded_keys) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has been short of shards for an hour.'}
+      - alert: LockvaultNoRedundancyLeft
+        expr: max by (site, cell) (lockvault_cell_worst_missing_shards) >= 2
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} cannot spare another node.'}
+      - alert: LockvaultDataLost
+        expr: max by (site, cell) (lockvault_cell_lost_packs) > 0
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has chunks that neither site can read. Run lockvault check.'}
+      - alert: LockvaultCleanupStalled
+        # An idle site runs no cycles, so an old one is no fault by itself.
+        expr: max by (site) (lockvault_cell_cleanup_age_seconds) > 3600 and max by (site) (lockvault_cell_cleanup_held_up) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: 'Cleanup at {{ $labels.site }} is held up, and last finished {{ $value | humanizeDuration }} ago.'}
+      - alert: LockvaultErasedBytesOverdue
+        expr: max by (site, cell) (lockvault_cell_oldest_dead_byte_age_seconds / lockvault_cell_compaction_deadline_seconds) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} still holds erased bytes after their deadline. Run lockvault gc --wait.'}
+      - alert: LockvaultWrongClock
+        expr: abs(lockvault_node_clock_seconds - timestamp(lockvault_node_clock_seconds)) > 60
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: 'The clocks of {{ $labels.node }} and Prometheus are over a minute apart.'}
+      - alert: LockvaultDiskNearlyFull
+        expr: lockvault_node_free_bytes / (lockvault_node_free_bytes + lockvault_node_disk_bytes) < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: '{{ $labels.node }} has under 15% of its room left.'}

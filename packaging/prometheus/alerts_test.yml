@@ -1,0 +1,68 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy, idle node raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lockvault"}', values: 1+0x70}
+      - {series: lockvault_node_caught_up, values: 1+0x70}
+      - {series: lockvault_node_problems, values: 0+0x70}
+      - {series: lockvault_node_leader, values: 1+0x70}
+      - {series: lockvault_node_clock_seconds, values: 5+60x70}
+      - {series: lockvault_node_free_bytes, values: 16+0x70}
+      - {series: lockvault_node_disk_bytes, values: 84+0x70}
+      - {series: lockvault_cell_twin_reachable, values: 1+0x70}
+      - {series: lockvault_cell_degraded_packs, values: 0+0x70}
+      - {series: lockvault_cell_degraded_keys, values: 0+0x70}
+      - {series: lockvault_cell_worst_missing_shards, values: 0+0x70}
+      - {series: lockvault_cell_lost_packs, values: 0+0x70}
+      - {series: lockvault_cell_cleanup_age_seconds, values: 90000+60x70}
+      - {series: lockvault_cell_cleanup_held_up, values: 0+0x70}
+      - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 99+0x70}
+      - {series: lockvault_cell_compaction_deadline_seconds, values: 100+0x70}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 70m, exp_samples: []}
+  - name: each fault raises its alert, through a change of leader
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lockvault"}', values: 0+0x70}
+      - {series: lockvault_node_caught_up, values: 0+0x70}
+      - {series: lockvault_node_leader, values: 0+0x70}
+      - {series: lockvault_node_clock_seconds, values: -90+60x70}
+      - {series: lockvault_node_free_bytes, values: 14+0x70}
+      - {series: lockvault_node_disk_bytes, values: 86+0x70}
+      - {series: lockvault_cell_twin_reachable, values: 0+0x70}
+      - {series: 'lockvault_cell_degraded_packs{node="a"}', values: 0+0x35 stale}
+      - {series: 'lockvault_cell_degraded_keys{node="a"}', values: 1+0x35 stale}
+      - {series: 'lockvault_cell_degraded_packs{node="b"}', values: _x36 1+0x35}
+      - {series: 'lockvault_cell_degraded_keys{node="b"}', values: _x36 0+0x35}
+      - {series: lockvault_cell_worst_missing_shards, values: 2+0x70}
+      - {series: lockvault_cell_lost_packs, values: 1+0x70}
+      - {series: lockvault_cell_cleanup_age_seconds, values: 23000+60x70}
+      - {series: lockvault_cell_cleanup_held_up, values: 1+0x70}
+      - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 101+0x70}
+      - {series: lockvault_cell_compaction_deadline_seconds, values: 100+0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="LockvaultNodeDown"}', value: 1}
+          - {labels: '{alertname="LockvaultNodeUnwell"}', value: 1}
+          - {labels: '{alertname="LockvaultCellWithoutLeader"}', value: 1}
+          - {labels: '{alertname="LockvaultOtherSiteUnreachable"}', value: 1}
+          - {labels: '{alertname="LockvaultDataDegraded"}', value: 1}
+          - {labels: '{alertname="LockvaultNoRedundancyLeft"}', value: 1}
+          - {labels: '{alertname="LockvaultDataLost"}', value: 1}
+          - {labels: '{alertname="LockvaultCleanupStalled"}', value: 1}
+          - {labels: '{alertname="LockvaultErasedBytesOverdue"}', value: 1}
+          - {labels: '{alertname="LockvaultWrongClock"}', value: 1}
+          - {labels: '{alertname="LockvaultDiskNearlyFull"}', value: 1}
+  - name: a misnamed job is noticed
+    interval: 1m
+    input_series:
+      - {series: 'up{job="other"}', values: 1+0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="LockvaultNotScraped"}', value: 1}]
