@@ -117,8 +117,10 @@ type BeginReply struct {
 	Parent         []byte    `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	ParentManifest *Manifest `protobuf:"bytes,3,opt,name=parent_manifest,json=parentManifest,proto3" json:"parent_manifest,omitempty"`
 	// Call Renew this often, in nanoseconds.
-	RenewEvery    int64  `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
-	MapVersion    uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	RenewEvery int64  `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
+	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The cell has too many small backups for its front node, so begin the next one elsewhere.
+	Crowded       bool `protobuf:"varint,6,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *BeginReply) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *BeginReply) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 type QueryRequest struct {
@@ -769,7 +778,7 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\x04keep\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04keep\x12'\n" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xc0\x01\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xda\x01\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -778,7 +787,8 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\vrenew_every\x18\x04 \x01(\x03R\n" +
 	"renewEvery\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
-	"mapVersion\"8\n" +
+	"mapVersion\x12\x18\n" +
+	"\acrowded\x18\x06 \x01(\bR\acrowded\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +

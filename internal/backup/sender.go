@@ -140,7 +140,7 @@ func (s *sender) adopt(p *parcel) (wanted []*piece, lane int) {
 		s.askedBytes += int64(one.Size)
 	}
 	if len(wanted) > 0 && s.askedBytes > stripeAfterBytes {
-		s.lane = (s.lane + 1) % maxLanes
+		s.lane = s.lane%maxLanes + 1 // never 0 again, which may be the front of the cell
 	}
 	return wanted, s.lane
 }

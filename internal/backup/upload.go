@@ -57,7 +57,8 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
 		// A Begin whose answer is lost leaves an upload that times out unseen, unless its repeat reaches the same site.
 		request.Nonce, request.AskedAt = rand.Uint64(), u.began.UnixMilli()
-		reply, err := call(ctx, u, job.Cluster.Anywhere(cell).Harmless(), api.Begin, request)
+		route := job.Cluster.Anywhere(cell).Together()
+		reply, err := call(ctx, u, route.Harmless(), api.Begin, request)
 		// A repeat may find that its upload was opened, and has been ended since.
 		if vault.KindOf(err) == vault.NotFound && ended < maxEndedBegins {
 			ended++
@@ -69,7 +70,8 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		if u.id, err = vault.ID16[vault.BackupID](reply.Upload); err != nil {
 			return nil, nil, vault.Errorf(vault.Failed, "begin a backup: the answer is malformed: %v", err)
 		}
-		u.route = job.Cluster.Cell(u.id.Home(), u.id.Cell())
+		u.route = route.At(u.id.Home())
+		job.Cluster.NoteCrowding(reply.Crowded)
 		if reply.MapVersion > known.Version {
 			// Cells may have been added. The source's next backup would look for this one in its new cell.
 			if newer, _ := job.Cluster.Refresh(ctx); newer.CellFor(job.Source) != cell {

@@ -6,6 +6,7 @@ package batch
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -20,7 +21,13 @@ type Limits struct {
 	// Gap is the least time from the start of a batch that is shared or still running to the
 	// start of the next, unless that one is full. It trades latency under load for fewer, larger batches.
 	Gap time.Duration
+	// Linger is how long a batch that is not full waits for company, if there has been any lately.
+	// It suits requests that come in bursts, further apart than Gap.
+	Linger time.Duration
 }
+
+// lately is how long after a shared batch the next ones linger.
+const lately = time.Second
 
 // Batcher runs requests in batches. It has no goroutine while idle.
 type Batcher[In, Out any] struct {
@@ -29,14 +36,17 @@ type Batcher[In, Out any] struct {
 
 	mu        sync.Mutex
 	queue     []*group[In, Out]
-	queued    int // weight in queue
+	leaving   *group[In, Out] // has a slot, but still takes requests
+	queued    int             // weight in queue
 	running   int
 	lastStart time.Time
-	shared    bool // the last batch held several requests
-	waking    bool // a timer will call start
+	lastShare time.Time // when the last batch of several requests started
+	shared    bool      // the last batch held several requests
+	waking    bool      // a timer will call start
 }
 
 type group[In, Out any] struct {
+	opened time.Time // set only with a Linger
 	ins    []In
 	weight int
 	outs   []Out
@@ -70,8 +80,16 @@ func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 	if b.queued > 0 && b.queued+weight > b.limits.QueueWeight {
 		return Ticket[In, Out]{err: vault.Errorf(vault.Busy, "the node is overloaded")}
 	}
+	if g := b.leaving; g != nil && len(b.queue) == 0 && g.weight+weight <= b.limits.BatchWeight {
+		g.ins, g.weight = append(g.ins, in), g.weight+weight
+		b.shared, b.lastShare = true, b.lastStart
+		return Ticket[In, Out]{group: g, at: len(g.ins) - 1}
+	}
 	if n := len(b.queue); n == 0 || b.queue[n-1].weight+weight > b.limits.BatchWeight {
 		b.queue = append(b.queue, &group[In, Out]{done: make(chan struct{})})
+		if b.limits.Linger > 0 {
+			b.queue[n].opened = time.Now()
+		}
 	}
 	g := b.queue[len(b.queue)-1]
 	g.ins = append(g.ins, in)
@@ -107,11 +125,18 @@ func (b *Batcher[In, Out]) start() {
 			b.wakeAfter(wait)
 			return
 		}
+		if wait := b.limits.Linger - time.Since(g.opened); wait > 0 && time.Since(b.lastShare) < lately && !full {
+			b.wakeAfter(wait)
+			return
+		}
 		b.queue[0] = nil
 		b.queue = b.queue[1:]
 		b.queued -= g.weight
 		b.running++
-		b.lastStart, b.shared = time.Now(), len(g.ins) > 1
+		if b.lastStart, b.shared = time.Now(), len(g.ins) > 1; b.shared {
+			b.lastShare = b.lastStart
+		}
+		b.leaving = g
 		go b.finish(g)
 	}
 }
@@ -130,6 +155,13 @@ func (b *Batcher[In, Out]) wakeAfter(wait time.Duration) {
 }
 
 func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
+	// Callers that one answer woke all at once get to join, instead of the first leaving alone.
+	runtime.Gosched()
+	b.mu.Lock()
+	if b.leaving == g {
+		b.leaving = nil
+	}
+	b.mu.Unlock()
 	g.outs, g.err = b.run(g.ins)
 	if g.err == nil && len(g.outs) != len(g.ins) {
 		g.err = vault.Errorf(vault.Unknown, "%d answers came back for %d requests", len(g.outs), len(g.ins))

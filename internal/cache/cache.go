@@ -1,5 +1,5 @@
 // Package cache keeps copies of things that a client can fetch again. It holds only
-// ciphertext and the cluster's map (R15), and promises nothing: a value may be
+// ciphertext and news of the cluster (R15), and promises nothing: a value may be
 // missing, torn or wrong, so every reader checks what it gets.
 package cache
 

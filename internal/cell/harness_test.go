@@ -144,6 +144,7 @@ func (h *host) report() *api.NodeReport {
 
 func (p *process) Register(route wire.Route) { p.routes[route.Name] = route }
 func (p *process) Self() *site.Node          { return p.host.node }
+func (p *process) Map() *site.Map            { return &site.Map{} }
 func (p *process) Members() []*site.Node     { return *p.cluster.members.Load() }
 
 func (p *process) Node(id vault.NodeID) wire.Caller { return route{p, p.cluster.hosts[id-1]} }

@@ -19,6 +19,11 @@ const (
 	// An outbox drops what is past these. Raft and the proposers send it again.
 	maxOutboxMessages = 4096
 	maxOutboxBytes    = 10 << 20
+	// In a wide cluster, appends that nobody waits for are kept back for lazyDelay, up to
+	// lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
+	lazyDelay = 200 * time.Millisecond
+	lazyBytes = 64 << 10
+	askerLife = time.Second
 )
 
 // link is the way to one other node. One call is in flight on it, which keeps appends in
@@ -30,6 +35,7 @@ type link struct {
 	bytes   int
 	calling bool
 	held    chan struct{} // set while a call from the node waits for its reply
+	asked   time.Time     // when it last sent a proposal or a read
 
 	raftID      uint64    // the last one heard from it
 	silentSince time.Time // when a heartbeat first went unanswered
@@ -120,11 +126,31 @@ func (r *replica) take(l *link) *Envelope {
 // for a round that is about to start, and then shares its call.
 func (r *replica) flushLinks() {
 	for _, l := range r.links {
-		if l.outbox != nil && !l.calling && l.held == nil && (!r.roundTimerSet || l.urgent()) {
+		switch {
+		case l.outbox == nil || l.calling || l.held != nil || r.roundTimerSet && !l.urgent():
+		case !r.lazyDue && r.canWait(l):
+			if !r.lazyTimerSet {
+				r.lazyTimerSet = true
+				r.lazyTimer.Reset(lazyDelay)
+			}
+		default:
 			l.calling = true
 			go r.call(l, r.take(l))
 		}
 	}
+	r.lazyDue = false
+}
+
+// canWait reports whether the outbox holds only what no commit depends on: entries for a
+// learner, and news of commits. Such a node lags, as any may, until it asks for something.
+func (r *replica) canWait(l *link) bool {
+	out := l.outbox
+	if len(out.Messages) != 1 || out.Doubt || len(out.Proposals) > 0 || l.bytes > lazyBytes {
+		return false
+	}
+	m := out.Messages[0]
+	return m.kind() == raftpb.MsgApp && (len(m.Entries) == 0 || !r.roster.votes(m.To)) &&
+		r.config.Peers.Map().Wide() && time.Since(l.asked) > askerLife
 }
 
 func (l *link) urgent() bool {

@@ -50,6 +50,9 @@ type replica struct {
 	links       map[vault.NodeID]*link
 	staged      *stagedSnapshot
 
+	lazyTimer             *time.Timer // sends what canWait kept back
+	lazyTimerSet, lazyDue bool
+
 	proposer
 	pacer
 	watch
@@ -80,6 +83,7 @@ func newReplica(c *Cell, floor *Position) (*replica, error) {
 	}
 	r.tickTimer = time.AfterFunc(idleTick, func() { r.do(r.tick) })
 	r.roundTimer = time.AfterFunc(idleTick, func() { r.do(func() { r.roundTimerSet = false }) })
+	r.lazyTimer = time.AfterFunc(idleTick, func() { r.do(func() { r.lazyTimerSet, r.lazyDue = false, true }) })
 	r.nextID.Store(rand.Uint64())
 	r.lowerFloor(floor)
 	return r, nil
@@ -108,6 +112,7 @@ func (r *replica) end() {
 	r.stopped = true
 	r.tickTimer.Stop()
 	r.roundTimer.Stop()
+	r.lazyTimer.Stop()
 	r.leader.Store(&leadership{term: r.term})
 	r.setReign(0)
 }
@@ -175,11 +180,15 @@ func (r *replica) receive(envelope *Envelope) {
 			nudge(r.lost)
 			continue
 		}
+		if m.kind() == raftpb.MsgReadIndex {
+			l.asked = time.Now()
+		}
 		if r.screen(envelope.From, m) {
 			r.step(m.toRaft(envelope.From))
 		}
 	}
 	for _, p := range envelope.Proposals {
+		l.asked = time.Now()
 		r.enqueue(p)
 	}
 	if envelope.Doubt {

@@ -93,7 +93,10 @@ func (r *replica) tickLeader() {
 	behind, answering := false, 0
 	for id, p := range r.beatProgress {
 		alive := r.healthOf(id, p) != dead
-		behind = behind || alive && (p.Match < r.lastIndex || p.State != tracker.StateReplicate)
+		// Appends that are kept back have a timer of their own.
+		l := r.linkTo(nodeOf(id))
+		keptBack := l.outbox != nil && !l.calling && r.canWait(l)
+		behind = behind || alive && (p.Match < r.lastIndex && !keptBack || p.State != tracker.StateReplicate)
 		if alive && !p.IsLearner {
 			answering++
 		}

@@ -40,6 +40,7 @@ func (g *Gateway) query(ctx context.Context, from *vault.Identity, request *api.
 	for i := range ids {
 		ids[i] = vault.ChunkID(request.Ids[i*idSize:])
 	}
+	u.seat.keepStep(ctx, len(request.Ids), false)
 	refs := g.Index.Lookup(ctx, ids)
 	hits := refset.Of(refs...)
 	if len(hits) == 0 {
@@ -94,6 +95,7 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
+	u.seat.keepStep(ctx, len(request.Sealed), false)
 	pending, err := g.Packs.Append(chunks, u.class())
 	if err != nil {
 		return nil, harmless(err)

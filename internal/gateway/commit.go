@@ -24,6 +24,7 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 	if err != nil {
 		return nil, err
 	}
+	u.seat.keepStep(ctx, 0, true)
 	commit, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied && request.RefsAhead {
 		// The Put may have been repeated, and this node may remember the try whose answer was lost.

@@ -56,6 +56,7 @@ type Gateway struct {
 	grants   *GrantSigner
 	sessions *lru.Cache[vault.BackupID, *session]
 	refsets  *lru.Cache[vault.BackupID, refset.Set]
+	traffic  traffic
 }
 
 // New registers the gateway's calls.

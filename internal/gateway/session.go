@@ -37,6 +37,7 @@ type session struct {
 	parentRoot vault.Pointer
 
 	ahead atomic.Pointer[putAhead]
+	seat  *seat // set before the session is shared
 }
 
 func newSession() *session { return &session{turn: make(chan struct{}, 1)} }

@@ -22,6 +22,7 @@ const (
 )
 
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+	seat, crowded := g.admit(ctx)
 	// The parent's key is fetched while the log is written.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
@@ -40,7 +41,9 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		Upload:     record.Id,
 		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
 		MapVersion: current.Version,
+		Crowded:    crowded,
 	}
+	u.seat = seat
 	go g.prepare(u)
 	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
 		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {

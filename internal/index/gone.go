@@ -64,7 +64,7 @@ func (f *fate) reply(refs refset.Set) *GoneReply {
 // an error, it still returns what the other cells said.
 func (s *Service) gone(ctx context.Context, refs refset.Set) (refset.Set, error) {
 	found := newFate()
-	if len(s.peers.Map().Cells) <= directCells {
+	if !s.peers.Map().Wide() {
 		found = s.askCells(ctx, refs)
 	} else {
 		router := s.caller(hop{stage: atRouter, site: s.peers.Self().SiteID()})

@@ -25,8 +25,8 @@ const (
 )
 
 const (
-	// directCells is the most cells that a site has without routers.
-	directCells = 8
+	// routerLinger lets the rows that all gateways sent on one beat reach a router, from both sites.
+	routerLinger = 60 * time.Millisecond
 	// stageTimeout is how long an owner that is alive but stuck is waited for.
 	// Each earlier stage waits that much longer, so that it gets the others' answers.
 	stageTimeout = 5 * time.Second
@@ -61,8 +61,11 @@ func (s *Service) limits(to hop) batch.Limits {
 	switch {
 	case to.site != s.peers.Self().SiteID():
 		limits.InFlight = 16
-	case to.stage != atRouter && len(s.peers.Map().Cells) > directCells: // there are thousands of such lanes
+	case to.stage != atRouter && s.peers.Map().Wide(): // there are thousands of such lanes
 		limits.InFlight, limits.Gap = 1, 4*limits.Gap
+		if to.stage == atHub {
+			limits.Linger = routerLinger
+		}
 	case to.stage != atOwner:
 		limits.InFlight = 4
 	}
@@ -118,7 +121,10 @@ func (s *Service) caller(to hop) wire.Caller {
 		const spareCells = 2
 		ordinal := slices.IndexFunc(s.peers.Members(), func(n *site.Node) bool { return n.Id == l.self.Id })
 		for i := range 1 + spareCells {
-			choices = append(choices, s.peers.Cell(to.site, vault.CellID((ordinal+1+i)%len(l.siteMap.Cells))))
+			// From the middle, since the first member is the cell's front and the last its hub.
+			if members := l.siteMap.Members(to.site, vault.CellID((ordinal+1+i)%len(l.siteMap.Cells))); len(members) > 0 {
+				choices = append(choices, s.peers.Node(members[len(members)/2].NodeID()))
+			}
 		}
 	}
 	found, _ := l.callers.LoadOrStore(to, wire.Failover(choices...))
@@ -141,10 +147,10 @@ type journey struct {
 
 // start sends up to maxRows rows towards their owners at a site.
 func (s *Service) start(at vault.Site, o op, rows []byte) journey {
-	switch cells := len(s.peers.Map().Cells); {
-	case cells == 1:
+	switch m := s.peers.Map(); {
+	case len(m.Cells) == 1:
 		return s.together(hop{op: o, stage: atHub, site: at}, rows)
-	case cells > directCells:
+	case m.Wide():
 		return s.together(hop{op: o, stage: atRouter, site: at}, rows)
 	}
 	return s.deal(at, o, atHub, rows)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -155,6 +156,7 @@ func (s *Service) appendShared(class Class, chunks []pack.Chunk, pending *Pendin
 }
 
 func (s *Service) flushShared(class Class, p *newPack) {
+	runtime.Gosched() // appends that are ready to run get to join
 	shared := &s.shared
 	shared.mu.Lock()
 	g := &shared.classes[class]

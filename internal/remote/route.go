@@ -38,6 +38,7 @@ type Route struct {
 	grace    time.Duration // replaces a shorter patience once a node has been reached
 	harmless bool
 	ranked   bool // sites is in the order to try, whatever other calls have found
+	front    bool // lane 0 starts at the cell's first node
 }
 
 // At returns a route to one site only.
@@ -164,9 +165,9 @@ func (r Route) candidates(m *site.Map) []*site.Node {
 	if !r.ranked {
 		sites = r.cluster.rank(sites)
 	}
-	nodes := r.cluster.lineUp(m, sites[0], r.cell, r.lane)
+	nodes := r.cluster.lineUp(m, sites[0], r.cell, r.start())
 	if len(sites) == vault.Sites {
-		for i, other := range r.cluster.lineUp(m, sites[1], r.cell, r.lane) {
+		for i, other := range r.cluster.lineUp(m, sites[1], r.cell, r.start()) {
 			nodes = slices.Insert(nodes, min(triesPerSite+2*i, len(nodes)), other)
 		}
 	}

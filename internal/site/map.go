@@ -56,6 +56,12 @@ func (m *Map) Members(s vault.Site, cell vault.CellID) (members []*Node) {
 	return members
 }
 
+// mostNarrowCells is the most cells at which each still gets enough traffic to fill its batches unaided.
+const mostNarrowCells = 8
+
+// Wide reports whether the cluster has so many cells that small requests must be brought together on purpose.
+func (m *Map) Wide() bool { return len(m.Cells) > mostNarrowCells }
+
 // SiteNamed finds a site by its name.
 func (m *Map) SiteNamed(name string) (vault.Site, error) {
 	for s, info := range m.Sites {

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// In a wide cluster a gateway gets too few small backups for any batch to fill by itself.
+// So Begins wait for a beat of the clock, and the uploads of one beat then keep in step, as
+// a convoy. This only delays calls. Gateways whose clocks agree also share the index's messages.
+const (
+	beat = 600 * time.Millisecond
+	// stragglerWait is the longest that a later call waits for the rest of its convoy.
+	stragglerWait = 100 * time.Millisecond
+	// Convoys form only at a gateway with between these many Begins a second.
+	// With fewer there is nobody to wait for, and with more the cell's other nodes should help.
+	leastBegins, mostBegins = 5, 400
+	// A small backup has a Query, a Put and a Commit. An upload with more calls, or a larger one, goes on alone.
+	convoySteps    = 3
+	smallCallBytes = 256 << 10
+)
+
+// traffic counts a gateway's Begins by the second, and forms its convoys.
+type traffic struct {
+	mu         sync.Mutex
+	since      time.Time
+	this, last int
+	forming    *convoy
+}
+
+// add counts Begins, and returns those of this second or of the last, whichever are more.
+func (t *traffic) add(begins int) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if age := time.Since(t.since); age >= 2*time.Second {
+		t.since, t.this, t.last = time.Now(), 0, 0
+	} else if age >= time.Second {
+		t.since, t.this, t.last = t.since.Add(time.Second), 0, t.this
+	}
+	t.this += begins
+	return max(t.this, t.last)
+}
+
+// admit counts a Begin and, if it is to travel in a convoy, holds it until that leaves. It also
+// reports whether the cell has too many Begins for its front alone.
+func (g *Gateway) admit(ctx context.Context) (_ *seat, crowded bool) {
+	if !g.Peers.Map().Wide() {
+		return nil, false
+	}
+	rate := g.traffic.add(1)
+	if members := g.Peers.Members(); len(members) > 0 && members[0].Id != g.Peers.Self().Id {
+		crowded = rate*len(members) > mostBegins // this node has an even share of them
+	} else {
+		crowded = rate > mostBegins
+	}
+	if crowded || rate < leastBegins {
+		return nil, crowded
+	}
+	return g.traffic.board(ctx), false
+}
+
+// board returns a seat in the next convoy, once it leaves.
+func (t *traffic) board(ctx context.Context) *seat {
+	t.mu.Lock()
+	c := t.forming
+	if c == nil {
+		c = &convoy{step: make(chan struct{})}
+		t.forming = c
+		time.AfterFunc(beat-time.Duration(time.Now().UnixNano())%beat, func() {
+			t.mu.Lock()
+			t.forming = nil
+			t.mu.Unlock()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.moveOn()
+		})
+	}
+	c.mu.Lock()
+	c.members++
+	departure := c.step
+	c.mu.Unlock()
+	t.mu.Unlock()
+	select {
+	case <-departure:
+	case <-ctx.Done():
+	}
+	return &seat{convoy: c, steps: convoySteps}
+}
+
+// convoy is the uploads that began on one beat, and have not left.
+type convoy struct {
+	mu               sync.Mutex
+	members, waiting int
+	step             chan struct{} // closed when those that wait may go on
+}
+
+func (c *convoy) moveOn() {
+	close(c.step)
+	c.step, c.waiting = make(chan struct{}), 0
+}
+
+// seat is one upload's place in a convoy. A nil seat never waits.
+type seat struct {
+	*convoy
+	steps int // how many more calls wait; the convoy's lock guards it
+}
+
+// keepStep holds a call until the rest of the convoy have made theirs, or for stragglerWait.
+func (s *seat) keepStep(ctx context.Context, bytes int, last bool) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	if s.steps == 0 {
+		s.mu.Unlock()
+		return
+	}
+	large, step := bytes > smallCallBytes, s.step
+	if s.steps--; last || large || s.steps == 0 {
+		s.steps = 0
+		s.members-- // nobody is to wait for a further call
+	} else {
+		s.waiting++
+	}
+	if s.waiting >= s.members {
+		s.moveOn()
+	}
+	s.mu.Unlock()
+	if large {
+		return
+	}
+	timer := time.NewTimer(stragglerWait)
+	defer timer.Stop()
+	select {
+	case <-step:
+	case <-ctx.Done():
+	case <-timer.C:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.step == step {
+			s.moveOn()
+		}
+	}
+}

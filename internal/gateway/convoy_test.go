@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/site"
+)
+
+type cellOf struct {
+	site.Peers
+	siteMap *site.Map
+	self    int
+}
+
+func (c cellOf) Map() *site.Map        { return c.siteMap }
+func (c cellOf) Members() []*site.Node { return c.siteMap.Nodes }
+func (c cellOf) Self() *site.Node      { return c.siteMap.Nodes[c.self] }
+
+func gatewayAmong(cells, self int) *Gateway {
+	m := &site.Map{Cells: make([]*site.Cell, cells), Nodes: []*site.Node{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}}
+	return &Gateway{Config: Config{Peers: cellOf{siteMap: m, self: self}}}
+}
+
+func TestBeginsWaitOnlyAtAMiddlingRateInAWideCluster(t *testing.T) {
+	for name, c := range map[string]struct {
+		cells, self, rate int
+		waits, crowded    bool
+	}{
+		"one cell":            {cells: 1, rate: 100},
+		"a lone backup":       {cells: 50},
+		"a thin night":        {cells: 50, rate: 200, waits: true},
+		"a crowded front":     {cells: 50, rate: 500, crowded: true},
+		"a share of a crowd":  {cells: 50, self: 1, rate: 200, crowded: true},
+		"a stand-in as front": {cells: 50, self: 1, rate: 30, waits: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, began := gatewayAmong(c.cells, c.self), time.Now()
+			g.traffic.add(c.rate)
+			seat, crowded := g.admit(t.Context())
+			require.Equal(t, c.waits, seat != nil, name)
+			require.Equal(t, c.waits, time.Since(began) > 0, name)
+			require.Equal(t, c.crowded, crowded, name)
+			time.Sleep(2 * time.Second)
+			require.Zero(t, g.traffic.add(0), name)
+		})
+	}
+}
+
+func TestAConvoyKeepsInStepAndNobodyHoldsItLong(t *testing.T) {
+	const ms = time.Millisecond
+	// Each upload thinks for a time before each of its calls, of which the last commits.
+	for name, c := range map[string]struct {
+		thinks   [][]time.Duration
+		bytes    int
+		finished []time.Duration
+	}{
+		"in step":       {thinks: [][]time.Duration{{ms, 9 * ms, ms}, {5 * ms, ms, 2 * ms}}, finished: []time.Duration{16 * ms, 16 * ms}},
+		"fewer calls":   {thinks: [][]time.Duration{{ms}, {5 * ms, ms, ms}}, finished: []time.Duration{5 * ms, 7 * ms}},
+		"a dead client": {thinks: [][]time.Duration{{}, {0, 0, 0, 0, 0}}, finished: []time.Duration{0, convoySteps * stragglerWait}},
+		"large calls":   {thinks: [][]time.Duration{{}, {0, 0, 0}}, bytes: 1 << 20, finished: []time.Duration{0, 0}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var at traffic
+			var all sync.WaitGroup
+			for i, thinks := range c.thinks {
+				all.Go(func() {
+					seat := at.board(t.Context())
+					left := time.Now()
+					for call, think := range thinks {
+						time.Sleep(think)
+						seat.keepStep(t.Context(), c.bytes, call == len(thinks)-1)
+					}
+					assert.Equal(t, c.finished[i], time.Since(left), name)
+				})
+			}
+			all.Wait()
+		})
+	}
+}
