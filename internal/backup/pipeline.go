@@ -12,11 +12,11 @@ import (
 const (
 	// bufferBudget bounds the bytes between reading and being durable. With the
 	// time of a Put, it sets the top speed.
-	bufferBudget = 116 << 20
+	bufferBudget = 108 << 20
 	// A file that is read again has a budget of its own, as the first may be used up.
 	rereadBudget = 32 << 20
 	// maxBatches bounds those between the walk and the tree.
-	maxBatches = 96
+	maxBatches = 64
 
 	// Limits of one batch. They keep it within one Put.
 	maxBlockBytes  = 3 << 20
