@@ -180,3 +180,30 @@ func TestR8_ACellThatCanNeverHaveALeaderStartsAgainFromItsTwin(t *testing.T) {
 	h.dev("start", "east")
 	h.standsAlone("east", "west")
 }
+
+func TestR9_ARolledBackCellZeroUsesNoCycleTwice(t *testing.T) {
+	t.Parallel()
+	h := newHistory(startCluster(t, "--nodes", "32"))
+	h.add("first")
+	rollBack := h.imageDisks("east")
+	var cellZero []string
+	for _, n := range h.nodesOf("east") {
+		if n.Cell == 0 {
+			cellZero = append(cellZero, n.Name)
+		}
+	}
+	h.lock(h.add("kept"))
+	h.erase(h.add("doomed"))
+	h.ok("gc", "--wait")
+	h.ok("gc", "--wait")
+	before := h.waitHealthy().Sites[0].CleanupCycle
+
+	// The other cell keeps the marks that it took, which lack the backups made since.
+	rollBack(cellZero...)
+	h.dev("start", "east")
+	require.GreaterOrEqual(t, h.waitHealthy().Sites[0].CleanupCycle, before)
+	for _, name := range []string{"a", "b", "c"} {
+		h.add(name)
+	}
+	h.standsAlone("east", "west")
+}

@@ -99,17 +99,33 @@ func (st *starter) lead(ctx context.Context) error {
 	}
 	if !st.level && st.Stage() < Stage_OPEN {
 		if err := st.compare(ctx); err != nil {
-			return st.readMeanwhile(ctx, "Its cell cannot tell yet whether it is behind its twin", err)
+			return st.readMeanwhile(ctx, err)
 		}
 	}
-	// A cell that has lost nothing need not wait for others. One that has may hold an epoch that is long gone.
-	if !st.behind {
+	if st.Stage() < Stage_OPEN {
+		// New uploads should not take an epoch that is long gone, but a cell that is down must not hold them up.
+		if st.behind {
+			begun, _ := st.askForCycle(ctx, len(st.Peers.Map().Cells), false)
+			if err := st.resumeCleanup(ctx, begun); err != nil {
+				return err
+			}
+		}
 		if err := st.enter(ctx, Stage_OPEN); err != nil {
 			return err
 		}
 	}
-	if err := st.resumeCleanup(ctx); err != nil {
-		return st.readMeanwhile(ctx, "Its cell is waiting for the site's cleanup cycle", err)
+	// Marking needs the site's newest cycle for certain. Cell 0 records it, and so must ask every other cell.
+	cells, coordinates := 1, st.Peers.Self().Cell == 0
+	if coordinates {
+		cells = len(st.Peers.Map().Cells)
+	}
+	begun, err := st.askForCycle(ctx, cells, !coordinates)
+	if err == nil {
+		err = st.resumeCleanup(ctx, begun)
+	}
+	if err != nil {
+		st.tell("Its cell runs no cleanup until it has heard from the site's others: %v.", err)
+		return err
 	}
 	st.progress.Store(nil)
 	st.wasBehind.Store(st.behind)
@@ -117,8 +133,8 @@ func (st *starter) lead(ctx context.Context) error {
 }
 
 // readMeanwhile lets a cell that is held up serve reads from its own quorum, unless it is a new copy (R16).
-func (st *starter) readMeanwhile(ctx context.Context, what string, cause error) error {
-	st.tell("%s: %v.", what, cause)
+func (st *starter) readMeanwhile(ctx context.Context, cause error) error {
+	st.tell("Its cell cannot tell yet whether it is behind its twin: %v.", cause)
 	if st.Stage() == Stage_CLOSED && time.Since(st.lastHeard) > twinPatience && view(st.Service, established) {
 		st.Logger.Warn("serving only reads", "reason", cause)
 		if err := st.enter(ctx, Stage_READING); err != nil {
@@ -149,27 +165,24 @@ func (st *starter) furthest(ctx context.Context) (from vault.NodeID, best *Stand
 	return from, best
 }
 
-// resumeCleanup finds the site's newest cycle. Cell 0 records it, and so must ask every other cell.
-func (s *Service) resumeCleanup(ctx context.Context) error {
-	self, cells := s.Peers.Self(), len(s.Peers.Map().Cells)
-	asked := cells
-	if self.Cell != 0 {
-		asked = 1
-	}
+// askForCycle returns the newest cycle known to those of the site's first cells that answer, and any error of the rest.
+func (s *Service) askForCycle(ctx context.Context, cells int, settled bool) (vault.Cycle, error) {
 	var mu sync.Mutex
 	var all errgroup.Group
 	begun := view(s, cleanup.Begun)
-	for cell := range vault.CellID(asked) {
+	for cell := range vault.CellID(cells) {
 		all.Go(func() error {
-			reply, err := call(ctx, cycleCall, s.Peers.Cell(self.SiteID(), cell), &CycleRequest{Settled: self.Cell != 0})
+			reply, err := call(ctx, cycleCall, s.Peers.Cell(s.Peers.Self().SiteID(), cell), &CycleRequest{Settled: settled})
 			mu.Lock()
 			defer mu.Unlock()
 			begun = max(begun, vault.Cycle(reply.GetBegun()))
 			return err
 		})
 	}
-	if err := all.Wait(); err != nil {
-		return err
-	}
-	return cleanup.Resume(ctx, s.Log, self.CellID(), begun, cells, s.Clock.Now())
+	err := all.Wait()
+	return begun, err
+}
+
+func (s *Service) resumeCleanup(ctx context.Context, begun vault.Cycle) error {
+	return cleanup.Resume(ctx, s.Log, s.Peers.Self().CellID(), begun, len(s.Peers.Map().Cells), s.Clock.Now())
 }
