@@ -30,6 +30,7 @@ type cell struct {
 	term   uint64
 	store  kv.Mem
 	newest version
+	past   []kv.Reader // only in harsh runs
 }
 
 // version is a cell's state after some entry. It never changes.
@@ -138,6 +139,9 @@ func (c *cell) apply(machine rsm.Machine, command []byte) ([]byte, error) {
 	}
 	before := c.newest.state
 	c.newest.state = c.store.Clone()
+	if w.Harsh {
+		c.past = append(c.past, before)
+	}
 	applied := c.newest
 	for _, n := range c.nodes {
 		w.after(max(w.delay(), n.lagsUntil-w.now), func() { n.catchUp(applied) })

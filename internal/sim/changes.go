@@ -58,6 +58,12 @@ func (t *task) serveChange(id vault.BackupID, asked *catalog.Intent, lock *api.S
 	if err := t.barrier(); err != nil {
 		return nil, err
 	}
+	if t.Harsh && t.now < stormFor && t.chance(0.3) {
+		t.spawn(t.node, func(t *task) {
+			t.sleep(t.upTo(20 * time.Millisecond))
+			_ = t.refuse(id, asked.CloneVT(), catalog.Refused(vault.Unavailable, "another driver has run out of patience"))
+		})
+	}
 	for range maxSteps {
 		// The next round reads what came of a step, so its error is of no use.
 		switch in, progress := asked.CloneVT(), catalog.Advance(t.view(), id, asked.Request); progress.Step {

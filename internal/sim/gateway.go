@@ -13,6 +13,9 @@ import (
 
 // This file restates the order of steps in packages gateway and claim, and in twin's uploads.
 
+// longestLag is how many changes a replica in a harsh run may be behind.
+const longestLag = 100
+
 // content stands for a chunk's bytes.
 type content int
 
@@ -123,12 +126,17 @@ func (t *task) claim(refs refset.Set, epochs vault.Cycles) (refset.Set, error) {
 }
 
 func (t *task) answerClaim(refs refset.Set, epoch vault.Cycle) (refset.Set, error) {
-	view := func(read func(kv.Reader)) { read(t.view()) }
+	state := t.view()
+	if past := t.node.cell.past; len(past) > 0 {
+		state = pick(t.world, past[max(0, len(past)-longestLag):]...)
+	}
+	view := func(read func(kv.Reader)) { read(state) }
 	v := claim.Judge(view, refs, epoch)
 	if v.Unsure || v.Behind {
 		if err := t.barrier(); err != nil {
 			return nil, err
 		}
+		state = t.view()
 		v = claim.Judge(view, refs, epoch)
 	}
 	if v.Behind {

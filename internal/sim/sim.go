@@ -61,6 +61,9 @@ const (
 type Config struct {
 	Seed uint64
 	Bug  Bug
+	// Harsh adds what chance seldom brings: claims meet replicas that are many cycles behind, and
+	// some requests have a second driver that gives up on it.
+	Harsh bool
 	// Trace, if set, is told of every logged command and every fault.
 	Trace io.Writer
 }

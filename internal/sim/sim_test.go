@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 40, "how many seeds TestPromisesHold runs")
-	first = flag.Uint64("first", 0, "its first seed")
+	seeds = flag.Uint64("seeds", 24, "how many seeds to run, plain and harsh")
+	first = flag.Uint64("first", 0, "the first of them")
 	trace = flag.Bool("trace-steps", false, "print every command and fault; use it with -seeds 1")
 )
 
@@ -26,7 +26,11 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestPromisesHold(t *testing.T) {
+func TestPromisesHold(t *testing.T) { runSeeds(t, false) }
+
+func TestHarshRunsKeepThePromises(t *testing.T) { runSeeds(t, true) }
+
+func runSeeds(t *testing.T, harsh bool) {
 	var (
 		runs   errgroup.Group
 		mu     sync.Mutex
@@ -35,7 +39,7 @@ func TestPromisesHold(t *testing.T) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*seeds; seed++ {
 		runs.Go(func() error {
-			config := Config{Seed: seed}
+			config := Config{Seed: seed, Harsh: harsh}
 			if *trace {
 				config.Trace = os.Stdout
 			}
