@@ -25,22 +25,22 @@ Some choices that paid:
 
 | Found by | Bug | Fix |
 | --- | --- | --- |
-| 16 of the first 60 seeds, and by reading | A commit whose refset travels in parts stayed `unconfirmed` for ever if the twin's decision was lost. Each retry began with a join, which a twin that has decided refuses. The backup could never be locked, held, erased or expired. | The join's refusal no longer stops the retry. |
-| 5 of the first 60 seeds | A gateway whose replica lacked the upload's last checkpoint denied an honest commit, for good: the client had dropped those grants. | A denial stands only after a barrier. Otherwise the answer is Busy. |
+| 17 of the first 60 seeds, and by reading | A commit whose refset travels in parts stayed `unconfirmed` for ever if the twin's decision was lost. Each retry began with a join, which a twin that has decided refuses. The backup could never be locked, held, erased or expired. | The join's refusal no longer stops the retry. |
+| 4 of the first 60 seeds | A gateway whose replica lacked the upload's last checkpoint denied an honest commit, for good: the client had dropped those grants. | A denial stands only after a barrier. Otherwise the answer is Busy. |
 | Reading | A repeated put with refs given ahead could leave a gateway remembering the try whose answer was lost. It denied the commit. | The answer is Stale, so the client starts again without them. |
 | Reading | Destroying a key ignored holders that had left the cell. With two gone and two silent, an erasure was acknowledged with four shards intact (R15). | Departed holders count against the two that may remain. |
-| The whole-node test hung in 4 of 25 seeds | A call waited for another's join on a mutex. That stops simulated time, and in the product a call could not give up. | A channel, and the call's context. |
+| The whole-node test hung in 4 of 24 seeds | A call waited for another's join on a mutex. That stops simulated time, and in the product a call could not give up. | A channel, and the call's context. |
 
 Each of the first four has a regression test. The simulator restates the second fix, so only the gateway's own test guards it.
 
 ## The simulator's own mistakes
 
 - Seed 1192 of the first 1,500 lost a chunk: a repeated registration brought back a trimmed pack. The restated driver lacked a guard that `packs.placeOnce` has, which returns early for a known pack. It has it now, and stored chunks carry the index at which they were written.
-- Seeds 2906 and 8480 of 10,000 failed the check after the calm. In 2906 a fast clock had dated a lock so that the backup expired 0.6 s before the check, and its key was still being destroyed. The check now passes over an expiry that has only just fallen due, and the last check demands that it ends. Both seeds pass with that; the other 9,998 passed before it.
+- Seeds 2906 and 8480 of 10,000 failed the check after the calm. In 2906 a fast clock had dated a lock so that the backup expired 0.6 s before the check, and its key was still being destroyed. The check now passes over an expiry that has only just fallen due, and the last check demands that it ends. All 10,000 seeds were then run again, at 4a2d906, and pass.
 
 ## Does it notice?
 
-Five bugs are planted in the drivers for good, one for each promise; each is caught within 23 seeds. The product's code was also broken on purpose, with `go test -overlay`:
+Five bugs are planted in the drivers for good, one for each promise; each is caught within 14 seeds. The product's code was also broken on purpose, with `go test -overlay`:
 
 | Removed | Seeds that fail |
 | --- | --- |
