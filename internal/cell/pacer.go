@@ -9,7 +9,7 @@ import (
 const (
 	// roundGap is the least time between a busy leader's rounds. Each costs every node a
 	// call and a sync, however little it holds.
-	roundGap       = 2 * time.Millisecond
+	roundGap       = 5 * time.Millisecond
 	maxQueuedBytes = 64 << 20
 	// A leader remembers between one and two times rememberedBatches, to drop repeats.
 	rememberedBatches = 1 << 13

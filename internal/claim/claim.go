@@ -27,7 +27,7 @@ const (
 )
 
 // Weights are bytes of encoded refs. Enough batches overlap to fill a link of some tens of milliseconds.
-var limits = batch.Limits{InFlight: 16, BatchWeight: 2 * partBytes, QueueWeight: 128 << 20, Gap: 2 * time.Millisecond}
+var limits = batch.Limits{InFlight: 16, BatchWeight: 2 * partBytes, QueueWeight: 128 << 20, Gap: 8 * time.Millisecond}
 
 var method = wire.NewMethod[Request, Reply]("claim.claim", vault.RoleNode)
 

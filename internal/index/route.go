@@ -54,15 +54,15 @@ type lane struct {
 // limits has weights in rows. With few batches in flight, they grow when CPU is short.
 // A lookup is on a backup's path; a publish has the flush of its pack to hide behind.
 func (s *Service) limits(to hop) batch.Limits {
-	limits := batch.Limits{InFlight: 2, BatchWeight: maxRows / 4, QueueWeight: 1 << 20, Gap: 8 * time.Millisecond}
+	limits := batch.Limits{InFlight: 2, BatchWeight: maxRows / 4, QueueWeight: 1 << 20, Gap: 30 * time.Millisecond}
 	if to.op == opLookup {
-		limits.Gap /= 2
+		limits.Gap = 12 * time.Millisecond
 	}
 	switch {
 	case to.site != s.peers.Self().SiteID():
 		limits.InFlight = 16
 	case to.stage != atRouter && s.peers.Map().Wide(): // there are thousands of such lanes
-		limits.InFlight, limits.Gap = 1, 4*limits.Gap
+		limits.InFlight, limits.Gap = 1, limits.Gap+4*time.Millisecond
 		if to.stage == atHub {
 			limits.Linger = routerLinger
 		}

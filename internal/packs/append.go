@@ -22,7 +22,7 @@ const (
 	// chunkOverhead is about what a chunk takes in memory beside its bytes.
 	chunkOverhead = 192
 	// sharedGap is how long a shared pack stays open, from the start of the last, while others are being flushed.
-	sharedGap = 25 * time.Millisecond
+	sharedGap = 35 * time.Millisecond
 )
 
 // Class keeps chunks that will die at different times in different packs.
