@@ -64,75 +64,91 @@ linters:
           deny:
             - { pkg: "github.com/lockvault/lockvault/internal/testnet", desc: "only tests import it" }
             - { pkg: "github.com/stretchr/testify", desc: "only tests import it" }
-        # Each of these covers a layer and all under it, and denies the layer just above.
-        below-bench:
-          files: ["!$test", "**/internal/{gateway,cleanup,twin,keys,packs,claim,index,settings,cell,shard,peers,catalog,packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/bench$" }, { pkg: "github.com/lockvault/lockvault/internal/dev$" }, { pkg: "github.com/lockvault/lockvault/internal/node$" }, { pkg: "github.com/lockvault/lockvault/client$" }]
-        below-gateway:
-          files: ["!$test", "**/internal/{cleanup,twin,keys,packs,claim,index,settings,cell,shard,peers,catalog,packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/gateway$" }]
-        below-cleanup:
-          files: ["!$test", "**/internal/{twin,keys,packs,claim,index,settings,cell,shard,peers,catalog,packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/cleanup$" }]
-        below-twin:
-          files: ["!$test", "**/internal/{keys,packs,claim,index,settings,cell,shard,peers,catalog,packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/twin$" }]
-        below-keys:
-          files: ["!$test", "**/internal/{claim,index,settings,cell,shard,peers,catalog,packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/keys$" }, { pkg: "github.com/lockvault/lockvault/internal/packs$" }]
-        below-claim:
-          files: ["!$test", "**/internal/{cell,shard,peers,catalog,packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/claim$" }, { pkg: "github.com/lockvault/lockvault/internal/index$" }, { pkg: "github.com/lockvault/lockvault/internal/settings$" }]
-        below-cell:
-          files: ["!$test", "**/internal/{catalog,packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/cell$" }, { pkg: "github.com/lockvault/lockvault/internal/shard$" }, { pkg: "github.com/lockvault/lockvault/internal/peers$" }]
-        below-catalog:
-          files: ["!$test", "**/internal/{packdir,config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/catalog$" }]
-        below-packdir:
-          files: ["!$test", "**/internal/{config,pki,api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/packdir$" }]
-        below-config:
-          files: ["!$test", "**/internal/{api,site,wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/config$" }, { pkg: "github.com/lockvault/lockvault/internal/pki$" }]
-        below-api:
-          files: ["!$test", "**/internal/{wire,tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/api$" }, { pkg: "github.com/lockvault/lockvault/internal/site$" }]
-        below-wire:
-          files: ["!$test", "**/internal/{tree,pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/wire$" }]
-        below-tree:
-          files: ["!$test", "**/internal/{pack,chunk,refset,rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/tree$" }]
-        below-pack:
-          files: ["!$test", "**/internal/{rsm,batch,retry,kv,clock,vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/pack$" }, { pkg: "github.com/lockvault/lockvault/internal/chunk$" }, { pkg: "github.com/lockvault/lockvault/internal/refset$" }]
-        below-rsm:
-          files: ["!$test", "**/internal/{vault}/*.go"]
-          deny: [{ pkg: "github.com/lockvault/lockvault/internal/rsm$" }, { pkg: "github.com/lockvault/lockvault/internal/batch$" }, { pkg: "github.com/lockvault/lockvault/internal/retry$" }, { pkg: "github.com/lockvault/lockvault/internal/kv$" }, { pkg: "github.com/lockvault/lockvault/internal/clock$" }]
-        client:
-          files: ["!$test", "**/client/*.go", "**/internal/{remote,fetch,cache,health,show,units,backup,restore}/*.go"]
+        # A layer's packages may be imported only from itself and from the layers that it lists.
+        # A package in no layer is at the bottom, beside vault.
+        tools:
+          files: ["!$test", &tools "!**/{internal/{bench,demo,dev,install,sim,testnet},cmd/lockvault,e2e}/**.go"]
           deny:
-            - { pkg: "github.com/cockroachdb/pebble", desc: "a client links no server code" }
-            - { pkg: "go.etcd.io/raft", desc: "a client links no server code" }
-            - { pkg: "github.com/lockvault/lockvault/internal/bench$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/dev$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/node$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/gateway$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/cleanup$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/twin$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/keys$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/packs$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/claim$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/index$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/settings$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/cell$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/shard$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/peers$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/catalog$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/packdir$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/status$" }
-            - { pkg: "github.com/lockvault/lockvault/internal/devnode$" }
+            - pkg: github.com/lockvault/lockvault/internal/bench
+            - pkg: github.com/lockvault/lockvault/internal/demo
+            - pkg: github.com/lockvault/lockvault/internal/dev$
+            - pkg: github.com/lockvault/lockvault/internal/install
+            - pkg: github.com/lockvault/lockvault/internal/sim
+            - pkg: github.com/lockvault/lockvault/internal/testnet
+        client:
+          files: ["!$test", *tools, &client "!**/{client,backup,restore,snapshot,source,fetch,remote,cache}/*.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/client
+            - pkg: github.com/lockvault/lockvault/internal/backup
+            - pkg: github.com/lockvault/lockvault/internal/restore
+            - pkg: github.com/lockvault/lockvault/internal/snapshot
+            - pkg: github.com/lockvault/lockvault/internal/source
+            - pkg: github.com/lockvault/lockvault/internal/fetch
+            - pkg: github.com/lockvault/lockvault/internal/remote
+            - pkg: github.com/lockvault/lockvault/internal/cache
+        node:
+          files: ["!$test", *tools, &node "!**/internal/{node,devnode}/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/node
+            - pkg: github.com/lockvault/lockvault/internal/devnode
+        services:
+          files: ["!$test", *tools, *node, &services "!**/internal/{gateway,cases,check,cleanup,enrol,quota,rebuild,reshape,status}/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/gateway
+            - pkg: github.com/lockvault/lockvault/internal/cases
+            - pkg: github.com/lockvault/lockvault/internal/check
+            - pkg: github.com/lockvault/lockvault/internal/cleanup
+            - pkg: github.com/lockvault/lockvault/internal/enrol
+            - pkg: github.com/lockvault/lockvault/internal/quota
+            - pkg: github.com/lockvault/lockvault/internal/rebuild
+            - pkg: github.com/lockvault/lockvault/internal/reshape
+            - pkg: github.com/lockvault/lockvault/internal/status
+        stores:
+          files: ["!$test", *tools, *node, *services, &stores "!**/internal/{twin,keys,packs,index,claim,settings}/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/twin
+            - pkg: github.com/lockvault/lockvault/internal/keys
+            - pkg: github.com/lockvault/lockvault/internal/packs
+            - pkg: github.com/lockvault/lockvault/internal/index
+            - pkg: github.com/lockvault/lockvault/internal/claim
+            - pkg: github.com/lockvault/lockvault/internal/settings
+        machine:
+          files: ["!$test", *tools, *node, *services, *stores, &machine "!**/internal/{cell,shard,peers,folder}/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/cell
+            - pkg: github.com/lockvault/lockvault/internal/shard
+            - pkg: github.com/lockvault/lockvault/internal/peers
+            - pkg: github.com/lockvault/lockvault/internal/folder
+            - pkg: github.com/cockroachdb/pebble
+            - pkg: go.etcd.io/raft
+        state:
+          files: ["!$test", *tools, *node, *services, *stores, *machine, &state "!**/internal/{catalog,packdir,rsm,kv}/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/catalog
+            - pkg: github.com/lockvault/lockvault/internal/packdir
+            - pkg: github.com/lockvault/lockvault/internal/rsm
+            - pkg: github.com/lockvault/lockvault/internal/kv
+        protocol:
+          files: ["!$test", *tools, *client, *node, *services, *stores, *machine, *state, &protocol "!**/internal/{api,site,wire,config,pki,receipt,health,show,units}/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/api
+            - pkg: github.com/lockvault/lockvault/internal/site$
+            - pkg: github.com/lockvault/lockvault/internal/wire
+            - pkg: github.com/lockvault/lockvault/internal/config
+            - pkg: github.com/lockvault/lockvault/internal/pki
+            - pkg: github.com/lockvault/lockvault/internal/receipt
+            - pkg: github.com/lockvault/lockvault/internal/health
+            - pkg: github.com/lockvault/lockvault/internal/show
+            - pkg: github.com/lockvault/lockvault/internal/units
+        formats:
+          files: ["!$test", *tools, *client, *node, *services, *stores, *machine, *state, *protocol, &formats "!**/internal/{tree,chunk,pack,refset,policy,audit}/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/tree
+            - pkg: github.com/lockvault/lockvault/internal/chunk
+            - pkg: github.com/lockvault/lockvault/internal/pack$
+            - pkg: github.com/lockvault/lockvault/internal/refset
+            - pkg: github.com/lockvault/lockvault/internal/policy
+            - pkg: github.com/lockvault/lockvault/internal/audit
   exclusions:
     generated: strict
     presets: [std-error-handling]

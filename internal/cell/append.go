@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lockvault/lockvault/internal/cell/wal"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 // maxRecordBytes of entries end a record, well short of what the log allows.
@@ -25,16 +26,16 @@ type workQueue struct {
 	mu      sync.Mutex
 	items   []work
 	working bool
-	wake    chan struct{}
+	wake    wake.Bell
 }
 
-func newWorkQueue() workQueue { return workQueue{wake: make(chan struct{}, 1)} }
+func newWorkQueue() workQueue { return workQueue{wake: wake.NewBell()} }
 
 func (q *workQueue) push(w work) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.items = append(q.items, w)
-	nudge(q.wake)
+	q.wake.Ring()
 }
 
 func (q *workQueue) busy() bool {

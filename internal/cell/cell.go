@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -70,7 +71,7 @@ type Cell struct {
 	replica  *replica // set before started is closed
 	started  chan struct{}
 	caughtUp chan struct{}
-	news     chan struct{} // a waiting poll should be repeated now
+	news     wake.Bell // a waiting poll should be repeated now
 	leader   atomic.Pointer[leadership]
 	advanced atomic.Pointer[chan struct{}] // closed when more has been applied
 	incoming incomingSnapshot
@@ -105,7 +106,7 @@ func Open(config Config) (*Cell, error) {
 	config.tailBytes = cmp.Or(config.tailBytes, defaultTailBytes)
 	c := &Cell{
 		config: config, self: config.Peers.Self(), waiting: "it is starting",
-		started: make(chan struct{}), caughtUp: make(chan struct{}), news: make(chan struct{}, 1),
+		started: make(chan struct{}), caughtUp: make(chan struct{}), news: wake.NewBell(),
 		heard: map[vault.NodeID]*Standing{}, watchers: map[rsm.Machine][]func([]byte){},
 	}
 	var err error
@@ -284,13 +285,5 @@ func isClosed(ch <-chan struct{}) bool {
 		return true
 	default:
 		return false
-	}
-}
-
-// nudge wakes whoever waits on a channel with room for one.
-func nudge(ch chan<- struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
 	}
 }

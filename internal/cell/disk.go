@@ -15,6 +15,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/cell/state"
 	"github.com/lockvault/lockvault/internal/cell/wal"
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -44,7 +45,7 @@ type disk struct {
 
 func openDisk(config Config) (*disk, error) {
 	d := &disk{config: config}
-	if err := d.makeFolders(); err != nil {
+	if err := folder.Make(config.FS, d.path(logFolder)); err != nil {
 		return nil, fmt.Errorf("make the cell's folder: %w", err)
 	}
 	// The log goes first: its version covers the folder, and a newer state is not damage.
@@ -63,16 +64,6 @@ func openDisk(config Config) (*disk, error) {
 
 func (d *disk) path(name string) string { return d.config.FS.PathJoin(d.config.Dir, name) }
 
-func (d *disk) makeFolders() error {
-	files := d.config.FS
-	if err := files.MkdirAll(d.path(logFolder), folderMode); err != nil {
-		return err
-	}
-	// The node's data folder, above ours, may be as new as ours.
-	parent := files.PathDir(d.config.Dir)
-	return errors.Join(wal.SyncDir(files, d.config.Dir), wal.SyncDir(files, parent), wal.SyncDir(files, files.PathDir(parent)))
-}
-
 // openState sets a damaged store aside. The copy stays until the node has caught up,
 // and keeps the cell from being founded anew.
 func (d *disk) openState() (err error) {
@@ -81,7 +72,7 @@ func (d *disk) openState() (err error) {
 	if d.state, err = state.Open(config); vault.KindOf(err) == vault.Damaged {
 		d.config.Logger.Warn("setting the cell's damaged state aside; this node will copy it from the others", "error", err)
 		aside := d.path(damagedFolder)
-		if err := cmp.Or(files.RemoveAll(aside), files.Rename(config.Dir, aside), wal.SyncDir(files, d.config.Dir)); err != nil {
+		if err := cmp.Or(files.RemoveAll(aside), files.Rename(config.Dir, aside), folder.Sync(files, d.config.Dir)); err != nil {
 			return fmt.Errorf("set the cell's damaged state aside: %w", err)
 		}
 		d.state, err = state.Open(config)
@@ -124,7 +115,7 @@ func (d *disk) openLog() (entries []*Entry, err error) {
 func (d *disk) reconcile(entries []*Entry) error {
 	if d.state.Point().Index == 0 && d.hard.term > 0 {
 		d.scarred.Store(true)
-		if err := cmp.Or(d.config.FS.MkdirAll(d.path(damagedFolder), folderMode), wal.SyncDir(d.config.FS, d.config.Dir)); err != nil {
+		if err := cmp.Or(d.config.FS.MkdirAll(d.path(damagedFolder), folderMode), folder.Sync(d.config.FS, d.config.Dir)); err != nil {
 			return fmt.Errorf("note that the cell's state is lost: %w", err)
 		}
 		d.id = 0

@@ -19,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -185,7 +186,7 @@ func (r route) Call(ctx context.Context, method string, request, reply wire.Mess
 			return reply.UnmarshalVTUnsafe(marshal(answer))
 		}
 	}
-	await(ctx, nil, time.Second)
+	wake.Await(ctx, nil, time.Second)
 	return vault.Errorf(vault.Unknown, "no answer")
 }
 

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 const (
@@ -34,8 +35,8 @@ type link struct {
 	outbox  *Envelope
 	bytes   int
 	calling bool
-	held    chan struct{} // set while a call from the node waits for its reply
-	asked   time.Time     // when it last sent a proposal or a read
+	held    wake.Bell // set while a call from the node waits for its reply
+	asked   time.Time // when it last sent a proposal or a read
 
 	raftID      uint64    // the last one heard from it
 	silentSince time.Time // when a heartbeat first went unanswered
@@ -79,7 +80,7 @@ func (l *link) post(m *Message) {
 		l.outbox.Messages = append(l.outbox.Messages, m)
 	}
 	if m.kind() == raftpb.MsgAppResp && l.held != nil {
-		nudge(l.held)
+		l.held.Ring()
 	}
 }
 
@@ -183,18 +184,18 @@ func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Enve
 	}
 	r := c.running()
 	if r == nil {
-		nudge(c.news)
-		if await(ctx, c.started, maxStartDelay); c.running() == nil {
+		c.news.Ring()
+		if wake.Await(ctx, c.started, maxStartDelay); c.running() == nil {
 			return nil, errStopped
 		}
 		r = c.replica
 	}
 	var l *link
-	var held chan struct{}
+	var held wake.Bell
 	answers, appends := in.fromLeader()
 	ok := r.do(func() {
 		if l = r.linkTo(from.Node); answers && l.held == nil {
-			held = make(chan struct{}, 1)
+			held = wake.NewBell()
 			l.held = held
 		}
 		r.receive(in)
@@ -202,7 +203,7 @@ func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Enve
 	reply := &Envelope{Lineage: r.lineage, From: r.id}
 	if held != nil {
 		if appends {
-			await(ctx, held, maxReplyDelay)
+			wake.Await(ctx, held, maxReplyDelay)
 		}
 		ok = r.do(func() { l.held, reply = nil, r.take(l) })
 	}
@@ -220,14 +221,4 @@ func (e *Envelope) fromLeader() (answers, appends bool) {
 		answers = answers || appends || m.kind() == raftpb.MsgHeartbeat
 	}
 	return answers, appends
-}
-
-func await(ctx context.Context, event <-chan struct{}, longest time.Duration) {
-	timer := time.NewTimer(longest)
-	defer timer.Stop()
-	select {
-	case <-event:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
 }

@@ -63,11 +63,7 @@ func (c *Cell) join() error {
 
 func (c *Cell) awaitNews(longest time.Duration) {
 	retry.Sleep(c.life, firstPollPause/2)
-	select {
-	case <-c.news:
-	case <-c.life.Done():
-	case <-time.After(longest):
-	}
+	c.news.WaitFor(c.life, longest)
 }
 
 // found makes the cell's first state, or says why not. Only the lowest node does.
@@ -218,7 +214,7 @@ func (c *Cell) servePoll(_ context.Context, from *vault.Identity, asker *Standin
 	c.heard[from.Node] = asker
 	c.mu.Unlock()
 	if before.GetRaftId() != asker.RaftId || before.GetTerm() != asker.Term {
-		nudge(c.news)
+		c.news.Ring()
 	}
 	if r := c.running(); r != nil {
 		r.do(func() { r.welcome(asker) })

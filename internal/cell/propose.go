@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 const (
@@ -136,7 +137,7 @@ func (c *Cell) barrierBatch(callers []struct{}) ([]struct{}, error) {
 // newRequest waits for the replica to start, and numbers a request.
 func (c *Cell) newRequest() (*replica, uint64, error) {
 	if c.running() == nil {
-		await(c.life, c.started, leaderPatience)
+		wake.Await(c.life, c.started, leaderPatience)
 	}
 	r := c.running()
 	if r == nil {

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 const (
@@ -30,7 +31,7 @@ type replica struct {
 	lineage uint64
 	appends workQueue
 	applies workQueue
-	lost    chan struct{} // asks for a poll
+	lost    wake.Bell // asks for a poll
 
 	lock    sync.Mutex // guards all that follows
 	stopped bool
@@ -78,7 +79,7 @@ func newReplica(c *Cell, floor *Position) (*replica, error) {
 		Cell: c, id: d.id, lineage: charter.GetLineage(), raft: node, floor: floor,
 		term: d.hard.term, commit: d.hard.commit, lastIndex: d.lastIndex(), appliedTerm: applied.Term,
 		roster: charter.GetRoster(), rosterIndex: applied.Index, links: map[vault.NodeID]*link{},
-		appends: newWorkQueue(), applies: newWorkQueue(), lost: make(chan struct{}, 1),
+		appends: newWorkQueue(), applies: newWorkQueue(), lost: wake.NewBell(),
 		proposer: proposer{proposals: map[uint64]*proposal{}, reads: map[uint64]*read{}},
 	}
 	r.tickTimer = time.AfterFunc(idleTick, func() { r.do(r.tick) })
@@ -177,7 +178,7 @@ func (r *replica) receive(envelope *Envelope) {
 			continue
 		}
 		if eraOf(m.Term) > eraOf(r.term) {
-			nudge(r.lost)
+			r.lost.Ring()
 			continue
 		}
 		if m.kind() == raftpb.MsgReadIndex {

@@ -120,7 +120,7 @@ func (r *replica) tickFollower() {
 		_ = r.raft.ForgetLeader() // it cannot fail on a follower
 	}
 	if r.silentTicks%lostTicks == 0 {
-		nudge(r.lost)
+		r.lost.Ring()
 	}
 	if r.appends.busy() {
 		return // a vote that is not on this disk yet may not be on the others' either

@@ -33,8 +33,8 @@ type Cutter struct {
 }
 
 // CheckAverage refuses a size that cannot be a cluster's average chunk size.
-func CheckAverage(average int) error {
-	if average < MinAverage || average > MaxAverage || bits.OnesCount(uint(average)) != 1 {
+func CheckAverage(average uint64) error {
+	if average < MinAverage || average > MaxAverage || bits.OnesCount64(average) != 1 {
 		return vault.Errorf(vault.Invalid, "the chunk size must be a power of two from 1KiB to 1MiB, not %d bytes", average)
 	}
 	return nil
@@ -42,7 +42,7 @@ func CheckAverage(average int) error {
 
 // NewCutter returns the cluster's cutter for an average chunk size.
 func (c *Codec) NewCutter(average int) (*Cutter, error) {
-	if err := CheckAverage(average); err != nil {
+	if err := CheckAverage(uint64(average)); err != nil {
 		return nil, err
 	}
 	cutter := &Cutter{min: average / 2, max: average * maxFactor, threshold: math.MaxUint64/uint64(average/2) + 1}

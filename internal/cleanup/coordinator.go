@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 const (
@@ -31,8 +32,8 @@ const (
 // coordinator runs a site's cycles, one at a time.
 type coordinator struct {
 	*Service
-	asked chan struct{}
-	tried signal // an attempt at a cycle has ended
+	asked wake.Bell
+	tried wake.All // an attempt at a cycle has ended
 
 	// What the survey before the last self-started cycle found. Only run uses it.
 	surveyed *Survey
@@ -45,7 +46,7 @@ type coordinator struct {
 }
 
 func newCoordinator(s *Service) *coordinator {
-	return &coordinator{Service: s, asked: make(chan struct{}, 1), surveyed: &Survey{}}
+	return &coordinator{Service: s, asked: wake.NewBell(), surveyed: &Survey{}}
 }
 
 func (c *coordinator) newest() (record *Record) {
@@ -101,10 +102,7 @@ func (c *coordinator) want(cycles, cells uint32) uint64 {
 	defer c.mu.Unlock()
 	last := c.newest().Cycle + uint64(cycles)
 	c.wanted, c.cells = max(c.wanted, last), max(c.cells, cells)
-	select {
-	case c.asked <- struct{}{}:
-	default:
-	}
+	c.asked.Ring()
 	return last
 }
 
@@ -129,7 +127,7 @@ func (c *coordinator) attempt(ctx context.Context) bool {
 	}
 	c.failure, c.failedAt = err, time.Now()
 	c.mu.Unlock()
-	c.tried.raise()
+	c.tried.Raise()
 	return err == nil
 }
 
@@ -168,14 +166,14 @@ func (s *Service) runCycles(ctx context.Context, t *tenure, request *RunRequest)
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	tried := c.tried.next()
+	tried := c.tried.Next()
 	for last := c.want(max(request.Cycles, 1), request.Cells); ; {
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-tried:
 		}
-		tried = c.tried.next()
+		tried = c.tried.Next()
 		record := c.newest()
 		switch {
 		case record.Cycle >= last && record.Cells < request.Cells:

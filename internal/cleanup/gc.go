@@ -23,10 +23,7 @@ const (
 
 func (s *Service) gc(ctx context.Context, _ *vault.Identity, request *api.GCRequest) (*api.GCReply, error) {
 	if !request.Wait {
-		select {
-		case s.gcWanted <- struct{}{}:
-		default: // one is already waiting to start
-		}
+		s.gcWanted.Ring()
 		return &api.GCReply{}, nil
 	}
 	reclaimed, err := s.collect(ctx)

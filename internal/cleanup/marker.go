@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 // pageBytes is about the most marks that one reply carries.
@@ -14,7 +15,7 @@ const pageBytes = 1 << 20
 // marker takes this cell's marks once for each cycle, and hands them out.
 type marker struct {
 	*Service
-	catalogChanged *signal
+	catalogChanged *wake.All
 
 	mu      sync.Mutex
 	current *marking
@@ -32,7 +33,7 @@ type marking struct {
 	err   error
 }
 
-func newMarker(s *Service, catalogChanged *signal) *marker {
+func newMarker(s *Service, catalogChanged *wake.All) *marker {
 	return &marker{Service: s, catalogChanged: catalogChanged, unions: Unions{}}
 }
 

@@ -42,7 +42,7 @@ func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
 	}
 	release()
 	for len(old) > 0 {
-		changed := m.catalogChanged.next()
+		changed := m.catalogChanged.Next()
 		var u *catalog.Upload
 		m.Log.View(func(r kv.Reader) { u = catalog.GetUpload(r, old[0]) })
 		if u == nil || vault.Cycle(u.Epoch) >= epoch {

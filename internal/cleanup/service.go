@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -42,7 +43,7 @@ type Service struct {
 
 	tenure    atomic.Pointer[tenure]    // nil unless this node leads its cell
 	appliedAt atomic.Pointer[time.Time] // when this node last saw a cycle end, or started
-	gcWanted  chan struct{}
+	gcWanted  wake.Bell
 	// marked counts the (root, pack) pairs that marking has read.
 	marked atomic.Uint64
 }
@@ -57,15 +58,15 @@ type tenure struct {
 
 // New starts taking part in cycles.
 func New(config Config) (*Service, error) {
-	s := &Service{Config: config, gcWanted: make(chan struct{}, 1)}
+	s := &Service{Config: config, gcWanted: wake.NewBell()}
 	s.appliedAt.Store(new(time.Now()))
 	s.Log.Watch(rsm.Packdir, func(event []byte) {
 		if event == nil || event[0] == packdir.CycleApplied {
 			s.appliedAt.Store(new(time.Now()))
 		}
 	})
-	catalogChanged := new(signal)
-	s.Log.Watch(rsm.Catalog, func([]byte) { catalogChanged.raise() })
+	catalogChanged := new(wake.All)
+	s.Log.Watch(rsm.Catalog, func([]byte) { catalogChanged.Raise() })
 	s.Log.Lead(func(ctx context.Context, _ uint64) {
 		t := &tenure{ctx: ctx, marker: newMarker(s, catalogChanged), sweeping: make(chan struct{}, 1)}
 		if s.Peers.Self().CellID() == coordinatingCell {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/lockvault/lockvault/internal/chunk"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -125,13 +126,5 @@ func checkMap(m *site.Map) error {
 	if err := m.Check(); err != nil {
 		return err
 	}
-	return CheckChunkSize(uint64(m.Settings.ChunkSize))
-}
-
-// CheckChunkSize refuses an average chunk size that a cluster cannot have.
-func CheckChunkSize(size uint64) error {
-	if size < 1<<10 || size > 1<<20 || size&(size-1) != 0 {
-		return vault.Errorf(vault.Invalid, "the chunk size must be a power of two from 1KiB to 1MiB, not %d bytes", size)
-	}
-	return nil
+	return chunk.CheckAverage(uint64(m.Settings.ChunkSize))
 }

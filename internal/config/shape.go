@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/chunk"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -69,7 +70,7 @@ func (s *Settings) Check() error {
 	if s.ChunkSize == 0 {
 		return nil
 	}
-	return CheckChunkSize(s.ChunkSize)
+	return chunk.CheckAverage(s.ChunkSize)
 }
 
 // Over returns a copy of base with the chosen settings in place.

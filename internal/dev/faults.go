@@ -31,14 +31,6 @@ func (c *Cluster) Heal(ctx context.Context) error {
 	return c.orderAll(ctx, func(o *devnode.Orders) { o.CutFrom = [vault.Sites]bool{} })
 }
 
-// SetLinkRTT sets the delay that is added to a round trip between the sites.
-func (c *Cluster) SetLinkRTT(ctx context.Context, rtt time.Duration) error {
-	if err := checkLinkRTT(rtt); err != nil {
-		return err
-	}
-	return c.orderAll(ctx, func(o *devnode.Orders) { o.LinkRTT = rtt })
-}
-
 func checkLinkRTT(rtt time.Duration) error {
 	if rtt < 0 || rtt > maxLinkRTT {
 		return vault.Errorf(vault.Invalid, "the link's round trip must be from 0s to %v, not %v", maxLinkRTT, rtt)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 // whole is the time until which a copy that lacks nothing is whole.
@@ -30,21 +31,21 @@ func (g gap) join(o gap) gap { return gap{min(g.since, o.since), g.sole || o.sol
 
 // gaps is this node's own: the one that it is mending, and any that opened meanwhile.
 type gaps struct {
-	wake chan struct{}
+	wake wake.Bell
 
 	mu            sync.Mutex
 	mending, next gap
 }
 
 func (g *gaps) init(first gap) {
-	g.wake, g.mending, g.next = make(chan struct{}, 1), first, noGap
+	g.wake, g.mending, g.next = wake.NewBell(), first, noGap
 }
 
 func (g *gaps) open(found gap) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.next = g.next.join(found)
-	signal(g.wake)
+	g.wake.Ring()
 }
 
 // take returns all that is to be mended. It stays open until mended is called.
@@ -71,7 +72,7 @@ func (g *gaps) wholeUntil() int64 { return g.all().since }
 
 // debts are the gaps that this node has left at others, which do not know of them yet.
 type debts struct {
-	wake chan struct{}
+	wake wake.Bell
 
 	mu   sync.Mutex
 	owed map[creditor]debt
@@ -98,12 +99,12 @@ func (s *Service) owe(at vault.Site, row []byte, missed gap) {
 		d.owed = map[creditor]debt{}
 	}
 	d.owed[to] = debt{vault.ChunkID(row), missed}
-	signal(d.wake)
+	d.wake.Ring()
 }
 
 // payDebts nudges owners that missed something, until each has heard.
 func (s *Service) payDebts(ctx context.Context) {
-	for await(ctx, s.debts.wake) && retry.Sleep(ctx, nudgePause) {
+	for s.debts.wake.Wait(ctx) && retry.Sleep(ctx, nudgePause) {
 		s.debts.mu.Lock()
 		owed := s.debts.owed
 		s.debts.owed = nil
@@ -136,13 +137,4 @@ func (s *Service) nudge(ctx context.Context, at vault.Site, owed map[creditor]de
 			s.owe(at, d.id[:], d.gap)
 		}
 	}
-}
-
-// await waits for a signal, and reports whether ctx is still live.
-func await(ctx context.Context, wake <-chan struct{}) bool {
-	select {
-	case <-ctx.Done():
-	case <-wake:
-	}
-	return ctx.Err() == nil
 }

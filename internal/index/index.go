@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -58,7 +59,7 @@ type Service struct {
 	debts  debts
 	recent recent
 
-	dirty, brimming chan struct{} // the store has changes; it has many
+	dirty, brimming wake.Bell // the store has changes; it has many
 	life            context.Context
 	end             context.CancelFunc
 }
@@ -67,7 +68,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	s := &Service{
 		peers: config.Peers, log: config.Log, clock: config.Clock, logger: config.Logger,
-		dirty: make(chan struct{}, 1), brimming: make(chan struct{}, 1),
+		dirty: wake.NewBell(), brimming: wake.NewBell(),
 	}
 	_, err := config.FS.Stat(config.Dir)
 	s.isNew = err != nil
@@ -80,7 +81,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.gaps.init(gap{since: wholeUntil, kept: s.store.wasClosed})
-	s.debts.wake, s.recent.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.debts.wake, s.recent.wake = wake.NewBell(), wake.NewBell()
 	s.goneChecks = batch.New(goneLimits, s.askCellsOnce)
 	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
 	rowsMethod.Handle(config.Server, s.serveRows)

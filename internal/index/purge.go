@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 // Grace is how long an entry may name a pack that is not registered. Whoever
@@ -22,7 +23,7 @@ const purgeRefs = 1 << 20
 // recent is the refs that were added and have not been checked against the directory.
 // A pack is published before it is registered, and its gateway may die in between.
 type recent struct {
-	wake chan struct{}
+	wake wake.Bell
 
 	mu           sync.Mutex
 	newer, older refset.Set
@@ -42,7 +43,7 @@ func (r *recent) note(refs refset.Set, added bool) {
 		r.newer = refset.Set{}
 	}
 	r.newer.Merge(refs)
-	signal(r.wake)
+	r.wake.Ring()
 }
 
 // age makes the newer refs the older, and returns those that were the older.
@@ -51,7 +52,7 @@ func (r *recent) age() refset.Set {
 	defer r.mu.Unlock()
 	due := r.older
 	if r.older, r.newer = r.newer, nil; len(r.older) > 0 {
-		signal(r.wake)
+		r.wake.Ring()
 	}
 	return due
 }
@@ -66,7 +67,7 @@ func (r *recent) spare(refs refset.Set) {
 
 // checkRecent looks at each added ref once, when its grace is over.
 func (s *Service) checkRecent(ctx context.Context) {
-	for await(ctx, s.recent.wake) {
+	for s.recent.wake.Wait(ctx) {
 		due := s.recent.age()
 		if gone, err := s.gone(ctx, due); err != nil {
 			s.recent.note(due, true)
@@ -111,7 +112,7 @@ func (s *Service) purge(ctx context.Context) error {
 }
 
 func (s *Service) remove(rows []byte, gone refset.Set) error {
-	defer signal(s.dirty)
+	defer s.dirty.Ring()
 	for part := range slices.Chunk(rows, maxRows*pairBytes) {
 		_, err := s.store.update(func() error {
 			l := s.current.Load()

@@ -113,15 +113,15 @@ func (s *Service) apply(o op, rows []byte) answers {
 	// After an error the rest of the rows stay unreached, which is all that a caller can use.
 	if o == opLookup || o == opNudge {
 		if s.store.view(run) != nil {
-			signal(s.dirty)
+			s.dirty.Ring()
 		}
 		return out
 	}
 	buffered, _ := s.store.update(run)
 	s.recent.note(touched, o != opDrop)
-	signal(s.dirty)
+	s.dirty.Ring()
 	if buffered >= flushEntries {
-		signal(s.brimming)
+		s.brimming.Ring()
 	}
 	return out
 }
@@ -144,11 +144,4 @@ func (o op) change(e entry, columns []byte, touched refset.Set) entry {
 		touched.Add(ref)
 	}
 	return e
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -58,10 +59,7 @@ func openStore(fs vfs.FS, dir string, logger *slog.Logger) (s *store, wholeUntil
 			s.damaged(err)
 		}
 	}
-	if s.wasClosed = fs.Remove(dir+closedSuffix) == nil; s.wasClosed {
-		folder, err := fs.OpenDir(fs.PathDir(dir))
-		s.wasClosed = err == nil && errors.Join(folder.Sync(), folder.Close()) == nil
-	}
+	s.wasClosed = fs.Remove(dir+closedSuffix) == nil && folder.Sync(fs, fs.PathDir(dir)) == nil
 	s.publishCounts()
 	return s, s.counts.wholeUntil, nil
 }

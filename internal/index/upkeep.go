@@ -29,7 +29,7 @@ func (s *Service) flush() error {
 }
 
 func (s *Service) keepFlushed(ctx context.Context) {
-	for ok := true; ok; ok = await(ctx, s.dirty) && s.awaitLull(ctx) {
+	for ok := true; ok; ok = s.dirty.Wait(ctx) && s.awaitLull(ctx) {
 		var err error
 		if damage := s.store.damage.Load(); damage != nil {
 			s.logger.Warn("this node's part of the index is damaged, and will be refilled", "error", *damage)
@@ -42,7 +42,7 @@ func (s *Service) keepFlushed(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot write the index", "error", err)
 			retry.Sleep(ctx, longestMendPause)
-			signal(s.dirty)
+			s.dirty.Ring()
 		}
 	}
 }
@@ -72,7 +72,7 @@ func (s *Service) keepWhole(ctx context.Context) {
 	if s.isNew && s.clusterIsNew() {
 		s.gaps.mended()
 	} else {
-		signal(s.gaps.wake)
+		s.gaps.wake.Ring()
 	}
 	checkup := time.NewTicker(checkupInterval)
 	defer checkup.Stop()

@@ -18,6 +18,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/lockvault/lockvault/internal/chunk"
 	"github.com/lockvault/lockvault/internal/config"
 	"github.com/lockvault/lockvault/internal/units"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -237,7 +238,7 @@ func (p *parser) readChunkSize(n *yaml.Node) error {
 	var size units.Size
 	err := size.Set(n.Value)
 	if p.settings.ChunkSize = uint64(size); err == nil {
-		err = config.CheckChunkSize(uint64(size))
+		err = chunk.CheckAverage(uint64(size))
 	}
 	if err != nil {
 		return wrong(n, "%q: %v", n.Value, err)

@@ -91,7 +91,7 @@ func (s *Service) serveFetch(_ context.Context, _ *vault.Identity, request *Blob
 		if reply.Items, found = s.slots.read(reply.Items, name); !found {
 			reply.Items = append(reply.Items, freeSlot[:]...)
 			if slices.Contains(s.slots.secrets(name.backup), name.secret) {
-				signal(s.examineAll) // the slot has rotted
+				s.examineAll.Ring() // the slot has rotted
 			}
 		}
 	}

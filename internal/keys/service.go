@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 	"github.com/lockvault/lockvault/internal/yield"
 )
@@ -60,7 +61,7 @@ type Service struct {
 
 	noticed    *idSet // their slots may not match the log
 	lacking    *idSet // this node has lost its shard
-	examineAll chan struct{}
+	examineAll wake.Bell
 
 	ownRepairs, strandedKeys, worstMissing atomic.Int64 // for Report
 }
@@ -82,7 +83,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{Config: config, slots: slots, clients: yield.NewMeter(), noticed: newIDSet(), lacking: newIDSet(), examineAll: make(chan struct{}, 1)}
+	s := &Service{Config: config, slots: slots, clients: yield.NewMeter(), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
 	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))
 	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -57,18 +58,10 @@ func openSlotFile(fs vfs.FS, dir string) (*slotFile, error) {
 		return nil, err
 	}
 	f := &slotFile{file: file}
-	if err := errors.Join(syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)), f.load()); err != nil {
+	if err := errors.Join(folder.Sync(fs, dir), folder.Sync(fs, fs.PathDir(dir)), f.load()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open key slots in %s: %w", dir, err), file.Close())
 	}
 	return f, nil
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // load reads every slot anew. It wipes rotted ones, which may still hold most of a shard.

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 const (
@@ -29,11 +30,11 @@ const (
 type idSet struct {
 	mu   sync.Mutex
 	ids  map[vault.BackupID]struct{}
-	wake chan struct{}
+	wake wake.Bell
 }
 
 func newIDSet() *idSet {
-	return &idSet{ids: map[vault.BackupID]struct{}{}, wake: make(chan struct{}, 1)}
+	return &idSet{ids: map[vault.BackupID]struct{}{}, wake: wake.NewBell()}
 }
 
 // add returns the new size.
@@ -44,7 +45,7 @@ func (s *idSet) add(ids ...vault.BackupID) int {
 		s.ids[id] = struct{}{}
 	}
 	if len(ids) > 0 {
-		signal(s.wake)
+		s.wake.Ring()
 	}
 	return len(s.ids)
 }
@@ -57,13 +58,6 @@ func (s *idSet) take() []vault.BackupID {
 	return ids
 }
 
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
 // notice takes a catalog event: the ID of a backup whose slots may no longer match the log.
 func (s *Service) notice(event []byte) {
 	if len(event) == nameSize {
@@ -71,7 +65,7 @@ func (s *Service) notice(event []byte) {
 	}
 	if event == nil || len(event) == idSize && s.noticed.add(vault.BackupID(event)) > maxNoticed {
 		s.noticed.take()
-		signal(s.examineAll)
+		s.examineAll.Ring()
 	}
 }
 
@@ -106,10 +100,10 @@ func (s *Service) Run(ctx context.Context) {
 			}
 		case <-scrub.C:
 			scrub.Reset(scrubEvery)
-			signal(s.examineAll)
+			s.examineAll.Ring()
 		case <-s.examineAll:
 			if err = s.Reconcile(ctx); err != nil {
-				signal(s.examineAll)
+				s.examineAll.Ring()
 			}
 		}
 		if err != nil && retry.Sleep(ctx, time.Second) {

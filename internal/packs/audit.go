@@ -133,7 +133,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		last                  findings
 		lastFull, lastHeadway time.Time
 	)
-	for live := true; live; live = s.doubted.wait(ctx, auditTick) {
+	for live := true; live; live = s.doubted.WaitFor(ctx, auditTick) {
 		doubts, version := s.health.doubts.Load(), s.config.Peers.Map().Version
 		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= auditIdle || s.lostMayBeTrimmed()
 		anyGone := len(members.keeping) < len(s.config.Peers.Members())
@@ -154,7 +154,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		if len(found.jobs) > 0 {
 			err := s.repair(ctx, found.jobs)
 			if s.warn(ctx, "repairing shards failed", err); err == nil {
-				s.doubted.ring()
+				s.doubted.Ring()
 				continue
 			}
 		}

@@ -75,7 +75,7 @@ func (s *Service) keepCompact(ctx context.Context) {
 		age := s.dead.age()
 		scan, err := s.compactDisk(ctx, first && age == 0 || age > due || s.store.Space().Free <= 0)
 		s.warn(ctx, "compaction failed", err)
-		if !s.trimmed.wait(ctx, min(compactIdle, due/4)) || !retry.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
+		if !s.trimmed.WaitFor(ctx, min(compactIdle, due/4)) || !retry.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
 			return
 		}
 	}

@@ -40,7 +40,7 @@ type health struct {
 
 func (s *Service) doubtDisk() {
 	s.health.doubts.Add(1)
-	s.doubted.ring()
+	s.doubted.Ring()
 }
 
 func (h *health) set(found findings, doubts, mapVersion uint64) {

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -23,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/shard"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 	"github.com/lockvault/lockvault/internal/yield"
 )
@@ -68,7 +68,7 @@ type Service struct {
 	clients            *yield.Meter
 	cache              cache
 
-	doubted, swept, trimmed bell
+	doubted, swept, trimmed wake.Bell
 	placed                  atomic.Bool // a pack was registered or moved since the last audit
 	shrunk                  atomic.Bool // or trimmed
 	health                  health
@@ -82,7 +82,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: yield.NewMeter(),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
-		doubted: make(bell, 1), swept: make(bell, 1), trimmed: make(bell, 1),
+		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(),
 	}
 	s.doubtDisk()
 	s.dead.load(config)
@@ -124,13 +124,13 @@ func (s *Service) see(event []byte) {
 	switch {
 	case len(event) == 0:
 		s.doubtDisk()
-		s.swept.ring()
-		s.trimmed.ring()
+		s.swept.Ring()
+		s.trimmed.Ring()
 	case event[0] == packdir.CycleApplied:
-		s.swept.ring()
+		s.swept.Ring()
 	case event[0] == packdir.SlotsTrimmed:
 		s.shrunk.Store(true)
-		s.trimmed.ring()
+		s.trimmed.Ring()
 	case event[0] == packdir.ShardsPlaced:
 		s.placed.Store(true)
 		// The disk may have been swapped between the shard's write and its registration.
@@ -138,26 +138,6 @@ func (s *Service) see(event []byte) {
 			s.doubtDisk()
 		}
 	}
-}
-
-// bell wakes one loop. Rings that it has not heard yet count as one.
-type bell chan struct{}
-
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns at a ring or after longest, and reports whether ctx is still live.
-func (b bell) wait(ctx context.Context, longest time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-b:
-	case <-time.After(longest):
-	}
-	return ctx.Err() == nil
 }
 
 // warn logs a failure of background work, which is tried again later.

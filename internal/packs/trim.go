@@ -71,7 +71,7 @@ func (s *Service) keepTrimmed(ctx context.Context, _ uint64) {
 			s.warn(ctx, "dropping reclaimed chunks failed", err)
 			wait = trimRetry
 		}
-		s.swept.wait(ctx, wait)
+		s.swept.WaitFor(ctx, wait)
 	}
 }
 

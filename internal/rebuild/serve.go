@@ -119,7 +119,7 @@ func (s *Service) serveLack(ctx context.Context, _ kv.Reader, request *packdir.L
 }
 
 func (s *Service) serveOutline(_ context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
-	signal(s.twinCame)
+	s.twinCame.Ring()
 	outline := &Outline{Established: established(state)}
 	for u := range catalog.Uploads(state) {
 		outline.Uploads, outline.Checkpoints = append(outline.Uploads, u.Id), append(outline.Checkpoints, u.Checkpoints)

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -64,20 +64,19 @@ type Service struct {
 	joined    atomic.Bool            // the node has caught up with its own cell
 	wasBehind atomic.Bool            // as leader, it found the twin ahead
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
-	twinCame  chan struct{}          // the twin has called
-	lacks     chan struct{}          // there may be keys or packs to fetch
+	twinCame  wake.Bell              // the twin has called
+	lacks     wake.Bell              // there may be keys or packs to fetch
 
-	mu      sync.Mutex
-	changed chan struct{} // closed when the stage does
+	changed wake.All // the stage has
 }
 
 // New registers the service's calls, which a node admits from its start.
 func New(config Config) *Service {
-	s := &Service{Config: config, changed: make(chan struct{}), twinCame: make(chan struct{}, 1), lacks: make(chan struct{}, 1)}
+	s := &Service{Config: config, twinCame: wake.NewBell(), lacks: wake.NewBell()}
 	s.register()
 	s.Log.Watch(rsm.Packdir, func(event []byte) {
 		if len(event) == 0 || event[0] == packdir.LackChanged {
-			signal(s.lacks)
+			s.lacks.Ring()
 		}
 	})
 	s.logFrom(Stage_OPEN).Lead(s.backfill)
@@ -91,21 +90,16 @@ func (s *Service) Use(keys Keys, packs Packs) { s.keys, s.packs = keys, packs }
 func (s *Service) Stage() Stage { return Stage(s.stage.Load()) }
 
 func (s *Service) setStage(stage Stage) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if Stage(s.stage.Swap(int32(stage))) != stage {
-		close(s.changed)
-		s.changed = make(chan struct{})
+		s.changed.Raise()
 	}
 }
 
 // await reports whether the stage came to be a wanted one before ctx ended.
 func (s *Service) await(ctx context.Context, wanted func(Stage) bool) bool {
 	for {
-		s.mu.Lock()
-		stage, changed := s.Stage(), s.changed
-		s.mu.Unlock()
-		if wanted(stage) {
+		changed := s.changed.Next()
+		if wanted(s.Stage()) {
 			return true
 		}
 		select {
@@ -156,13 +150,6 @@ func call[Request, Reply any](ctx context.Context, method wire.Method[Request, R
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return method.Call(ctx, to, request)
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }
 
 // formatVersion is the machine's only command, and the value of its only key.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -69,13 +70,5 @@ func saveCache(disk vfs.FS, dir string, m *site.Map) error {
 	if err := disk.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(disk, dir), syncDir(disk, disk.PathDir(dir)))
-}
-
-func syncDir(disk vfs.FS, dir string) error {
-	folder, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return errors.Join(folder.Sync(disk, dir), folder.Sync(disk, disk.PathDir(dir)))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -36,8 +37,8 @@ type Config struct {
 type Service struct {
 	config  Config
 	current atomic.Pointer[site.Map]
-	logged  chan struct{} // cell 0's log has a new map
-	changed chan struct{} // current has; for the leader
+	logged  wake.Bell // cell 0's log has a new map
+	changed wake.Bell // current has; for the leader
 
 	taking sync.Mutex
 	saved  uint64 // the version that a restart would find
@@ -49,7 +50,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, saved: m.Version, logged: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	s := &Service{config: config, saved: m.Version, logged: wake.NewBell(), changed: wake.NewBell()}
 	if s.current.Store(m); m != config.Peers.Map() {
 		config.OnChange(m)
 	}
@@ -59,7 +60,7 @@ func New(config Config) (*Service, error) {
 	fetchMethod.Handle(config.Server, s.serveFetch)
 	noticeMethod.Handle(config.Server, s.serveNotice)
 	proposeMethod.Handle(config.Server, s.servePropose)
-	config.Log.Watch(rsm.Settings, func([]byte) { signal(s.logged) })
+	config.Log.Watch(rsm.Settings, func([]byte) { s.logged.Ring() })
 	config.Log.Lead(s.lead)
 	return s, nil
 }
@@ -77,7 +78,7 @@ func (s *Service) take(m *site.Map) error {
 		}
 		s.current.Store(m)
 		s.config.OnChange(m)
-		signal(s.changed)
+		s.changed.Ring()
 	}
 	if m = s.Map(); m.Version > s.saved {
 		if err := saveCache(s.config.FS, s.config.Dir, m); err != nil {
@@ -86,11 +87,4 @@ func (s *Service) take(m *site.Map) error {
 		s.saved = m.Version
 	}
 	return nil
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
@@ -86,7 +87,7 @@ func (s *Store) Rewrite(ctx context.Context, keep map[Key]refset.Slots, thorough
 		})
 	}
 	if err = all.Wait(); err == nil && len(plans) > 0 {
-		err = s.syncDir(s.Dir)
+		err = folder.Sync(s.FS, s.Dir)
 	}
 	if clean = clean && done.Load() == int64(len(plans)); err == nil && thorough && !clean {
 		err = vault.Errorf(vault.Unavailable, "compaction was interrupted")

@@ -18,6 +18,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/lockvault/lockvault/internal/folder"
 )
 
 const segmentSuffix = ".seg"
@@ -87,14 +89,8 @@ func OpenStore(config StoreConfig) (*Store, error) {
 }
 
 func (s *Store) load() error {
-	if err := s.FS.MkdirAll(s.Dir, 0o700); err != nil {
+	if err := folder.Make(s.FS, s.Dir); err != nil {
 		return err
-	}
-	for dir, parent := s.Dir, s.FS.PathDir(s.Dir); parent != dir; dir, parent = parent, s.FS.PathDir(parent) {
-		// An ancestor that this user may not open was not made by it either.
-		if s.syncDir(parent) != nil {
-			break
-		}
 	}
 	names, err := s.FS.List(s.Dir)
 	if err != nil {
@@ -200,15 +196,6 @@ func (s *Store) index(key Key, p place) {
 
 func (s *Store) path(number uint64) string {
 	return s.FS.PathJoin(s.Dir, fmt.Sprintf("%012x%s", number, segmentSuffix))
-}
-
-func (s *Store) syncDir(name string) error {
-	dir, err := s.FS.OpenDir(name)
-	if err != nil {
-		return err
-	}
-	defer closeQuietly(dir)
-	return dir.Sync()
 }
 
 // closeQuietly closes a file of which all that matters was synced.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/batch"
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -228,7 +229,7 @@ func (w *writer) sync() error {
 		return err
 	}
 	w.named = true
-	return w.store.syncDir(w.store.Dir)
+	return folder.Sync(w.store.FS, w.store.Dir)
 }
 
 // seal ends a segment whose records are all synced.

@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 const (
@@ -39,7 +40,7 @@ type chore struct {
 	wakesOn func(event []byte) bool
 	gap     func() time.Duration // the least time between two runs
 	run     func(context.Context) (again time.Duration, err error)
-	wake    chan struct{}
+	wake    wake.Bell
 }
 
 func every(gap time.Duration) func() time.Duration { return func() time.Duration { return gap } }
@@ -59,7 +60,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		{name: "copy the audit trail", wakesOn: catalog.WakesLeader, gap: every(mirrorGap), run: l.mirrorTrail},
 	}
 	for _, c := range l.chores {
-		c.wake = make(chan struct{}, 1)
+		c.wake = wake.NewBell()
 	}
 	s.leading.Store(l)
 	defer s.leading.CompareAndSwap(l, nil)
@@ -100,10 +101,7 @@ func (s *Service) notice(event []byte) {
 	}
 	for _, c := range l.chores {
 		if c.wakesOn(event) {
-			select {
-			case c.wake <- struct{}{}:
-			default:
-			}
+			c.wake.Ring()
 		}
 	}
 }

@@ -10,9 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/bench/stage"
 	"github.com/lockvault/lockvault/internal/dev"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -56,14 +55,7 @@ func (r *run) finish(ctx context.Context) (err error) {
 }
 
 func each[T any](ctx context.Context, items []T, visit func(T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(finalReaders)
-	for _, item := range items {
-		if ctx.Err() == nil {
-			group.Go(func() error { return visit(item) })
-		}
-	}
-	return group.Wait()
+	return stage.Each(ctx, items, finalReaders, func(_ context.Context, _ int, item T) error { return visit(item) })
 }
 
 // settled says what is still to happen to a source's backups. Those that were due at a time must have expired.

@@ -7,12 +7,13 @@ package wal
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/folder"
 )
 
 const (
@@ -101,7 +102,7 @@ func (l *Log) append(mark uint64, records []Record) (err error) {
 	if err := l.file.SyncData(); err != nil || !fresh {
 		return err
 	}
-	return SyncDir(l.fs, l.dir)
+	return folder.Sync(l.fs, l.dir)
 }
 
 func (l *Log) frame(out []byte, record Record) ([]byte, error) {
@@ -177,13 +178,4 @@ func (l *Log) Close() error {
 
 func (l *Log) path(number uint64) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x%s", number, suffix))
-}
-
-// SyncDir makes a folder's entries durable.
-func SyncDir(fs vfs.FS, dir string) error {
-	folder, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
