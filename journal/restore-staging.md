@@ -29,7 +29,7 @@ Only `--overwrite` keeps each folder's entry, because a folder that already exis
 It also keeps a small record for each inode that has several names.
 
 ## Syncing
-Into an empty folder nothing is synced: the backup is still there. With `--overwrite`, good files must not
+At first nothing was synced into an empty folder; [the review](review.md#what-exit-0-of-a-restore-means) changed that. With `--overwrite`, good files must not
 give way to unsynced ones. One `syncfs` did that cheaply for many files, but it waits for everybody's writes: a
 test of two small overwrites took 3.8 s beside other work, and 0.2 s after the change below (a shared machine, with
 different neighbours). Now the first 64 files are synced one by one, and `syncfs` is only for more.

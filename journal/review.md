@@ -1,0 +1,47 @@
+# An independent review
+
+Someone who had written none of the code read the storage, log, transport, index, credential, backup and restore
+packages against raft, Pebble, reedsolomon, zstd, crypto/tls and the system calls, then every default and caveat.
+The catalog, the two-site protocol and cleanup were left to the simulation. The machine was shared and overloaded.
+
+## Found and fixed
+
+| Finding | What was done | Test |
+| --- | --- | --- |
+| A restore into an empty folder exited 0 with nothing synced, and `--overwrite` never synced its renames. | Contents are synced before they are named, and names before exit 0. | `TestRestoredFilesAreOnTheDisk` (contents only) |
+| Only a command that exited 0 renewed a credential. A machine with one unreadable file always exits 7, so its backups would have stopped after 540 days. | Exit 7 renews too. | `TestR17_ABadBackupIsNeverCalledGood` |
+| Renewal made the config mode 0600 and the caller's, so one `sudo` could take it from a service's user. | It keeps owner and mode. | `TestInstallToDisaster` (mode only) |
+| `policy set` with only `--lock-monthly`, or with no rule, expired everything else after two days. | It needs `--keep-all` or a number of periods. | `TestALeftOutValueNeverMeansEverything` |
+| `restore --overwrite --path "$UNSET"` overwrote with the whole backup. | An empty `--path` is refused. | The same |
+| A prefix went to live backups first, so a repeated `erase 3fa9 --yes` could erase a second backup. | An erased backup makes its prefix ambiguous. | `TestThePrefixOfAnErasedBackupNeverNamesAnother` |
+| Where an ACL was refused, its mask became the group's permission. | The entry is left to its owner alone. | `TestARefusedACLOpensAFileToNobody` |
+| A disk that another program filled stopped the node at every start, since the log is written first. | A ballast file, given up through `vfs.OnDiskFull`. | `TestDisksFilledByAnotherProgramStopOnlyNewBackups` |
+| One pack out of reach failed a whole read. With a different one at each site, the restore failed at both. | A failed read is repeated with a quarter of its packs, and each call takes the sites by turns, whatever other calls have found. | `TestRestoreTakesEachPackFromTheSiteThatCanReadIt` |
+| Most calls gave up after 4 s of refusals, which an election under load can outlast. | Once a node answers, a call keeps trying for 10 s. A refusal during a cut now takes that long too. | `TestAnyCallOutlastsASlowElection` |
+| Pebble repeats a failed compaction at once, so a full disk made the index spin and flood the log. | It pauses for a second. | `TestAFailingCompactionDoesNotSpin` |
+| A node would not start under a folder that it may enter but not list. | One `folder.Make` serves the log and the shards. | `TestAClosedFolderAboveIsNoErrorButAFailingOneIs` |
+| A test had stopped checking that a removed pack stays refused in later cycles. | It checks that again. | `TestRemovedPackStaysGoneAndLeavesNothing` |
+| The manual gave the default chunk size as 32 KiB. | It is 64 KiB. | |
+
+## What exit 0 of a restore means
+The first version reasoned that the backup is still there. But whoever sees exit 0 may erase it, or start the
+database, and a power cut then leaves empty files under the right names. Syncing each file would cost a journal
+write apiece, so 64 are synced singly, 16 at once, and more by one `syncfs`. Large files are handed to the disk as they
+are written, which leaves little for the end. The added time was not measured.
+
+## Looked at and left
+- **Reused buffers.** The frames, lent requests, borrowed bodies, shard buffers, backup buffers and zstd scratch were
+  each followed to their last user. None is reused early: every path that fails or is cancelled drops its buffer.
+- **Exit codes.** A missing or damaged config stays 2, which the backup timer does not retry. A destination that is not
+  empty stays 1: the same command line is right once the folder is emptied.
+- **A million files in one folder.** For 200,000 one-byte files, a bare loop took 16.3 s of system time to create them and
+  7.0 s to rename them, or 5.3 s in name order. So most of the cost is the file system's, with or without a staging.
+- **A failed sync of a segment.** The segment is abandoned, but a restart may read its unwritten pages from the
+  kernel's cache and prefer them to an older copy. That costs one node's shards, until a read or the scrub repairs them.
+- **Two placements.** Shards weigh free space and slow writes, and keys need neither.
+
+## Design
+Nine copies of a wake-up became `wake`, five of a folder sync `folder`, and two checks of the chunk size one.
+A scan for repeated lines found only declarations. Of the functions that no command reaches, one was dead; tests or
+the client's users need the rest. No product file is over 400 lines. The import rule left out many of
+the packages; it now gives each a layer, and treats a new one as the lowest. It caught five wrong imports that were planted to try it.
