@@ -31,3 +31,8 @@ var (
 	Lease = wire.NewMethod[LeaseRequest, LeaseReply]("restore.lease", Readers)
 	Read  = wire.NewMethod[ReadRequest, ReadReply]("restore.read", Readers)
 )
+
+// Restores reports whether a method is one of those that read a backup.
+func Restores(method string) bool {
+	return method == Read.Name || method == Open.Name || method == Lease.Name
+}

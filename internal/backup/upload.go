@@ -19,6 +19,8 @@ const (
 	// An upload bears an outage for longer the more work it would lose.
 	leastPatience = 10 * time.Second
 	mostPatience  = 5 * time.Minute
+	// floodPatience is how long nodes that are there but silent are waited for.
+	floodPatience = time.Minute
 	// Past this many bytes of grants, an upload takes a checkpoint by itself.
 	maxGrantBytes  = 256 << 10
 	gateShares     = 1 << 10
@@ -58,7 +60,7 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		// A Begin whose answer is lost leaves an upload that times out unseen, unless its repeat reaches the same site.
 		request.Nonce, request.AskedAt = rand.Uint64(), u.began.UnixMilli()
 		route := job.Cluster.Anywhere(cell).Together()
-		reply, err := call(ctx, u, route.Harmless(), api.Begin, request)
+		reply, err := call(ctx, u, route.Queuing(floodPatience).Harmless(), api.Begin, request)
 		// A repeat may find that its upload was opened, and has been ended since.
 		if vault.KindOf(err) == vault.NotFound && ended < maxEndedBegins {
 			ended++
@@ -106,7 +108,7 @@ func call[Request, Reply any](
 }
 
 func (u *upload) patient() remote.Route {
-	return u.route.Patient(min(leastPatience+time.Since(u.began)/4, mostPatience))
+	return u.route.Queuing(floodPatience).Patient(min(leastPatience+time.Since(u.began)/4, mostPatience))
 }
 
 // lost explains the answer that the upload is not there.

@@ -34,7 +34,7 @@ func (d sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestDisksFilledByAnotherProgramStopOnlyNewBackups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var filled atomic.Bool
-		c := newClusterOn(t, func(disk vfs.FS) vfs.FS {
+		c := newClusterOf(t, shape{mount: func(disk vfs.FS) vfs.FS {
 			var reserved atomic.Bool
 			return sharedDisk{errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				_, err := disk.Stat("/data/ballast")
@@ -47,7 +47,7 @@ func TestDisksFilledByAnotherProgramStopOnlyNewBackups(t *testing.T) {
 				}
 				return nil
 			})), &filled}
-		})
+		}})
 		defer c.close()
 		admin := c.client("")
 		require.NoError(t, admin.WaitHealthy(t.Context(), patience))

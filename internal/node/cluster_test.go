@@ -33,10 +33,10 @@ var (
 
 // cluster is two sites of real nodes in one process, with disks that forget what was not synced.
 type cluster struct {
-	t        *testing.T
-	secrets  *config.Cluster
-	network  wire.Memory
-	mount    func(vfs.FS) vfs.FS
+	t       *testing.T
+	secrets *config.Cluster
+	network wire.Memory
+	shape
 	machines []*machine
 	clients  []*client.Client
 }
@@ -56,27 +56,31 @@ type process struct {
 	ended chan error
 }
 
-func newCluster(t *testing.T) *cluster { return newClusterOn(t, asItIs) }
-
-func asItIs(disk vfs.FS) vfs.FS { return disk }
-
-func newClusterOn(t *testing.T, mount func(vfs.FS) vfs.FS) *cluster {
-	return newClusterOf(t, config.MinCellNodes, mount)
+// shape is how a cluster differs from the smallest.
+type shape struct {
+	spareNodes  int // at each site
+	clientBytes int64
+	mount       func(vfs.FS) vfs.FS
 }
 
-func newClusterOf(t *testing.T, siteNodes int, mount func(vfs.FS) vfs.FS) *cluster {
+func newCluster(t *testing.T) *cluster { return newClusterOf(t, shape{}) }
+
+func newClusterOf(t *testing.T, shape shape) *cluster {
+	if shape.mount == nil {
+		shape.mount = func(disk vfs.FS) vfs.FS { return disk }
+	}
 	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: 10 * time.Second}
 	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
 	for s, name := range siteNames {
 		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})
-		for i := range siteNodes {
+		for i := range config.MinCellNodes + shape.spareNodes {
 			host := fmt.Sprintf("%s-%d", name, i)
 			m.Nodes = append(m.Nodes, &site.Node{Id: uint32(len(m.Nodes) + 1), Name: host, Site: uint32(s), Address: host + ":1"})
 		}
 	}
 	secrets, err := config.NewCluster(m)
 	require.NoError(t, err)
-	c := &cluster{t: t, secrets: secrets, mount: mount}
+	c := &cluster{t: t, secrets: secrets, shape: shape}
 	for _, n := range m.Nodes {
 		cfg, err := secrets.Node(n.NodeID(), "/data")
 		require.NoError(t, err)
@@ -110,7 +114,7 @@ func (c *cluster) start(machines []*machine) {
 	for _, m := range machines {
 		ctx, stop := context.WithCancel(context.Background())
 		p := &process{Network: &c.network, stop: stop, ended: make(chan error, 1)}
-		host := node.Host{FS: c.mount(m.disk), Network: p, Logger: logger}
+		host := node.Host{FS: c.mount(m.disk), Network: p, Logger: logger, ClientBytes: c.clientBytes}
 		m.process = p
 		go func() { p.ended <- node.RunOn(ctx, m.config, host) }()
 	}

@@ -38,6 +38,8 @@ type Host struct {
 	FS      vfs.FS
 	Network wire.Network
 	Logger  *slog.Logger
+	// ClientBytes is wire.ServerConfig.ClientBytes.
+	ClientBytes int64
 }
 
 type node struct {
@@ -79,7 +81,9 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 		host.FS = vfs.OnDiskFull(host.FS, reserve.release)
 	}
 	n := &node{host: host, config: cfg, logger: host.Logger.With("node", cfg.Self().Name)}
-	n.server = wire.NewServer(wire.ServerConfig{TLS: cfg.ServerTLS(), Identify: pki.Identify, Admit: n.admit, Logger: n.logger})
+	n.server = wire.NewServer(wire.ServerConfig{
+		TLS: cfg.ServerTLS(), Identify: pki.Identify, Admit: n.admit, Logger: n.logger, Reads: api.Restores, ClientBytes: host.ClientBytes,
+	})
 	known, err := settings.Cached(host.FS, n.dir(settingsDir), cfg.Map)
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ import (
 // Time is simulated here, so a stall is made of waits alone and does not depend on the machine.
 const (
 	longestStall = 2 * time.Second
-	stallNodes   = 9 // at each site, so that six remain after three faults
+	spareNodes   = 3 // so that six remain after three faults
 	outage       = 6 * time.Second
 )
 
@@ -54,7 +54,7 @@ func TestAFailedNodeStallsBackupsTwoSecondsAtMost(t *testing.T) {
 }
 
 func strikeUnderLoad(t *testing.T, seed uint64, blows []blow) {
-	c := newClusterOf(t, stallNodes, asItIs)
+	c := newClusterOf(t, shape{spareNodes: spareNodes})
 	defer c.close()
 	admin := c.client("")
 	require.NoError(t, admin.WaitHealthy(t.Context(), patience))
@@ -133,7 +133,7 @@ func noise(seed uint64, size int) client.Input {
 // The client is the first to meet the silence, and the cell, which was idle, still has to elect a leader.
 func TestAPausedGatewayThatLeadsAnIdleCellCostsOneWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClusterOf(t, stallNodes, asItIs)
+		c := newClusterOf(t, shape{spareNodes: spareNodes})
 		defer c.close()
 		admin := c.client("")
 		require.NoError(t, admin.WaitHealthy(t.Context(), patience))

@@ -22,6 +22,8 @@ const (
 	busyPatience = time.Minute
 	// hedgeAfter is how long a silent node is waited for before others are dialled too.
 	hedgeAfter = 400 * time.Millisecond
+	// A hedge that comes lateHedge late is left out: this process is short of CPU, and the answer may be here unread.
+	lateHedge = 100 * time.Millisecond
 	// triesPerSite is how many failures in a row send a call to the other site.
 	triesPerSite = 2
 )
@@ -36,6 +38,7 @@ type Route struct {
 	lane     int
 	patience time.Duration
 	grace    time.Duration // replaces a shorter patience once a node has been reached
+	queuing  time.Duration // replaces a shorter patience once a node has been mute
 	harmless bool
 	ranked   bool // sites is in the order to try, whatever other calls have found
 	front    bool // lane 0 starts at the cell's first node
@@ -74,6 +77,13 @@ func (r Route) Patient(d time.Duration) Route {
 // they cannot serve yet.
 func (r Route) Graceful(d time.Duration) Route {
 	r.grace = d
+	return r
+}
+
+// Queuing returns a route that keeps trying for d if nodes take connections and say nothing.
+// Under a flood of clients they may only be behind with their handshakes.
+func (r Route) Queuing(d time.Duration) Route {
+	r.queuing = d
 	return r
 }
 
@@ -117,6 +127,9 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 			return err
 		}
 		unknown = unknown || vault.KindOf(err) == vault.Unknown
+		if wire.Mute(err) {
+			r.patience = max(r.patience, r.queuing)
+		}
 		if failures++; failures == 1 {
 			failingSince = began
 		} else if time.Since(failingSince) >= r.patience {
@@ -183,8 +196,8 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node) (*site.Node, 
 	if first := c.pool.At(nodes[0].Address, nodes[0].NodeID()); first.HeardWithin(shunFor) && !first.Down() {
 		return nodes[0], nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(wire.ErrNotNeeded)
 	type outcome struct {
 		index int
 		err   error
@@ -202,8 +215,10 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node) (*site.Node, 
 	dial(1)
 	for failed := 0; failed < len(nodes); {
 		select {
-		case <-hedge.C:
-			dial(dialled + 1)
+		case due := <-hedge.C:
+			if time.Since(due) < lateHedge {
+				dial(dialled + 1)
+			}
 		case result := <-outcomes:
 			if result.err == nil {
 				c.passOver(nodes[:result.index], nodes[result.index])

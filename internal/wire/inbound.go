@@ -25,8 +25,9 @@ type inbound struct {
 	stream
 	server *Server
 	from   *vault.Identity
-	shared *budget
 	own    budget
+	// receiving runs from the last sign of life while a request is incomplete.
+	receiving stopwatch
 
 	// The reader's.
 	inBody   bool
@@ -59,9 +60,10 @@ func (s *Server) serveConn(conn net.Conn) {
 		return
 	}
 	if c.from.Has(vault.RoleNode) {
-		c.shared, c.own.limit, c.socket.sent = &s.nodes, nodeConnectionLimits, &s.sent[c.from.Site%vault.Sites]
+		c.own.limit, c.socket.sent = nodeConnectionLimits, &s.sent[c.from.Site%vault.Sites]
 	} else {
-		c.shared, c.own.limit = &s.clients, clientConnectionLimits
+		c.own.limit = clientConnectionLimits
+		s.admitClient(conn, c)
 		defer s.clientConnections.Add(-1)
 		if s.clientConnections.Add(1) > maxClientConnections {
 			c.goodbye(vault.Errorf(vault.Busy, "the node has too many clients"))
@@ -90,12 +92,13 @@ func identify(conn *tls.Conn, who Identify) (peer *vault.Identity, resumed bool,
 
 // heard runs whenever bytes arrive.
 func (c *inbound) heard() {
-	if c.shared == nil || time.Since(c.lastSign) < tickInterval {
+	if c.from == nil || time.Since(c.lastSign) < tickInterval {
 		return
 	}
 	c.lastSign = time.Now()
 	_ = c.socket.SetReadDeadline(c.lastSign.Add(silenceTimeout))
 	if c.inBody { // the caller's pings are stuck behind this request
+		c.receiving.start()
 		c.send(newFrame(header{typ: framePong}, ""), false)
 	}
 }
@@ -108,7 +111,11 @@ func (c *inbound) receive() error {
 	switch h.typ {
 	case frameCall:
 		c.inBody = true
-		defer func() { c.inBody = false }()
+		c.receiving.start()
+		defer func() {
+			c.inBody = false
+			c.receiving.stop()
+		}()
 		return c.receiveCall(h)
 	case framePing:
 		c.send(newFrame(header{typ: framePong}, ""), false)
@@ -131,15 +138,21 @@ func (c *inbound) receiveCall(h header) error {
 		return err
 	}
 	route, err := c.server.route(c.from, string(method))
-	if err == nil && (!c.own.fits(h.size) || !c.shared.fits(h.size)) {
-		err = vault.Errorf(vault.Busy, "the node is overloaded")
+	var shared *budget
+	if err == nil {
+		if shared = c.server.budgetFor(c.from, route.Name); !shared.fits(h.size) {
+			c.server.evictStalled()
+			err = errOverloaded
+		} else if !c.own.fits(h.size) {
+			err = errOverloaded
+		}
 	}
 	if err != nil {
 		c.server.noteDenial(c.from, string(method), err)
 		c.send(errorFrame(frameRefusal, h.call, err), false)
 		return c.skipBody(h.size)
 	}
-	c.charge(1, h.size)
+	c.charge(shared, 1, h.size)
 	body := route.newBody(h.size)
 	err = c.fillBody(body.bytes)
 	var ctx context.Context
@@ -147,10 +160,10 @@ func (c *inbound) receiveCall(h header) error {
 		ctx, err = c.begin(h.call)
 	}
 	if err != nil {
-		c.charge(-1, -h.size)
+		c.charge(shared, -1, -h.size)
 		return err
 	}
-	c.server.workers.run(func() { c.answer(ctx, route, h, body) })
+	c.server.workers.run(func() { c.answer(ctx, route, shared, h, body) })
 	return nil
 }
 
@@ -164,9 +177,13 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 	return ctx, nil
 }
 
-func (c *inbound) answer(ctx context.Context, route *Route, h header, body requestBody) {
+func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h header, body requestBody) {
 	reply, err := c.server.invoke(ctx, route, c.from, body.bytes)
 	c.server.noteDenial(c.from, route.Name, err)
+	// A small request may have a large reply, and many were let in before the first was answered.
+	if err == nil && shared == &c.server.reads && (shared.overdrawn() || c.own.overdrawn()) && reply.SizeVT() >= sheddableBytes {
+		err = errOverloaded
+	}
 	var f *frame
 	if err == nil {
 		if f, err = messageFrame(frameReply, h.call, "", reply); err != nil {
@@ -181,16 +198,16 @@ func (c *inbound) answer(ctx context.Context, route *Route, h header, body reque
 	}
 	// A reply counts until it has left, so a caller that does not read meets Busy.
 	size := len(f.bytes)
-	c.charge(0, size-h.size)
-	f.gone = func() { c.charge(-1, -size) }
+	c.charge(shared, 0, size-h.size)
+	f.gone = func() { c.charge(shared, -1, -size) }
 	c.mu.Lock()
 	delete(c.running, h.call)
 	c.push(f, true)
 }
 
-func (c *inbound) charge(calls, bytes int) {
+func (c *inbound) charge(shared *budget, calls, bytes int) {
 	c.own.add(calls, bytes)
-	c.shared.add(calls, bytes)
+	shared.add(calls, bytes)
 }
 
 // send queues a frame that no budget covers, and drops a caller that lets those pile up.

@@ -239,6 +239,15 @@ func (c *outbound) abandon(call uint32, p *pending, cause error) ([]byte, error)
 	return nil, gaveUp(vault.Unknown, c.remote.address, cause)
 }
 
+// dropDial gives up a connection that is not made yet, unless a call waits for it.
+func (c *outbound) dropDial() {
+	if c.mu.Lock(); c.established || len(c.waiting) > 0 {
+		c.mu.Unlock()
+		return
+	}
+	c.failLocked(ending{cause: errStale, nothingRan: true})
+}
+
 // ping makes the remote prove that it is there. A handshake does as much.
 func (c *outbound) ping() {
 	c.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,9 @@ import (
 
 // DefaultPatience is how long a remote may be silent while it owes an answer.
 const DefaultPatience = time.Second
+
+// ErrNotNeeded ends a Connect that has lost a race. A node that is behind is then spared the handshake.
+var ErrNotNeeded = errors.New("another node answered first")
 
 // PoolConfig is what a Pool needs.
 type PoolConfig struct {
@@ -66,7 +70,8 @@ func (p *Pool) At(address string, node vault.NodeID) *Remote {
 	return p.remotes[key]
 }
 
-// Connect returns once the node is connected, or cannot be. If ctx ends first, the dial goes on.
+// Connect returns once the node is connected, or cannot be. If ctx ends first, the dial goes on,
+// unless the cause is ErrNotNeeded and no call waits for it.
 func (p *Pool) Connect(ctx context.Context, address string, node vault.NodeID) error {
 	c, err := p.At(address, node).connection(0, false)
 	if err != nil {
@@ -74,8 +79,14 @@ func (p *Pool) Connect(ctx context.Context, address string, node vault.NodeID) e
 	}
 	select {
 	case <-c.dialled:
+		if errors.Is(c.dialErr, errStale) && ctx.Err() == nil { // another caller dropped it
+			return p.Connect(ctx, address, node)
+		}
 		return c.dialErr
 	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), ErrNotNeeded) {
+			c.dropDial()
+		}
 		return gaveUp(vault.Unavailable, address, context.Cause(ctx))
 	}
 }

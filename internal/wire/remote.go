@@ -190,6 +190,9 @@ func (r *Remote) lost(c *outbound, end ending) {
 	if r.lanes[c.lane] == c {
 		r.lanes[c.lane] = nil
 	}
+	if end.state == healthy && r.probe == nil && health(r.state.Load()) == silent { // it may have been the probe
+		r.probe = time.AfterFunc(longestProbePause, r.redial)
+	}
 	r.mu.Unlock()
 	r.failed(end)
 }

@@ -14,16 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/vault"
-)
+	"golang.org/x/time/rate"
 
-// Limits of what a server works on at once. Nodes and clients have budgets of
-// their own, so a crowd of clients cannot starve the cluster's own traffic.
-var (
-	clientLimits           = load{calls: 16 << 10, bytes: 1 << 30}
-	clientConnectionLimits = load{calls: 4 << 10, bytes: 256 << 20}
-	nodeLimits             = load{calls: 64 << 10, bytes: 2 << 30}
-	nodeConnectionLimits   = load{calls: 16 << 10, bytes: 512 << 20}
+	"github.com/lockvault/lockvault/internal/vault"
 )
 
 const (
@@ -44,6 +37,11 @@ type ServerConfig struct {
 	Identify Identify
 	Admit    Admit        // may be nil
 	Logger   *slog.Logger // may be nil
+	// Reads, if set, picks out the methods that restores call. They have a budget of their own,
+	// and must be safe to repeat: a large reply may be dropped for want of room.
+	Reads func(method string) bool
+	// ClientBytes, if not 0, replaces the default bound on clients' requests and replies in memory.
+	ClientBytes int64
 }
 
 // Server answers calls.
@@ -51,16 +49,17 @@ type Server struct {
 	config  ServerConfig
 	workers workers
 
-	clients, nodes    budget
-	handshakes        atomic.Int64
-	clientConnections atomic.Int64
-	sent              [vault.Sites]atomic.Uint64
+	clients, reads, nodes budget
+	evictions             rate.Sometimes
+	handshakes            atomic.Int64
+	clientConnections     atomic.Int64
+	sent                  [vault.Sites]atomic.Uint64
 
 	routes  sync.Map // of *Route, by name
 	screens atomic.Pointer[[]Admit]
 
 	mu     sync.Mutex
-	open   map[io.Closer]struct{} // listeners and connections
+	open   map[io.Closer]*inbound // listeners and connections; nil but for clients'
 	closed bool
 
 	denied func(from *vault.Identity, method string, why error)
@@ -69,8 +68,10 @@ type Server struct {
 // NewServer returns a server with no routes.
 func NewServer(config ServerConfig) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, open: map[io.Closer]struct{}{}}
+	s := &Server{config: config, open: map[io.Closer]*inbound{}}
 	s.clients.limit, s.nodes.limit = clientLimits, nodeLimits
+	s.clients.limit.bytes = cmp.Or(config.ClientBytes, clientLimits.bytes)
+	s.reads.limit, s.evictions.Interval = s.clients.limit, evictGap
 	s.screens.Store(new([]Admit))
 	if config.Admit != nil {
 		s.Screen(config.Admit)
@@ -135,11 +136,20 @@ func (s *Server) start(c io.Closer, job func()) bool {
 		_ = c.Close()
 		return false
 	}
-	s.open[c] = struct{}{}
+	s.open[c] = nil
 	if job != nil {
 		s.workers.run(job)
 	}
 	return true
+}
+
+// admitClient lets evictStalled see a connection.
+func (s *Server) admitClient(conn net.Conn, c *inbound) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		s.open[conn] = c
+	}
 }
 
 func (s *Server) forget(c io.Closer) {
@@ -239,21 +249,4 @@ func encode(method string, message Message) ([]byte, error) {
 
 func unsendable(method string, err error) error {
 	return vault.Errorf(vault.Failed, "%s: cannot send the reply: %v", method, err.Error())
-}
-
-// load is an amount of work in flight.
-type load struct{ calls, bytes int64 }
-
-type budget struct {
-	limit        load
-	calls, bytes atomic.Int64
-}
-
-func (b *budget) fits(bytes int) bool {
-	return b.calls.Load() < b.limit.calls && b.bytes.Load()+int64(bytes) <= b.limit.bytes
-}
-
-func (b *budget) add(calls, bytes int) {
-	b.calls.Add(int64(calls))
-	b.bytes.Add(int64(bytes))
 }

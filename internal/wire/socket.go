@@ -20,8 +20,9 @@ const (
 // It borrows buffers only while a burst lasts, so an idle connection holds none.
 type socket struct {
 	net.Conn
-	onRead func()         // runs in the reader whenever bytes arrive
-	sent   *atomic.Uint64 // may be nil
+	onRead   func()         // runs in the reader whenever bytes arrive
+	sent     *atomic.Uint64 // may be nil
+	flushing stopwatch
 
 	// TLS also writes from the reader (alerts, key updates). Those bytes leave with the next flush.
 	mu       sync.Mutex
@@ -75,7 +76,9 @@ func (s *socket) flush() error {
 	if err := s.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return err
 	}
+	s.flushing.start()
 	n, err := s.Conn.Write(gathered.bytes)
+	s.flushing.stop()
 	if s.sent != nil {
 		s.sent.Add(uint64(n))
 	}

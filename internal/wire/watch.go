@@ -134,7 +134,21 @@ func (c *outbound) takeHearsay(silence time.Duration) {
 }
 
 func (c *outbound) silenceEnding() ending {
-	return ending{cause: c.unreachable(errors.New("it does not answer")), state: silent}
+	cause := c.unreachable(errors.New("it does not answer"))
+	if c.socket.Conn != nil {
+		cause = muteError{cause}
+	}
+	return ending{cause: cause, state: silent}
+}
+
+type muteError struct{ error }
+
+func (e muteError) Unwrap() error { return e.error }
+
+// Mute reports whether a node took the connection and then said nothing: it is paused, or swamped.
+func Mute(err error) bool {
+	_, mute := errors.AsType[muteError](err)
+	return mute
 }
 
 // count adds one tick to the silences, or ends them.

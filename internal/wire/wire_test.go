@@ -42,11 +42,12 @@ func nodeIdentity(id vault.NodeID) vault.Identity {
 
 // cluster issues credentials and starts servers.
 type cluster struct {
-	tb        testing.TB
-	network   wire.Network
-	trust     *pki.Trust
-	root      *pki.Authority
-	ticketKey [32]byte
+	tb          testing.TB
+	network     wire.Network
+	trust       *pki.Trust
+	root        *pki.Authority
+	ticketKey   [32]byte
+	clientBytes int64
 }
 
 func newCluster(tb testing.TB, network wire.Network) *cluster {
@@ -57,7 +58,7 @@ func newCluster(tb testing.TB, network wire.Network) *cluster {
 	require.NoError(tb, err)
 	root, err := trust.Root(rootSeed)
 	require.NoError(tb, err)
-	return &cluster{tb, network, trust, root, issuerSeed}
+	return &cluster{tb, network, trust, root, issuerSeed, 0}
 }
 
 func (c *cluster) credential(id vault.Identity) *pki.Credential {
@@ -77,7 +78,8 @@ type server struct {
 func (c *cluster) serve(address string, id vault.NodeID) *server {
 	s := &server{release: make(chan struct{})}
 	s.Server = wire.NewServer(wire.ServerConfig{
-		TLS: pki.IssueTickets(c.trust.ServerTLS(c.credential(nodeIdentity(id))), c.ticketKey),
+		TLS:   pki.IssueTickets(c.trust.ServerTLS(c.credential(nodeIdentity(id))), c.ticketKey),
+		Reads: func(method string) bool { return method == swell.Name }, ClientBytes: c.clientBytes,
 		Identify: func(cert *x509.Certificate) (*vault.Identity, error) {
 			if s.refuseCertificates.Load() {
 				return nil, errors.New("it is revoked")
