@@ -76,7 +76,7 @@ func New(config Config) (g *Gateway, err error) {
 	api.Abort.Handle(g.Server, g.abort)
 	api.Open.Handle(g.Server, g.open)
 	api.Lease.Handle(g.Server, g.lease)
-	api.Read.Handle(g.Server, g.read)
+	api.ServeRead.Handle(g.Server, g.read)
 	return g, nil
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/lockvault/lockvault/internal/api"
@@ -36,6 +35,10 @@ func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.O
 	if err != nil {
 		return nil, err
 	}
+	if request.Critical {
+		g.Packs.ExpectCritical()
+		defer g.Packs.ExpectCritical()
+	}
 	backup, lease, leaseFor, err := g.Twin.Open(ctx, from, id)
 	if err != nil {
 		return nil, harmless(err)
@@ -57,7 +60,7 @@ func (g *Gateway) lease(ctx context.Context, from *vault.Identity, request *api.
 	return &api.LeaseReply{LeaseFor: int64(leaseFor)}, harmless(err)
 }
 
-func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.ReadRequest) (*api.ReadReply, error) {
+func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.ReadRequest) (*api.Chunks, error) {
 	if len(request.Refs) > api.MaxBatchChunks*vault.RefSize {
 		return nil, vault.Errorf(vault.Invalid, "a read asks for up to %d chunks", api.MaxBatchChunks)
 	}
@@ -80,15 +83,11 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 	if err != nil {
 		return nil, harmless(err)
 	}
-	reply, total := &api.ReadReply{Lengths: make([]uint32, 0, len(chunks))}, 0
-	for _, sealed := range chunks {
-		if total > 0 && total+len(sealed) > api.MaxBatchBytes {
-			break
-		}
-		reply.Lengths, total = append(reply.Lengths, uint32(len(sealed))), total+len(sealed)
+	count := 0
+	for total := 0; count < len(chunks) && (total == 0 || total+len(chunks[count]) <= api.MaxBatchBytes); count++ {
+		total += len(chunks[count])
 	}
-	reply.Sealed = bytes.Join(chunks[:len(reply.Lengths)], nil)
-	return reply, nil
+	return new(api.Chunks(chunks[:count])), nil
 }
 
 // readRights returns the only slots that a read may name (R15): those of a

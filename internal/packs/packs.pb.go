@@ -778,6 +778,43 @@ func (x *PiecesReply) GetShards() [][]byte {
 	return nil
 }
 
+// Notice says nothing but that it was sent.
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_internal_packs_packs_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packs_packs_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{15}
+}
+
 var File_internal_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_packs_packs_proto_rawDesc = "" +
@@ -824,7 +861,8 @@ const file_internal_packs_packs_proto_rawDesc = "" +
 	"\rPiecesRequest\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\"%\n" +
 	"\vPiecesReply\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shardsB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
+	"\x06shards\x18\x01 \x03(\fR\x06shards\"\b\n" +
+	"\x06NoticeB/Z-github.com/lockvault/lockvault/internal/packsb\x06proto3"
 
 var (
 	file_internal_packs_packs_proto_rawDescOnce sync.Once
@@ -838,7 +876,7 @@ func file_internal_packs_packs_proto_rawDescGZIP() []byte {
 	return file_internal_packs_packs_proto_rawDescData
 }
 
-var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_packs_packs_proto_goTypes = []any{
 	(*StoreRequest)(nil),    // 0: lockvault.packs.StoreRequest
 	(*StoreReply)(nil),      // 1: lockvault.packs.StoreReply
@@ -855,6 +893,7 @@ var file_internal_packs_packs_proto_goTypes = []any{
 	(*SizeReply)(nil),       // 12: lockvault.packs.SizeReply
 	(*PiecesRequest)(nil),   // 13: lockvault.packs.PiecesRequest
 	(*PiecesReply)(nil),     // 14: lockvault.packs.PiecesReply
+	(*Notice)(nil),          // 15: lockvault.packs.Notice
 }
 var file_internal_packs_packs_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -875,7 +914,7 @@ func file_internal_packs_packs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_packs_packs_proto_rawDesc), len(file_internal_packs_packs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -141,6 +141,10 @@ func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Prior
 	if priority < Background {
 		s.clients.Served()
 	}
+	if priority == Critical {
+		s.ExpectCritical()
+		defer s.ExpectCritical()
+	}
 	leave, err := s.gate.enter(ctx, priority, len(refs))
 	if err != nil {
 		return nil, err

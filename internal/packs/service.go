@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/clock"
@@ -65,6 +66,7 @@ type Service struct {
 	sending, receiving *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
 	gate               gate
+	notices            rate.Sometimes
 	clients            *yield.Meter
 	cache              cache
 
@@ -84,6 +86,7 @@ func New(config Config) (*Service, error) {
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(),
 	}
+	s.notices.Interval = noticeGap
 	s.doubtDisk()
 	s.dead.load(config)
 	var err error
@@ -97,6 +100,7 @@ func New(config Config) (*Service, error) {
 	s.store.Serve(config.Server)
 	storeMethod.Borrow(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
+	holdMethod.Handle(config.Server, s.serveHold)
 	verifyMethod.Handle(config.Server, s.serveVerify)
 	s.sizes = batch.New(sizeLimits, s.measure)
 	sizeMethod.Handle(config.Server, s.serveSize)
