@@ -96,7 +96,11 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 		return nil, err
 	}
 	u.seat.keepStep(ctx, len(request.Sealed), false)
-	pending, err := g.Packs.Append(chunks, u.class())
+	var hold time.Duration
+	if request.Ahead && u.seat != nil {
+		hold = stragglerWait + stragglerWait/2 // so that the convoy's roots share the pack
+	}
+	pending, err := g.Packs.AppendWithin(chunks, u.class(), hold)
 	if err != nil {
 		return nil, harmless(err)
 	}

@@ -414,6 +414,16 @@ func TestALargeSiteRoutesAroundDeadRoutersAndHubs(t *testing.T) {
 	})
 }
 
+func TestARouterAnswersEveryLookupOfAPopularChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 9, 2)
+		settle()
+		ids, refs := c.store(20)
+		ids, refs = append(ids, randomIDs(1)...), append(refs, vault.Ref{})
+		c.requireFound(slices.Repeat(ids, 3), slices.Repeat(refs, 3))
+	})
+}
+
 func TestALargeRefillComesInPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1)

@@ -88,11 +88,11 @@ func (s *Service) lane(to hop) *lane {
 		if len(parts) > 1 {
 			rows = slices.Concat(parts...)
 		}
-		reply, err := rowsMethod.Call(ctx, s.caller(to), &Rows{Op: uint32(to.op), Rows: rows, Stage: uint32(to.stage)})
+		all, err := s.call(ctx, to, rows)
 		if err != nil && ctx.Err() != nil && to.stage == atOwner && !l.shunned.Swap(true) {
 			time.AfterFunc(shunFor, func() { l.shunned.Store(false) })
 		}
-		if all := reply.GetAnswers(); len(all) == len(rows)/to.op.rowBytes()*answerBytes {
+		if len(all) == len(rows)/to.op.rowBytes()*answerBytes {
 			for i, part := range parts {
 				size := len(part) / to.op.rowBytes() * answerBytes
 				each[i], all = all[:size:size], all[size:]
@@ -102,6 +102,41 @@ func (s *Service) lane(to hop) *lane {
 	})
 	found, _ := s.lanes.LoadOrStore(to, l)
 	return found.(*lane)
+}
+
+// call takes rows over one hop. A router asks once for a chunk that many uploads look up
+// together, so that a popular one does not load its owner.
+func (s *Service) call(ctx context.Context, to hop, rows []byte) (answers, error) {
+	var places []int
+	if to.op == opLookup && to.stage == atHub && s.peers.Map().Wide() {
+		rows, places = distinct(rows)
+	}
+	reply, err := rowsMethod.Call(ctx, s.caller(to), &Rows{Op: uint32(to.op), Rows: rows, Stage: uint32(to.stage)})
+	got := answers(reply.GetAnswers())
+	if places == nil {
+		return got, err
+	} else if len(got) != len(rows)/idBytes*answerBytes {
+		return nil, err
+	}
+	all := newAnswers(len(places))
+	for i, place := range places {
+		copy(all.at(i), got.at(place))
+	}
+	return all, nil
+}
+
+// distinct returns each ID once, and where among those each of ids is.
+func distinct(ids []byte) (once []byte, places []int) {
+	seen := make(map[vault.ChunkID]int, len(ids)/idBytes)
+	for id := range slices.Chunk(ids, idBytes) {
+		place, ok := seen[vault.ChunkID(id)]
+		if !ok {
+			place, once = len(seen), append(once, id...)
+			seen[vault.ChunkID(id)] = place
+		}
+		places = append(places, place)
+	}
+	return once, places
 }
 
 func (s *Service) caller(to hop) wire.Caller {

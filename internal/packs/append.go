@@ -94,6 +94,7 @@ type sharing struct {
 	classes  [classes]struct {
 		open      *newPack
 		timer     *time.Timer // flushes open
+		held      bool        // open waits for an append that has no hold
 		lastStart time.Time
 	}
 }
@@ -101,6 +102,12 @@ type sharing struct {
 // Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
 // It gives Busy while too much is under way.
 func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
+	return s.AppendWithin(chunks, class, 0)
+}
+
+// AppendWithin is Append for a caller that expects another soon. A shared pack that
+// it opens waits for that one, but no longer than hold.
+func (s *Service) AppendWithin(chunks []pack.Chunk, class Class, hold time.Duration) (*Pending, error) {
 	s.clients.Served()
 	total := 0
 	for i := range chunks {
@@ -120,7 +127,7 @@ func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
 	case total >= ownPackBytes || len(chunks) > vault.MaxSlots/4:
 		s.appendOwn(chunks, total, pending)
 	case len(chunks) > 0:
-		s.appendShared(class, chunks, pending)
+		s.appendShared(class, chunks, hold, pending)
 	}
 	return pending, nil
 }
@@ -141,7 +148,7 @@ func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
 }
 
 // appendShared adds to the open pack. It leaves as soon as nothing is being flushed, or after the gap.
-func (s *Service) appendShared(class Class, chunks []pack.Chunk, pending *Pending) {
+func (s *Service) appendShared(class Class, chunks []pack.Chunk, hold time.Duration, pending *Pending) {
 	s.shared.mu.Lock()
 	defer s.shared.mu.Unlock()
 	g := &s.shared.classes[class]
@@ -150,7 +157,12 @@ func (s *Service) appendShared(class Class, chunks []pack.Chunk, pending *Pendin
 		if s.shared.flushing > 0 {
 			wait = sharedGap - time.Since(g.lastStart)
 		}
-		g.open, g.timer = p, time.AfterFunc(wait, func() { s.flushShared(class, p) })
+		g.open, g.timer = p, time.AfterFunc(max(wait, hold), func() { s.flushShared(class, p) })
+		g.held = hold > 0
+	} else if g.held && hold == 0 {
+		if g.held = false; g.timer.Stop() {
+			g.timer.Reset(0)
+		}
 	}
 	g.open.add(chunks, pending)
 }
@@ -170,7 +182,7 @@ func (s *Service) flushShared(class Class, p *newPack) {
 	shared.mu.Lock()
 	shared.flushing--
 	for _, other := range shared.classes {
-		if shared.flushing == 0 && other.open != nil && other.timer.Stop() {
+		if shared.flushing == 0 && other.open != nil && !other.held && other.timer.Stop() {
 			other.timer.Reset(0)
 		}
 	}

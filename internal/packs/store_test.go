@@ -68,6 +68,26 @@ func TestSmallAppendsSharePacksByClass(t *testing.T) {
 	})
 }
 
+func TestAHeldPackLeavesWithTheNextAppendOrWhenItsTimeIsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hold = time.Minute
+		n := newCluster(t, 1).nodes[0]
+		for _, followed := range []bool{true, false} {
+			began := time.Now()
+			first, err := n.AppendWithin(randomChunks(2, 100), Young, hold)
+			require.NoError(t, err)
+			if time.Sleep(time.Second); followed {
+				second, err := n.Append(randomChunks(1, 100), Young)
+				require.NoError(t, err)
+				require.Equal(t, first.Refs[0].Pack, second.Refs[0].Pack)
+			}
+			_, err = first.Wait(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, followed, time.Since(began) < hold)
+		}
+	})
+}
+
 func TestNothingIsSavedWithoutBothSites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
