@@ -67,12 +67,14 @@ linters:
         # A layer's packages may be imported only from itself and from the layers that it lists.
         # A package in no layer is at the bottom, beside vault.
         tools:
-          files: ["!$test", &tools "!**/{internal/{bench,demo,dev,install,sim,testnet},cmd/lockvault,e2e}/**.go"]
+          files: ["!$test", &tools "!**/{internal/{bench,dashboard,demo,dev,install,report,sim,testnet},cmd/lockvault,e2e}/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/bench
+            - pkg: github.com/lockvault/lockvault/internal/dashboard
             - pkg: github.com/lockvault/lockvault/internal/demo
             - pkg: github.com/lockvault/lockvault/internal/dev$
             - pkg: github.com/lockvault/lockvault/internal/install
+            - pkg: github.com/lockvault/lockvault/internal/report
             - pkg: github.com/lockvault/lockvault/internal/sim
             - pkg: github.com/lockvault/lockvault/internal/testnet
         client:
@@ -92,13 +94,14 @@ linters:
             - pkg: github.com/lockvault/lockvault/internal/node
             - pkg: github.com/lockvault/lockvault/internal/devnode
         services:
-          files: ["!$test", *tools, *node, &services "!**/internal/{gateway,cases,check,cleanup,enrol,quota,rebuild,reshape,status}/**.go"]
+          files: ["!$test", *tools, *node, &services "!**/internal/{gateway,cases,check,cleanup,enrol,metrics,quota,rebuild,reshape,status}/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/gateway
             - pkg: github.com/lockvault/lockvault/internal/cases
             - pkg: github.com/lockvault/lockvault/internal/check
             - pkg: github.com/lockvault/lockvault/internal/cleanup
             - pkg: github.com/lockvault/lockvault/internal/enrol
+            - pkg: github.com/lockvault/lockvault/internal/metrics
             - pkg: github.com/lockvault/lockvault/internal/quota
             - pkg: github.com/lockvault/lockvault/internal/rebuild
             - pkg: github.com/lockvault/lockvault/internal/reshape

@@ -179,13 +179,19 @@ func (c *Client) Resolve(ctx context.Context, name, source string) (BackupID, er
 	return BackupID{}, vault.Errorf(NotFound, "no such backup: no ID starts with %s", prefix)
 }
 
+// OwnSource returns the one source that the credential acts for, or "" if that is none or all.
+func (c *Client) OwnSource() string {
+	if self, err := c.config.Identity(); err == nil && self.Source != vault.AnySource {
+		return self.Source
+	}
+	return ""
+}
+
 func (c *Client) latest(ctx context.Context, source string) (id BackupID, err error) {
 	if source == "" {
-		self, err := c.config.Identity()
-		if err != nil || self.Source == "" || self.Source == vault.AnySource {
+		if source = c.OwnSource(); source == "" {
 			return id, vault.Errorf(Invalid, "%q needs --source", Latest)
 		}
-		source = self.Source
 	}
 	err = vault.Errorf(NotFound, "no such backup: source %q has none", source)
 	for listing, failure := range c.list(ctx, &api.ListRequest{Source: source, Newest: true}) {

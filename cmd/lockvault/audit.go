@@ -56,7 +56,7 @@ func (a *app) auditListCommand() *cobra.Command {
 	return command
 }
 
-const auditColumns = "%-19s  %-10s  %-32s  %-16s  %s"
+const auditColumns = "%-19s  %-17s  %-32s  %-16s  %s"
 
 type auditRow struct{ *client.AuditEvent }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ type backupFlags struct {
 func (a *app) backupCommand() *cobra.Command {
 	f := &backupFlags{}
 	command := &cobra.Command{
-		Use:   "backup {PATH... | --stdin-name FILE [-- COMMAND ARG...]} --source NAME",
+		Use:   "backup {PATH... | --stdin-name FILE [-- COMMAND ARG...]} [--source NAME]",
 		Short: "Back up folders, standard input or a command's output",
 		Long: `Makes a backup, and exits 0 only once it is durable at both sites. If some files
 could not be read whole, it names them, commits the rest and exits 7. A command's
@@ -57,7 +58,7 @@ output is committed only if the command exits 0.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&f.Source, "source", "", "the `NAME` of this machine or data set")
+	flags.StringVar(&f.Source, "source", "", "the `NAME` of this machine or data set (default: the credential's own)")
 	flags.Var(&f.Keep, "keep", "let the backup expire after this long (default: as the source's policy says, or never)")
 	flags.Var(&f.Lock, "lock", "let nobody erase the backup for this long")
 	flags.StringVar(&f.stdinName, "stdin-name", "", "back up standard input, or the command's output, as this `FILE`")
@@ -86,8 +87,8 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 	}
 	streamed, dash := command.Flags().Changed("stdin-name"), command.ArgsLenAtDash()
 	switch {
-	case f.Source == "" && !f.dryRun:
-		return errors.New("give --source NAME: the name of this machine or data set")
+	case f.Source == "" && command.Flags().Changed("source"):
+		return errors.New("--source is empty: name this machine or data set")
 	case !streamed && len(args) == 0:
 		return errors.New("give a PATH to back up, or --stdin-name FILE")
 	case streamed && f.stdinName == "":
@@ -163,6 +164,9 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	if err != nil {
 		return err
 	}
+	if f.Source = cmp.Or(f.Source, c.OwnSource()); f.Source == "" {
+		return vault.Errorf(vault.Invalid, "give --source NAME: the name of this machine or data set")
+	}
 	defer limitMemory()()
 	var total atomic.Uint64
 	if f.stdinName == "" && show.IsTerminal(a.stderr) {
@@ -183,7 +187,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	summary.setCounts(result.Counts)
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
 	if printErr := a.print(summary, func(w io.Writer) {
-		show.Printf(w, "Backup %s is saved at both sites: %s, %s, of which %s is new\n",
+		show.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
 			result.ID, show.Count(result.Files, "file"), show.Bytes(result.LogicalBytes), show.Bytes(result.NewBytes))
 	}); printErr != nil {
 		// Exit code 1 would say that there is no backup.

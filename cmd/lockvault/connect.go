@@ -37,3 +37,16 @@ func (a *app) connect() (*client.Client, error) {
 	a.client, err = client.New(cfg, client.Options{Site: a.site})
 	return a.client, err
 }
+
+// needRole refuses early, and in plainer words than the cluster would, a credential with none of the roles.
+func (a *app) needRole(roles vault.Roles, refusal string) error {
+	cfg, err := a.config()
+	if err != nil {
+		return err
+	}
+	self, err := cfg.Identity()
+	if err == nil && self.Roles&roles == 0 {
+		return vault.Errorf(vault.Denied, "%s", refusal)
+	}
+	return err
+}

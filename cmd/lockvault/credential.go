@@ -47,7 +47,7 @@ type grantFlags struct {
 }
 
 func (g *grantFlags) addTo(command *cobra.Command) {
-	command.Flags().StringSliceVar(&g.roles, "role", []string{"source"}, "a `ROLE`: source, restore, compliance, auditor or admin")
+	command.Flags().StringSliceVar(&g.roles, "role", []string{"source"}, "a `ROLE`: source, restore, compliance, auditor or admin; may be repeated")
 	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for, or * for all (default: the credential's name)")
 }
 

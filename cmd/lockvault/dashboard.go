@@ -75,22 +75,12 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 
 // auditorConfig returns the config's path, if it can read all that the dashboard shows.
 func (a *app) auditorConfig() (string, error) {
-	cfg, err := a.config()
-	if err != nil {
+	if err := a.needRole(vault.RoleAuditor, `the dashboard needs the auditor role: see "lockvault credential issue --help"`); err != nil {
 		return "", err
 	}
-	self, err := cfg.Identity()
-	if err != nil {
+	if _, err := a.connect(); err != nil { // which checks --site
 		return "", err
 	}
-	if !self.Has(vault.RoleAuditor) {
-		return "", vault.Errorf(vault.Denied, "the dashboard needs the auditor role: make one with \"lockvault credential issue dashboard --role auditor --out FILE\"")
-	}
-	c, err := client.New(cfg, client.Options{Site: a.site})
-	if err != nil {
-		return "", err
-	}
-	c.Close()
 	return a.configFile()
 }
 

@@ -100,7 +100,7 @@ func (a *app) confirm(ctx context.Context, question string) error {
 		show.Printf(a.stderr, "\n")
 	}
 	if answer := strings.ToLower(strings.TrimSpace(line)); answer != "y" && answer != "yes" {
-		return vault.Errorf(vault.Failed, "nothing was erased: answer yes, or give --yes")
+		return vault.Errorf(vault.Failed, "nothing was changed: answer yes, or give --yes")
 	}
 	return nil
 }

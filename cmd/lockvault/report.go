@@ -31,6 +31,9 @@ administrator role, and exits 0 whatever it finds.`,
 			if asCSV && a.json {
 				return vault.Errorf(vault.Invalid, "give --csv or --json, not both")
 			}
+			if err := a.needRole(vault.RoleAuditor|vault.RoleAdmin, "a report needs the auditor or the admin role"); err != nil {
+				return err
+			}
 			c, err := a.connect()
 			if err != nil {
 				return err

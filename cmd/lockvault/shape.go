@@ -30,7 +30,7 @@ It is refused while the site works, or while the other is an unfinished copy.`,
 		at, err := m.SiteNamed(args[0])
 		want := &intention{
 			change: &client.Reshaping{Lost: true, WholeSite: true}, perCell: config.MinCellNodes,
-			question: fmt.Sprintf("Shut every node of %s out for good?", show.Name(args[0])),
+			question: fmt.Sprintf("Shut every node of %s out for good", show.Name(args[0])),
 		}
 		for cell := range vault.CellID(len(m.Cells)) {
 			want.cells[at] = append(want.cells[at], cell)
@@ -59,7 +59,7 @@ It is refused while the cell works, or while its twin is an unfinished copy.`,
 	}, true, func(m *site.Map, args []string) (*intention, error) {
 		want, err := inCell(m, args, config.MinCellNodes)
 		want.change.Lost = true
-		want.question = fmt.Sprintf("Shut every node of cell %s at %s out for good?", show.Name(args[1]), show.Name(args[0]))
+		want.question = fmt.Sprintf("Shut every node of cell %s at %s out for good", show.Name(args[1]), show.Name(args[0]))
 		return want, err
 	}))
 	return command

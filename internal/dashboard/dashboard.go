@@ -79,8 +79,11 @@ func Listen(address, certificateFile, keyFile string) (net.Listener, string, err
 	if err != nil {
 		return nil, "", vault.Rekind(vault.Invalid, err)
 	}
+	if (certificateFile == "") != (keyFile == "") {
+		return nil, "", vault.Errorf(vault.Invalid, "give both --tls-cert and --tls-key")
+	}
 	var secure *tls.Config
-	if certificateFile != "" || keyFile != "" {
+	if certificateFile != "" {
 		pair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
 		if err != nil {
 			return nil, "", vault.Errorf(vault.Invalid, "load --tls-cert and --tls-key: %v", err)

@@ -42,7 +42,7 @@ func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChan
 	old := s.policies().Named(change.Name)
 	tiers := slices.Concat(change.Rules.GetTiers(), old.GetRules().GetTiers(), old.GetPending().GetRules().GetTiers())
 	if slices.ContainsFunc(tiers, (*policy.Tier).Locks) && !from.Has(vault.RoleCompliance) {
-		return vault.Errorf(vault.Denied, "changing a policy that locks backups needs the compliance role too")
+		return vault.Errorf(vault.Denied, "changing a policy that locks backups needs the compliance role too: use a credential made with --role admin,compliance")
 	}
 	return nil
 }
