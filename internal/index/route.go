@@ -54,7 +54,7 @@ type lane struct {
 // limits has weights in rows. With few batches in flight, they grow when CPU is short.
 // A lookup is on a backup's path; a publish has the flush of its pack to hide behind.
 func (s *Service) limits(to hop) batch.Limits {
-	limits := batch.Limits{InFlight: 2, BatchWeight: maxRows / 4, QueueWeight: 1 << 20, Gap: 30 * time.Millisecond}
+	limits := batch.Limits{InFlight: 2, BatchWeight: maxRows / 4, QueueWeight: 1 << 20, Gap: 24 * time.Millisecond}
 	if to.op == opLookup {
 		limits.Gap = 12 * time.Millisecond
 	}
@@ -62,7 +62,7 @@ func (s *Service) limits(to hop) batch.Limits {
 	case to.site != s.peers.Self().SiteID():
 		limits.InFlight = 16
 	case to.stage != atRouter && s.peers.Map().Wide(): // there are thousands of such lanes
-		limits.InFlight, limits.Gap = 1, limits.Gap+4*time.Millisecond
+		limits.InFlight, limits.Gap = 1, limits.Gap*4/3
 		if to.stage == atHub {
 			limits.Linger = routerLinger
 		}

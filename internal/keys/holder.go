@@ -98,12 +98,17 @@ func (s *Service) serveFetch(_ context.Context, _ *vault.Identity, request *Blob
 	return reply, err
 }
 
-func (s *Service) serveDestroy(_ context.Context, _ *vault.Identity, request *Blob) (*Blob, error) {
+func (s *Service) serveDestroy(ctx context.Context, _ *vault.Identity, request *Blob) (*Blob, error) {
 	names, err := parseItems(request, nameSize, parseName)
 	if err != nil {
 		return nil, err
 	}
-	return &Blob{}, s.slots.destroy(names)
+	_, err = s.diskWipes.Do(ctx, names, len(names))
+	return &Blob{}, err
+}
+
+func (s *Service) wipeSlots(requests [][]secretName) ([]struct{}, error) {
+	return make([]struct{}, len(requests)), s.slots.destroy(slices.Concat(requests...))
 }
 
 func (s *Service) serveWrap(ctx context.Context, _ *vault.Identity, request *Blob) (*WrapReply, error) {

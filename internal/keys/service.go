@@ -34,6 +34,8 @@ var (
 	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 15 * time.Millisecond}
 	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 25 * time.Millisecond}
 	diskLimits    = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18}
+	// Wipes dirty scattered pages, and new shards wait for their syncs.
+	wipeLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18, Gap: 25 * time.Millisecond}
 )
 
 // Config is what a Service needs.
@@ -54,6 +56,7 @@ type Service struct {
 	clients *yield.Meter
 
 	diskWrites *batch.Batcher[[]Slot, struct{}]
+	diskWipes  *batch.Batcher[[]secretName, struct{}]
 	writes     *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
 	rewrites   *batch.Batcher[namedKey, *catalog.Wrap]
 	reads      *batch.Batcher[wrapOf, Shards]
@@ -85,6 +88,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{Config: config, slots: slots, clients: yield.NewMeter(), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
+	s.diskWipes = batch.New(wipeLimits, s.wipeSlots)
 	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))
 	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))
 	s.reads = batch.New(readLimits, bounded(s.collect))

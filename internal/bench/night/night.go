@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,10 @@ import (
 
 // Nights is how many nights are played. The last is the one that counts.
 const Nights = 5
+
+// generatorGCPercent mostly keeps collections out of a window. One holds up some of
+// the machines for seconds, which real machines, each with its own heap, never see.
+const generatorGCPercent = 200
 
 // Options describe a run.
 type Options struct {
@@ -90,6 +95,7 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 		return nil, err
 	}
 	defer s.Close()
+	defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
 	r, result := &run{Stage: s, Options: options}, &Result{}
 	for night := 1; night <= Nights; night++ {
 		if night > 1 {
