@@ -87,7 +87,7 @@ func (c *Client) trails(ctx context.Context) (all []*trailReader, err error) {
 	}
 	for cell := range m.Cells {
 		for origin := range vault.Site(vault.Sites) {
-			route := c.cluster.Anywhere(vault.CellID(cell)).Prefer(origin)
+			route := c.anywhere(vault.CellID(cell)).Prefer(origin)
 			all = append(all, &trailReader{route: route, origin: origin, site: m.Sites[origin].Name, cell: cell})
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"math/rand/v2"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
@@ -62,11 +64,17 @@ func cleanPaths(paths []string) (clean [][]byte) {
 
 // OpenCase records a request at both sites. A zero received means now.
 func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (*Case, error) {
+	for _, path := range paths {
+		// It would match nothing, and the case would close with the files still there.
+		if strings.HasPrefix(path, "/") || filepath.IsAbs(path) {
+			return nil, vault.Errorf(Invalid, "%q is not relative to a backup's top: give the path as lockvault find prints it", path)
+		}
+	}
 	request := &api.Case{Reference: reference, Paths: cleanPaths(paths), Sources: sources, Nonce: rand.Uint64()}
 	if !received.IsZero() {
 		request.Received = received.UnixMilli()
 	}
-	if _, err := api.OpenCase.Call(ctx, c.cluster.Anywhere(0), request); err != nil {
+	if _, err := api.OpenCase.Call(ctx, c.anywhere(0), request); err != nil {
 		return nil, err
 	}
 	return c.Case(ctx, reference)
@@ -91,7 +99,7 @@ func (c *Client) Cases(ctx context.Context) iter.Seq2[*Case, error] {
 func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2[*Case, error] {
 	return func(yield func(*Case, error) bool) {
 		for more := true; more; {
-			reply, err := api.ListCases.Call(ctx, c.cluster.Anywhere(0).Harmless(), request)
+			reply, err := api.ListCases.Call(ctx, c.anywhere(0).Harmless(), request)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -110,7 +118,7 @@ func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2
 // AddToCase notes a backup in a case. Call it before erasing or redacting that, so that the
 // case has the receipt whatever happens to the caller.
 func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) error {
-	_, err := api.ChangeCase.Call(ctx, c.cluster.Anywhere(0).Harmless(), &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
+	_, err := api.ChangeCase.Call(ctx, c.anywhere(0).Harmless(), &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
 	return err
 }
 
@@ -131,7 +139,7 @@ func (c *Client) CloseCase(ctx context.Context, open *Case) error {
 			return vault.Errorf(kind, "case %q stays open: its paths may still be in %d of the backups", open.Reference, left)
 		}
 	}
-	_, err := api.ChangeCase.Call(ctx, c.cluster.Anywhere(0), &api.CaseChange{Reference: open.Reference, Close: true})
+	_, err := api.ChangeCase.Call(ctx, c.anywhere(0), &api.CaseChange{Reference: open.Reference, Close: true})
 	return err
 }
 
@@ -144,7 +152,7 @@ func (c *Client) Search(ctx context.Context, paths, sources []string) iter.Seq2[
 			request := &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources}
 			for more := true; more && err == nil; more = len(request.After) > 0 {
 				var reply *api.SearchReply
-				reply, err = api.Search.Call(ctx, c.cluster.Anywhere(vault.CellID(cell)).Harmless(), request)
+				reply, err = api.Search.Call(ctx, c.anywhere(vault.CellID(cell)).Harmless(), request)
 				for _, found := range reply.GetFindings() {
 					listing, err := listingOf(found.Backup)
 					if !yield(&Finding{listing, found.Protected, found.Unreadable}, err) || err != nil {

@@ -60,9 +60,9 @@ func (c *Client) Receipt(ctx context.Context, id BackupID) (*Receipt, error) {
 // routeTo reaches a backup's cell, or for a cell that the client does not know of, one that may.
 func (c *Client) routeTo(id BackupID) remote.Route {
 	if int(id.Cell()) >= len(c.cluster.Map().Cells) {
-		return c.cluster.Anywhere(0)
+		return c.anywhere(0)
 	}
-	return c.cluster.Anywhere(id.Cell()).Prefer(id.Home())
+	return c.anywhere(id.Cell()).Prefer(id.Home())
 }
 
 func newRequestID() []byte {

@@ -57,7 +57,7 @@ func (c *Client) checkSite(ctx context.Context, s vault.Site, cells int, readDat
 	var group errgroup.Group
 	for cell := range replies {
 		group.Go(func() (err error) {
-			replies[cell], err = api.Check.Call(ctx, c.cluster.Cell(s, vault.CellID(cell)).Harmless(), &api.CheckRequest{ReadData: readData})
+			replies[cell], err = api.Check.Call(ctx, c.anywhere(vault.CellID(cell)).At(s).Harmless(), &api.CheckRequest{ReadData: readData})
 			return err
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/config"
 	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/remote"
+	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
@@ -56,6 +57,11 @@ func New(cfg *Config, options Options) (*Client, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// anywhere reaches a cell at any site that the client may talk to, and waits out an election there.
+func (c *Client) anywhere(cell vault.CellID) remote.Route {
+	return c.cluster.Anywhere(cell).Graceful(remote.Grace)
 }
 
 // Close ends the client's connections, and fails any call that is still running.

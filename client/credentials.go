@@ -99,7 +99,7 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 				Serial: id.Serial, Name: id.Name, Roles: uint32(id.Roles), Source: id.Source, PublicKey: pki.PublicKey(keys[i]),
 			})
 		}
-		reply, err := api.IssueCredentials.Call(ctx, c.cluster.Anywhere(0).Harmless(), request)
+		reply, err := api.IssueCredentials.Call(ctx, c.anywhere(0).Harmless(), request)
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +118,7 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
 	var records []*api.Credential
 	for request := (&api.ListCredentialsRequest{Match: match}); ; {
-		page, err := api.ListCredentials.Call(ctx, c.cluster.Anywhere(0).Harmless(), request)
+		page, err := api.ListCredentials.Call(ctx, c.anywhere(0).Harmless(), request)
 		if err != nil {
 			return nil, err
 		}
@@ -131,7 +131,7 @@ func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, e
 // Revoke ends the credential with a serial, or all with a name, tokens included, and
 // returns them. Their backups stay. It needs RoleAdmin and both sites.
 func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential, error) {
-	list, err := api.RevokeCredential.Call(ctx, c.cluster.Anywhere(0), &api.RevokeRequest{Match: nameOrSerial})
+	list, err := api.RevokeCredential.Call(ctx, c.anywhere(0), &api.RevokeRequest{Match: nameOrSerial})
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed boo
 func (c *Client) certify(
 	ctx context.Context, method wire.Method[api.CertifyRequest, api.CertifyReply], key ed25519.PrivateKey,
 ) (*Config, error) {
-	reply, err := method.Call(ctx, c.cluster.Anywhere(0).Harmless(), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
+	reply, err := method.Call(ctx, c.anywhere(0).Harmless(), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
 	if err != nil {
 		return nil, err
 	}

@@ -38,5 +38,5 @@ func (c *Client) StartGC(ctx context.Context) error {
 }
 
 func (c *Client) gc(ctx context.Context, wait bool) (*api.GCReply, error) {
-	return api.GC.Call(ctx, c.cluster.Anywhere(0).Harmless(), &api.GCRequest{Wait: wait})
+	return api.GC.Call(ctx, c.anywhere(0).Harmless(), &api.GCRequest{Wait: wait})
 }

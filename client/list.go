@@ -132,7 +132,7 @@ func (c *Client) askCells(ctx context.Context, m *site.Map, request *api.ListReq
 }
 
 func (c *Client) page(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*api.ListReply, error) {
-	reply, err := api.List.Call(ctx, c.cluster.Anywhere(cell).Harmless(), request)
+	reply, err := api.List.Call(ctx, c.anywhere(cell).Harmless(), request)
 	if err == nil && len(reply.Positions) != len(reply.Backups) {
 		return nil, vault.Errorf(Failed, "cell %d sent a malformed listing", cell)
 	}

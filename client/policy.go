@@ -31,7 +31,7 @@ type PolicyEffect struct {
 // Policies returns the retention policies, which the caller may change as a draft.
 func (c *Client) Policies(ctx context.Context) (*Policies, error) {
 	// The cell that orders changes has the newest; any other is asked only if it is away.
-	m, err := c.cluster.RefreshFrom(ctx, c.cluster.Anywhere(0).Prefer(0))
+	m, err := c.cluster.RefreshFrom(ctx, c.anywhere(0).Prefer(0))
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (c *Client) UndoPolicy(ctx context.Context, seen *Policies, name string) (*
 
 func (c *Client) changePolicy(ctx context.Context, change *api.PolicyChange) (*Policies, error) {
 	change.Request = rand.Uint64()
-	return api.ChangePolicy.Call(ctx, c.cluster.Cell(0, 0).Patient(changePatience), change)
+	return api.ChangePolicy.Call(ctx, c.anywhere(0).At(0).Patient(changePatience), change)
 }
 
 // PreviewPolicies yields what a set of policies would expire and lock, once all its changes took effect.
@@ -62,7 +62,7 @@ func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*
 	return func(yield func(*PolicyEffect, error) bool) {
 		for cell := range c.cluster.Map().Cells {
 			for request := (&api.PreviewRequest{Rules: set.Coming()}); ; {
-				reply, err := api.PreviewPolicy.Call(ctx, c.cluster.Anywhere(vault.CellID(cell)).Harmless(), request)
+				reply, err := api.PreviewPolicy.Call(ctx, c.anywhere(vault.CellID(cell)).Harmless(), request)
 				if err != nil {
 					yield(nil, err)
 					return

@@ -23,13 +23,13 @@ type Usage struct {
 
 // SetQuota sets a quota, or with 0 bytes removes it. It removes no backup.
 func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
-	_, err := api.SetQuota.Call(ctx, c.cluster.Anywhere(0), &api.QuotaChange{Sources: quota.Sources, Bytes: quota.Bytes})
+	_, err := api.SetQuota.Call(ctx, c.anywhere(0), &api.QuotaChange{Sources: quota.Sources, Bytes: quota.Bytes})
 	return err
 }
 
 // Quotas returns all quotas.
 func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
-	m, err := c.cluster.RefreshFrom(ctx, c.cluster.Anywhere(0).Prefer(0))
+	m, err := c.cluster.RefreshFrom(ctx, c.anywhere(0).Prefer(0))
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (c *Client) Usage(ctx context.Context, source string) (*Usage, error) {
 	if err != nil {
 		return nil, err
 	}
-	used, err := api.GetUsage.Call(ctx, c.cluster.Anywhere(m.CellFor(source)).Harmless(), &api.UsageRequest{Source: source})
+	used, err := api.GetUsage.Call(ctx, c.anywhere(m.CellFor(source)).Harmless(), &api.UsageRequest{Source: source})
 	if err != nil {
 		return nil, err
 	}

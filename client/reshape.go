@@ -21,7 +21,7 @@ func (c *Client) Shape(ctx context.Context) (*Shape, error) { return c.cluster.R
 // Reshape adds, drains or replaces nodes, and returns the new shape. The cluster finishes
 // the change by itself once the new nodes run, and is not healthy until then.
 func (c *Client) Reshape(ctx context.Context, change *Reshaping) (*Shape, error) {
-	route := c.cluster.Anywhere(0)
+	route := c.anywhere(0)
 	if change.Lost && len(change.Add) > 0 {
 		route = route.At(change.Add[0].SiteID().Other() % vault.Sites)
 	}

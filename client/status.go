@@ -43,9 +43,9 @@ func (c *Client) WaitHealthy(ctx context.Context, patience time.Duration) error 
 func (c *Client) statusRoutes() (sites []wire.Caller) {
 	last := vault.CellID(len(c.cluster.Map().Cells) - 1)
 	for _, s := range c.cluster.Sites() {
-		cells := []wire.Caller{c.cluster.Cell(s, last).Harmless().Patient(statusPatience).Graceful(0)}
+		cells := []wire.Caller{c.cluster.Cell(s, last).Harmless().Patient(statusPatience)}
 		if last > 0 {
-			cells = append(cells, c.cluster.Cell(s, 0).Harmless().Patient(statusPatience).Graceful(0))
+			cells = append(cells, c.cluster.Cell(s, 0).Harmless().Patient(statusPatience))
 		}
 		sites = append(sites, wire.Failover(cells...))
 	}

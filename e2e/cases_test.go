@@ -84,6 +84,7 @@ func answerACase(c *cluster, folder string) {
 	officer.ok("case", "open", "DSR-1", "--path", patient+"/", "--sources", "records-*", "--received", "2020-01-01")
 	officer.fails(1, "case", "open", "DSR-1", "--path", "other")
 	officer.fails(2, "case", "open", "DSR-2", "--path", ".")
+	officer.fails(2, "case", "open", "DSR-2", "--path", "/srv/records/"+patient)
 	require.Regexp(c.t, `overdue .* 2020-01-3\d .* DSR-1`, officer.ok("case", "list", "--site", "west"))
 	require.Equal(c.t, map[string]string{free: "due", held: "held", locked: "held"}, officer.caseStatus("DSR-1"))
 	officer.fails(3, "redact", held, "--case", "DSR-1", "--yes")

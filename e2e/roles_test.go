@@ -110,7 +110,7 @@ func forbiddenCommands(c *cluster) {
 		{"c", "case open R --path p"},
 		{"cu", "receipt ID"},
 		{"cu", "audit list"},
-		{"a", "policy set p --sources *"},
+		{"a", "policy set p --sources * --daily 7"},
 		{"a", "quota set * 1KiB"},
 		{"ua", "quota show server"},
 		{"ca", "gc --wait"},

@@ -14,10 +14,11 @@ The catalog, the two-site protocol and cleanup were left to the simulation. The 
 | `policy set` with only `--lock-monthly`, or with no rule, expired everything else after two days. | It needs `--keep-all` or a number of periods. | `TestALeftOutValueNeverMeansEverything` |
 | `restore --overwrite --path "$UNSET"` overwrote with the whole backup. | An empty `--path` is refused. | The same |
 | A prefix went to live backups first, so a repeated `erase 3fa9 --yes` could erase a second backup. | An erased backup makes its prefix ambiguous. | `TestThePrefixOfAnErasedBackupNeverNamesAnother` |
+| A case opened with an absolute path matched nothing, and could be closed with the files still in every backup. | Such a path is refused. | `e2e/cases_test.go` |
 | Where an ACL was refused, its mask became the group's permission. | The entry is left to its owner alone. | `TestARefusedACLOpensAFileToNobody` |
 | A disk that another program filled stopped the node at every start, since the log is written first. | A ballast file, given up through `vfs.OnDiskFull`. | `TestDisksFilledByAnotherProgramStopOnlyNewBackups` |
 | One pack out of reach failed a whole read. With a different one at each site, the restore failed at both. | A failed read is repeated with a quarter of its packs, and each call takes the sites by turns, whatever other calls have found. | `TestRestoreTakesEachPackFromTheSiteThatCanReadIt` |
-| Most calls gave up after 4 s of refusals, which an election under load can outlast. | Once a node answers, a call keeps trying for 10 s. A refusal during a cut now takes that long too. | `TestAnyCallOutlastsASlowElection` |
+| Most calls gave up after 4 s of refusals, which an election under load can outlast. | Once a node answers, a call keeps trying for 10 s. A refusal during a cut now takes that long too. As the default of every route, it also kept repeating a commit that could never succeed until its upload timed out, so the client asks for it. | `TestAnyCallOutlastsASlowElection` |
 | Pebble repeats a failed compaction at once, so a full disk made the index spin and flood the log. | It pauses for a second. | `TestAFailingCompactionDoesNotSpin` |
 | A node would not start under a folder that it may enter but not list. | One `folder.Make` serves the log and the shards. | `TestAClosedFolderAboveIsNoErrorButAFailingOneIs` |
 | A test had stopped checking that a removed pack stays refused in later cycles. | It checks that again. | `TestRemovedPackStaysGoneAndLeavesNothing` |

@@ -60,7 +60,7 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		// A Begin whose answer is lost leaves an upload that times out unseen, unless its repeat reaches the same site.
 		request.Nonce, request.AskedAt = rand.Uint64(), u.began.UnixMilli()
 		route := job.Cluster.Anywhere(cell).Together()
-		reply, err := call(ctx, u, route.Queuing(floodPatience).Harmless(), api.Begin, request)
+		reply, err := call(ctx, u, route.Queuing(floodPatience).Graceful(remote.Grace).Harmless(), api.Begin, request)
 		// A repeat may find that its upload was opened, and has been ended since.
 		if vault.KindOf(err) == vault.NotFound && ended < maxEndedBegins {
 			ended++

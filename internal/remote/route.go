@@ -16,8 +16,8 @@ import (
 const (
 	// Patience outlasts an election, yet tells a person soon that the cluster is down.
 	Patience = 4 * time.Second
-	// grace applies once a node has been reached. On a loaded cell an election can outlast Patience.
-	grace = 10 * time.Second
+	// Grace is for Graceful. On a loaded cell an election can outlast Patience.
+	Grace = 10 * time.Second
 	// busyPatience applies while the nodes answer that they are only busy.
 	busyPatience = time.Minute
 	// hedgeAfter is how long a silent node is waited for before others are dialled too.
