@@ -130,13 +130,20 @@ func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 		return nil, err
 	}
 	figures := &Figures{Night: night, Backups: len(turns)}
-	background, windowCtx := errgroup.WithContext(ctx)
-	err = r.window(windowCtx, background, turns, before, figures)
+	windowCtx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	background, windowCtx := errgroup.WithContext(windowCtx)
+	if err := r.window(windowCtx, background, turns, before, figures); err != nil {
+		// Cleanup would wait for the uploads that were cut short.
+		fail(err)
+		_ = background.Wait()
+		return nil, context.Cause(windowCtx)
+	}
 	after, usageErr := r.Usage(ctx)
 	if r.Around != nil && usageErr == nil {
 		usageErr = r.Around(ctx, night, false)
 	}
-	if err = cmp.Or(background.Wait(), err, usageErr); err != nil {
+	if err = cmp.Or(background.Wait(), usageErr); err != nil {
 		return nil, err
 	}
 	figures.LinkBytes = after.LinkBytes - min(before.LinkBytes, after.LinkBytes)
