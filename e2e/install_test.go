@@ -44,7 +44,7 @@ func runNodes(t *testing.T, dir string, nodes []install.Node, site string) (kill
 		if !strings.HasPrefix(n.Name, site) {
 			continue
 		}
-		keeper := exec.Command("sh", "-c", `"$@" & read -r _; kill -9 $!; wait`, "sh", binary(t), "node", "--config", filepath.Join(dir, n.Config))
+		keeper := exec.Command("sh", "-c", `"$@" & read -r _; kill -9 $! 2>/dev/null; wait`, "sh", binary(t), "node", "--config", filepath.Join(dir, n.Config))
 		keeper.Env = append(os.Environ(), "GOMAXPROCS=2")
 		var log strings.Builder
 		keeper.Stderr = &log

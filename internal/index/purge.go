@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -80,6 +82,10 @@ func (s *Service) checkRecent(ctx context.Context) {
 
 // purge drops the refs that this site does not store, and the partitions that this node does not own.
 func (s *Service) purge(ctx context.Context) error {
+	var whole bool
+	if s.log.View(func(r kv.Reader) { whole = packdir.SiteWhole(r) }); !whole {
+		return vault.Errorf(vault.Busy, "packs are still being copied from the other site")
+	}
 	if err := s.flush(); err != nil {
 		return err
 	}

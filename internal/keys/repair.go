@@ -105,7 +105,7 @@ func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
 	defer release()
 	worst := 0
 	for b := range catalog.Backups(state) {
-		if missing := s.missingFrom(b, usable); missing > 0 {
+		if missing := s.missingFrom(b, usable); missing > 0 && !b.Keyless(s.Peers.Self().SiteID()) { // those are a rebuild's
 			stranded, worst = append(stranded, b.ID()), max(worst, missing)
 		}
 	}

@@ -90,7 +90,8 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	}
 	n.identity, n.retired = identity, make(chan struct{})
 	if n.takeRoll(known); n.roll.Load().retires(identity) {
-		return n.errRetired()
+		n.logger.Error("stopping", "reason", n.errRetired())
+		return nil
 	}
 	n.peers = peers.New(peers.Config{
 		Network: host.Network, Identity: identity, Map: known, Server: n.server, TLS: cfg.ClientTLS(), Identify: pki.Identify,
@@ -156,7 +157,12 @@ func (n *node) serve(ctx context.Context) error {
 		return nil
 	})
 	go func() { ended <- group.Wait() }()
-	if err := <-ended; ctx.Err() == nil || errors.Is(err, ErrRestart) {
+	err = <-ended
+	if n.roll.Load().retiresSelf && !errors.Is(err, ErrRestart) {
+		n.logger.Error("stopping", "reason", n.errRetired())
+		return nil
+	}
+	if ctx.Err() == nil || errors.Is(err, ErrRestart) {
 		return err
 	}
 	return nil

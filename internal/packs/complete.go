@@ -11,8 +11,12 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// urgentPulls bounds the packs that one call copies at once, ahead of the backfill.
-const urgentPulls = 16
+const (
+	// urgentPulls bounds the packs that one call copies at once, ahead of the backfill.
+	urgentPulls = 16
+	// maxPullBytes bounds the packs that a node is copying from the twin.
+	maxPullBytes = 32 << 20
+)
 
 // Complete makes sure that those of the packs which the directory lacks are really gone. While a
 // rebuild is under way it copies them from the twin, and is Unavailable if it cannot (R8).

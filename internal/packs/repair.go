@@ -157,6 +157,11 @@ func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
 	if err != nil {
 		return err
 	}
+	cost := min(weight(int(theirs.Bytes), int(theirs.Slots)), maxPullBytes)
+	if err := s.pulling.Acquire(ctx, cost); err != nil {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	defer s.pulling.Release(cost)
 	w := &shard.Want{Pack: id, Slots: theirs.KeptSlots()}
 	slots, chunks, err := s.recoverChunks(ctx, w)
 	if err != nil {

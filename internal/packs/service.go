@@ -64,6 +64,7 @@ type Service struct {
 
 	shared             sharing
 	sending, receiving *semaphore.Weighted
+	pulling            *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
 	gate               gate
 	notices            rate.Sometimes
@@ -84,6 +85,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: yield.NewMeter(),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
+		pulling: semaphore.NewWeighted(maxPullBytes),
 		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(),
 	}
 	s.notices.Interval = noticeGap

@@ -23,8 +23,8 @@ const (
 	backfillPause = 500 * time.Millisecond
 	// keysAtOnce lets rewrites share batches.
 	keysAtOnce = 512
-	// pullsPerNode bounds the packs that each node holds in memory for the backfill.
-	pullsPerNode = 8
+	// pullsPerNode lets small packs share syncs. The nodes bound the bytes.
+	pullsPerNode = 64
 	// noticePatience is how long a cell waits to tell the site's others that it lacks packs.
 	noticePatience = 2 * time.Second
 )

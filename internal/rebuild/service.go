@@ -127,6 +127,9 @@ func (s *Service) Report(report *api.NodeReport) {
 	} else if report.Leader && s.joined.Load() && (stage < Stage_SETTLED || !view(s, packdir.SiteWhole)) {
 		report.Problems = append(report.Problems, "Its site is catching up with the other.")
 	}
+	if report.Cell != nil && !view(s, s.complete) {
+		report.Cell.WorstMissingShards = vault.TotalShards
+	}
 	switch {
 	case stage == Stage_CLOSED:
 		report.CaughtUp, report.Cell = false, nil
