@@ -37,6 +37,17 @@ func (c *Client) StartGC(ctx context.Context) error {
 	return err
 }
 
+// maxGCCalls bounds how often one cleanup starts over with a route's full patience.
+const maxGCCalls = 16
+
 func (c *Client) gc(ctx context.Context, wait bool) (*api.GCReply, error) {
+	// A route counts its patience from its first failure, and this call may last for hours.
+	// Only a node that is lost in mid-call leaves the outcome unknown.
+	for range maxGCCalls - 1 {
+		reply, err := api.GC.Call(ctx, c.anywhere(0), &api.GCRequest{Wait: wait})
+		if KindOf(err) != Unknown {
+			return reply, err
+		}
+	}
 	return api.GC.Call(ctx, c.anywhere(0).Harmless(), &api.GCRequest{Wait: wait})
 }

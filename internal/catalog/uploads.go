@@ -83,6 +83,30 @@ func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
 	return m.putUpload(u), nil
 }
 
+// Fate is what has become of an upload.
+type Fate int
+
+// The fates.
+const (
+	NeverCommitted Fate = iota // and it never will be
+	StillOpen
+	Live
+	Removed // after its commit
+)
+
+// FateOf reads an upload's fate at its home.
+func FateOf(r kv.Reader, id vault.BackupID) Fate {
+	switch b := storedBackup(r, id); {
+	case b == nil && GetUpload(r, id) != nil:
+		return StillOpen
+	case b != nil && b.Gone == nil:
+		return Live
+	case b.GetSequence() > FirstSequence:
+		return Removed
+	}
+	return NeverCommitted
+}
+
 // canParent is R3's test.
 func (b *Backup) canParent(source string) bool {
 	return b != nil && b.Source == source && !b.Damaged && !b.Unconfirmed

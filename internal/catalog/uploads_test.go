@@ -274,3 +274,15 @@ func BenchmarkBackup(b *testing.B) {
 	b.ReportMetric(float64(reads)/float64(b.N), "reads/op")
 	b.ReportMetric(float64(writes)/float64(b.N), "writes/op")
 }
+
+func TestR5_AnErasedBackupIsToldFromOneThatWasNeverCommitted(t *testing.T) {
+	w := newWorld(t)
+	id, aborted := w.backup(0, &Upload{Source: "a"}, refsOf(1)), w.begin(0, &Upload{Source: "b"}).ID()
+	require.Equal(t, Live, FateOf(w.at(0), id))
+	require.Equal(t, StillOpen, FateOf(w.at(0), aborted))
+	require.Zero(t, w.erase(id))
+	w.do(0, &Command{Id: aborted[:], Op: &Command_Abort{Abort: &Abort{}}})
+	require.Equal(t, Removed, FateOf(w.at(0), id))
+	require.Equal(t, NeverCommitted, FateOf(w.at(0), aborted))
+	require.Equal(t, NeverCommitted, FateOf(w.at(0), w.newID(0)))
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/tree"
@@ -16,11 +17,18 @@ import (
 // maxManifestBytes bounds a backup's paths and labels, which go through the log.
 const maxManifestBytes = 64 << 10
 
+// commit fails as NotFound only if the upload has made no backup and never will (R5).
 func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
-	u, err := g.upload(ctx, from, request.Upload)
+	reply, err := g.commitOpen(ctx, from, request)
+	// Any step may be the first to find the upload gone: the twin can know of a commit before this replica does.
 	if vault.KindOf(err) == vault.NotFound {
 		return g.commitAgain(ctx, from, vault.BackupID(request.Upload))
 	}
+	return reply, err
+}
+
+func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
+	u, err := g.upload(ctx, from, request.Upload)
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +66,17 @@ func (g *Gateway) unlessBehind(ctx context.Context, u *upload, denial error) err
 // commitAgain answers a commit whose upload has ended, perhaps by this very commit.
 func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vault.BackupID) (*api.CommitReply, error) {
 	backup, err := g.Twin.Committed(ctx, id)
+	if vault.KindOf(err) == vault.NotFound {
+		var fate catalog.Fate
+		switch g.Log.View(func(state kv.Reader) { fate = catalog.FateOf(state, id) }); fate {
+		case catalog.StillOpen:
+			return nil, vault.Errorf(vault.Unavailable, "upload %s has ended at the other site, and not yet here", id)
+		case catalog.Live:
+			return nil, vault.Errorf(vault.Busy, "upload %s has only now been committed", id)
+		case catalog.Removed:
+			return &api.CommitReply{Backup: &api.Backup{Id: id[:]}}, nil // saved, and erased or expired since
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

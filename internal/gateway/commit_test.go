@@ -106,3 +106,23 @@ func TestR4_RefsAheadFromAnotherTryAreStale(t *testing.T) {
 		require.Equal(t, vault.Stale, vault.KindOf(err))
 	})
 }
+
+// commitUnheard commits an upload through a gateway, as a try whose answer is lost does.
+func commitUnheard(t *testing.T, g *Gateway, request *api.CommitRequest, root vault.Ref) {
+	u, err := g.upload(t.Context(), owner, request.Upload)
+	require.NoError(t, err)
+	wraps, err := g.takeKey(u).writing.Wait(t.Context())
+	require.NoError(t, err)
+	_, err = g.Twin.Commit(t.Context(), u.Upload, twin.Commit{Refs: refset.Of(root), Wraps: wraps, Files: 1})
+	require.NoError(t, err)
+}
+
+func TestR5_AGatewayThatLacksTheCommitDoesNotDenyIt(t *testing.T) {
+	withUpload(t, func(t *testing.T, first, behind *Gateway, request *api.CommitRequest, root vault.Ref) {
+		behind.Log.(*lagging).freeze()
+		commitUnheard(t, first, request, root)
+		reply, err := behind.commit(t.Context(), owner, request)
+		require.NoError(t, err)
+		require.Equal(t, request.Upload, reply.Backup.Id)
+	})
+}
