@@ -22,6 +22,7 @@ The catalog, the two-site protocol and cleanup were left to the simulation. The 
 | Pebble repeats a failed compaction at once, so a full disk made the index spin and flood the log. | It pauses for a second. | `TestAFailingCompactionDoesNotSpin` |
 | A node would not start under a folder that it may enter but not list. | One `folder.Make` serves the log and the shards. | `TestAClosedFolderAboveIsNoErrorButAFailingOneIs` |
 | A test had stopped checking that a removed pack stays refused in later cycles. | It checks that again. | `TestRemovedPackStaysGoneAndLeavesNothing` |
+| The simulation never compared the listings of a backup that it had passed over as just due. | It compares them all again at the end. | `internal/sim` |
 | The manual gave the default chunk size as 32 KiB. | It is 64 KiB. | |
 
 ## What exit 0 of a restore means
@@ -39,6 +40,9 @@ are written, which leaves little for the end. The added time was not measured.
   7.0 s to rename them, or 5.3 s in name order. So most of the cost is the file system's, with or without a staging.
 - **A failed sync of a segment.** The segment is abandoned, but a restart may read its unwritten pages from the
   kernel's cache and prefer them to an older copy. That costs one node's shards, until a read or the scrub repairs them.
+- **A pack stored again after its removal.** A node whose replica still shows the old pack would cut the new shard down to
+  the old pack's untrimmed slots; the simulation's disks do not. It takes a store call that outlives two cleanup cycles.
+- **Wrong bytes under good checksums.** `check --read-data` finds them, but the slot stays live, so the next backup can share it.
 - **Two placements.** Shards weigh free space and slow writes, and keys need neither.
 
 ## Design

@@ -176,12 +176,9 @@ func (w *world) checkSettled() {
 		if w.justFellDue(s) {
 			continue
 		}
-		home, away := catalog.GetBackup(w.state(s.id.Home(), s.id.Cell()), s.id), catalog.GetBackup(w.state(s.id.Home().Other(), s.id.Cell()), s.id)
+		home := w.checkListedAlike(s)
 		if home == nil {
 			continue
-		}
-		if away == nil || !bytes.Equal(must(home.Listing().MarshalVT()), must(away.Listing().MarshalVT())) {
-			w.fail(ListingsAgree, "long after the faults, %v is {%v} at home and {%v} at the twin", s.id, home.Listing(), away)
 		}
 		overdue := max(home.Keep.GetUntil(), home.Lock.GetUntil()) < dawn.Add(stormFor).UnixMilli()
 		if s.expires && overdue && len(home.Holds) == 0 && time.Duration(home.Lock.GetLength()) < latest {
@@ -201,6 +198,15 @@ func (w *world) checkSettled() {
 			}
 		}
 	}
+}
+
+// checkListedAlike returns the home's record of a backup, if it has one, which the twin must list in the same way.
+func (w *world) checkListedAlike(s *story) *catalog.Backup {
+	home, away := catalog.GetBackup(w.state(s.id.Home(), s.id.Cell()), s.id), catalog.GetBackup(w.state(s.id.Home().Other(), s.id.Cell()), s.id)
+	if home != nil && (away == nil || !bytes.Equal(must(home.Listing().MarshalVT()), must(away.Listing().MarshalVT()))) {
+		w.fail(ListingsAgree, "long after the faults, %v is {%v} at home and {%v} at the twin", s.id, home.Listing(), away)
+	}
+	return home
 }
 
 // justFellDue reports whether an expiry is under way that could not have begun sooner, because a fast
@@ -228,6 +234,9 @@ func (t *task) checkFreshWork() {
 		if t.now > deadline {
 			t.fail(WorkResumes, "intents or secrets stay, or cleanup leaves chunks that no backup reaches")
 		}
+	}
+	for _, s := range t.stories {
+		t.checkListedAlike(s) // those too that had just fallen due
 	}
 }
 
