@@ -22,8 +22,10 @@ const (
 	// repairsAtOnce paces repair, and lets it share batches.
 	repairsAtOnce = 256
 	// repairStep is how many are begun between rests, on a node that is busy with backups.
-	repairStep  = 2 * repairsAtOnce
-	repairPause = time.Second
+	repairStep = 2 * repairsAtOnce
+	// leastStepTime is what a step counts for, however quick: its work falls on the whole cell.
+	leastStepTime = 100 * time.Millisecond
+	repairPause   = time.Second
 	// memberCheck is how often a leader looks for dead and leaving nodes.
 	memberCheck = 2 * time.Second
 	// deadGrace spares a node that is only restarting the rewrite of all its keys.
@@ -133,7 +135,7 @@ func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed fu
 	for i, id := range ids {
 		// A rewrite costs about as much as a small backup, and a node holds shards of most keys.
 		if i > 0 && i%repairStep == 0 && !s.urgent() {
-			s.clients.Rest(ctx, time.Since(began))
+			s.clients.Rest(ctx, max(time.Since(began), leastStepTime))
 			began = time.Now()
 		}
 		group.Go(func() (err error) {

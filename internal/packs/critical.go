@@ -11,7 +11,7 @@ import (
 const (
 	// holdFor is how long other restores stand still after a sign of a critical one. It covers
 	// that one's time between calls, and spares it the others' work on the nodes and the network.
-	holdFor = 200 * time.Millisecond
+	holdFor = 80 * time.Millisecond
 	// noticeGap is the least time between a node's notices to its cell.
 	noticeGap = holdFor / 4
 	// Others stand still for longestHold at a stretch, and then for one part in holdShare of the
