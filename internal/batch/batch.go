@@ -21,13 +21,17 @@ type Limits struct {
 	// Gap is the least time from the start of a batch that is shared or still running to the
 	// start of the next, unless that one is full. It trades latency under load for fewer, larger batches.
 	Gap time.Duration
-	// Linger is how long a batch that is not full waits for company, if there has been any lately.
+	// Linger is the longest that a batch which is not full waits for company, if there has been any
+	// lately. It waits lingerRuns times as long as the last one ran, so only under load.
 	// It suits requests that come in bursts, further apart than Gap.
 	Linger time.Duration
 }
 
-// lately is how long after a shared batch the next ones linger.
-const lately = time.Second
+const (
+	// lately is how long after a shared batch the next ones linger.
+	lately     = 2 * time.Second
+	lingerRuns = 4
+)
 
 // Batcher runs requests in batches. It has no goroutine while idle.
 type Batcher[In, Out any] struct {
@@ -40,6 +44,7 @@ type Batcher[In, Out any] struct {
 	queued    int             // weight in queue
 	running   int
 	lastStart time.Time
+	lastRun   time.Duration
 	lastShare time.Time // when the last batch of several requests started
 	shared    bool      // the last batch held several requests
 	waking    bool      // a timer will call start
@@ -125,7 +130,7 @@ func (b *Batcher[In, Out]) start() {
 			b.wakeAfter(wait)
 			return
 		}
-		if wait := b.limits.Linger - time.Since(g.opened); wait > 0 && time.Since(b.lastShare) < lately && !full {
+		if wait := min(b.limits.Linger, lingerRuns*b.lastRun) - time.Since(g.opened); wait > 0 && time.Since(b.lastShare) < lately && !full {
 			b.wakeAfter(wait)
 			return
 		}
@@ -162,6 +167,7 @@ func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 		b.leaving = nil
 	}
 	b.mu.Unlock()
+	began := time.Now()
 	g.outs, g.err = b.run(g.ins)
 	if g.err == nil && len(g.outs) != len(g.ins) {
 		g.err = vault.Errorf(vault.Unknown, "%d answers came back for %d requests", len(g.outs), len(g.ins))
@@ -170,5 +176,6 @@ func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.running--
+	b.lastRun = time.Since(began)
 	b.start()
 }

@@ -45,7 +45,7 @@ func TestABatchLingersOnlyAfterCompany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const linger = 50 * time.Millisecond
 		b := batch.New(batch.Limits{InFlight: 1, BatchWeight: 9, QueueWeight: 9, Linger: linger}, func(ins []int) ([]int, error) {
-			time.Sleep(time.Millisecond)
+			time.Sleep(linger / 2)
 			return ins, nil
 		})
 		took := func() time.Duration {
@@ -60,7 +60,7 @@ func TestABatchLingersOnlyAfterCompany(t *testing.T) {
 			b.Add(i, 1)
 		}
 		require.Greater(t, took(), linger)
-		time.Sleep(time.Second)
+		time.Sleep(2 * time.Second)
 		require.Less(t, took(), linger)
 	})
 }

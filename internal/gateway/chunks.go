@@ -98,7 +98,7 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	u.seat.keepStep(ctx, len(request.Sealed), false)
 	var hold time.Duration
 	if request.Ahead && u.seat != nil {
-		hold = stragglerWait + stragglerWait/2 // so that the convoy's roots share the pack
+		hold = u.seat.patience * 3 / 2 // so that the convoy's roots share the pack
 	}
 	pending, err := g.Packs.AppendWithin(chunks, u.class(), hold)
 	if err != nil {

@@ -10,12 +10,16 @@ import (
 // So Begins wait for a beat of the clock, and the uploads of one beat then keep in step, as
 // a convoy. This only delays calls. Gateways whose clocks agree also share the index's messages.
 const (
-	beat = 600 * time.Millisecond
-	// stragglerWait is the longest that a later call waits for the rest of its convoy.
-	stragglerWait = 100 * time.Millisecond
+	// The beat doubles and halves with the load, so all gateways' beats coincide. Below
+	// shortestBeat there are no convoys: a cluster with time to spare should not wait.
+	shortestBeat, longestBeat = 150 * time.Millisecond, 1200 * time.Millisecond
+	// Every judgeEvery, it doubles if logging a Begin took over slowLog and over an eighth of
+	// the beat, on average. It halves if that took under half of what led to it.
+	judgeEvery = 300 * time.Millisecond
+	slowLog    = 25 * time.Millisecond
 	// Convoys form only at a gateway with between these many Begins a second.
 	// With fewer there is nobody to wait for, and with more the cell's other nodes should help.
-	leastBegins, mostBegins = 5, 400
+	leastBegins, mostBegins = 3, 400
 	// A small backup has a Query, a Put and a Commit. An upload with more calls, or a larger one, goes on alone.
 	convoySteps    = 3
 	smallCallBytes = 256 << 10
@@ -27,6 +31,30 @@ type traffic struct {
 	since      time.Time
 	this, last int
 	forming    *convoy
+
+	beat    time.Duration // or zero
+	judged  time.Time     // when beat was last looked at
+	logTime time.Duration
+	logged  int // Begins since then, which took logTime in all
+}
+
+// observe takes the time that the log took over a Begin as a measure of the cell's load.
+func (t *traffic) observe(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.logTime, t.logged = t.logTime+took, t.logged+1
+	if time.Since(t.judged) < judgeEvery {
+		return
+	}
+	switch mean := t.logTime / time.Duration(t.logged); {
+	case mean > max(slowLog, t.beat/8):
+		t.beat = min(max(2*t.beat, shortestBeat), longestBeat)
+	case mean < max(slowLog, t.beat/16)/2:
+		if t.beat /= 2; t.beat < shortestBeat {
+			t.beat = 0
+		}
+	}
+	t.judged, t.logTime, t.logged = time.Now(), 0, 0
 }
 
 // add counts Begins, and returns those of this second or of the last, whichever are more.
@@ -60,14 +88,18 @@ func (g *Gateway) admit(ctx context.Context) (_ *seat, crowded bool) {
 	return g.traffic.board(ctx), false
 }
 
-// board returns a seat in the next convoy, once it leaves.
+// board returns a seat in the next convoy, once it leaves, or nil if there are none.
 func (t *traffic) board(ctx context.Context) *seat {
 	t.mu.Lock()
+	if t.beat == 0 {
+		t.mu.Unlock()
+		return nil
+	}
 	c := t.forming
 	if c == nil {
-		c = &convoy{step: make(chan struct{})}
+		c = &convoy{patience: t.beat / 4, step: make(chan struct{})}
 		t.forming = c
-		time.AfterFunc(beat-time.Duration(time.Now().UnixNano())%beat, func() {
+		time.AfterFunc(t.beat-time.Duration(time.Now().UnixNano())%t.beat, func() {
 			t.mu.Lock()
 			t.forming = nil
 			t.mu.Unlock()
@@ -90,6 +122,8 @@ func (t *traffic) board(ctx context.Context) *seat {
 
 // convoy is the uploads that began on one beat, and have not left.
 type convoy struct {
+	patience time.Duration // the longest that a call waits for the others'
+
 	mu               sync.Mutex
 	members, waiting int
 	step             chan struct{} // closed when those that wait may go on
@@ -106,7 +140,7 @@ type seat struct {
 	steps int // how many more calls wait; the convoy's lock guards it
 }
 
-// keepStep holds a call until the rest of the convoy have made theirs, or for stragglerWait.
+// keepStep holds a call until the rest of the convoy have made theirs, or for its patience.
 func (s *seat) keepStep(ctx context.Context, bytes int, last bool) {
 	if s == nil {
 		return
@@ -130,7 +164,7 @@ func (s *seat) keepStep(ctx context.Context, bytes int, last bool) {
 	if large {
 		return
 	}
-	timer := time.NewTimer(stragglerWait)
+	timer := time.NewTimer(s.patience)
 	defer timer.Stop()
 	select {
 	case <-step:

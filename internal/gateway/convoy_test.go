@@ -41,6 +41,7 @@ func TestBeginsWaitOnlyAtAMiddlingRateInAWideCluster(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g, began := gatewayAmong(c.cells, c.self), time.Now()
+			g.traffic.beat = longestBeat
 			g.traffic.add(c.rate)
 			seat, crowded := g.admit(t.Context())
 			require.Equal(t, c.waits, seat != nil, name)
@@ -62,11 +63,11 @@ func TestAConvoyKeepsInStepAndNobodyHoldsItLong(t *testing.T) {
 	}{
 		"in step":       {thinks: [][]time.Duration{{ms, 9 * ms, ms}, {5 * ms, ms, 2 * ms}}, finished: []time.Duration{16 * ms, 16 * ms}},
 		"fewer calls":   {thinks: [][]time.Duration{{ms}, {5 * ms, ms, ms}}, finished: []time.Duration{5 * ms, 7 * ms}},
-		"a dead client": {thinks: [][]time.Duration{{}, {0, 0, 0, 0, 0}}, finished: []time.Duration{0, convoySteps * stragglerWait}},
+		"a dead client": {thinks: [][]time.Duration{{}, {0, 0, 0, 0, 0}}, finished: []time.Duration{0, convoySteps * longestBeat / 4}},
 		"large calls":   {thinks: [][]time.Duration{{}, {0, 0, 0}}, bytes: 1 << 20, finished: []time.Duration{0, 0}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var at traffic
+			at := traffic{beat: longestBeat}
 			var all sync.WaitGroup
 			for i, thinks := range c.thinks {
 				all.Go(func() {
@@ -82,4 +83,24 @@ func TestAConvoyKeepsInStepAndNobodyHoldsItLong(t *testing.T) {
 			all.Wait()
 		})
 	}
+}
+
+func TestTheBeatFollowsTheLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var at traffic
+		beatAfter := func(took time.Duration) time.Duration {
+			for range 50 {
+				time.Sleep(longestBeat / 10)
+				at.observe(took)
+			}
+			at.board(t.Context())
+			began := time.Now()
+			at.board(t.Context())
+			return time.Since(began)
+		}
+		require.Zero(t, beatAfter(time.Millisecond))
+		require.Equal(t, 2*shortestBeat, beatAfter(slowLog+time.Millisecond))
+		require.Equal(t, longestBeat, beatAfter(time.Second))
+		require.Zero(t, beatAfter(time.Millisecond))
+	})
 }

@@ -31,10 +31,12 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 			parentKey = g.Keys.StartRead(parent)
 		}
 	}
+	asked := time.Now()
 	record, err := g.Twin.Begin(ctx, from, request)
 	if err != nil {
 		return nil, harmless(err)
 	}
+	g.traffic.observe(time.Since(asked))
 	u := &upload{record, newSession(), vault.BackupID(record.Id)}
 	current := g.Peers.Map()
 	reply := &api.BeginReply{

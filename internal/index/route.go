@@ -26,7 +26,7 @@ const (
 
 const (
 	// routerLinger lets the rows that all gateways sent on one beat reach a router, from both sites.
-	routerLinger = 60 * time.Millisecond
+	routerLinger = 150 * time.Millisecond
 	// stageTimeout is how long an owner that is alive but stuck is waited for.
 	// Each earlier stage waits that much longer, so that it gets the others' answers.
 	stageTimeout = 5 * time.Second
@@ -157,8 +157,9 @@ func (s *Service) caller(to hop) wire.Caller {
 		ordinal := slices.IndexFunc(s.peers.Members(), func(n *site.Node) bool { return n.Id == l.self.Id })
 		for i := range 1 + spareCells {
 			// From the middle, since the first member is the cell's front and the last its hub.
-			if members := l.siteMap.Members(to.site, vault.CellID((ordinal+1+i)%len(l.siteMap.Cells))); len(members) > 0 {
-				choices = append(choices, s.peers.Node(members[len(members)/2].NodeID()))
+			members := l.siteMap.Members(to.site, vault.CellID((ordinal+1+i)%len(l.siteMap.Cells)))
+			for m := range members {
+				choices = append(choices, s.peers.Node(members[(len(members)/2+m)%len(members)].NodeID()))
 			}
 		}
 	}
