@@ -36,6 +36,7 @@ var whoMayCall = map[string]string{
 	"policy.change": "a", "policy.preview": "cua", "quota.set": "a", "quota.usage": "sua",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
 	"cluster.reshape": "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
+	"peers.doubt": "srcua",
 }
 
 // declaredCalls finds every call in the product's source, so that a new one cannot be left out of the table.
