@@ -38,6 +38,39 @@ clients each dialled every gateway at once. A client now starts with two large r
 a critical one starts with all 32. In two storms each way at 1.8 GiB, 7 and 7 other restores ended before the last
 critical one without this, and 2 and 2 with it; the critical ones took 0.22 and 0.20 s, against 0.22 and 0.12 s.
 
-They still take two to four times as long as they do alone (5.9 GiB, aged: 1.05 s against 0.44 s, with the median of the others at 5.6 s).
+They then still took two to four times as long as they do alone (5.9 GiB, aged: 1.05 s against 0.44 s, with the median of the others at 5.6 s).
 All 200 clients share the nodes' cores here, and handshakes and opens have no priority. At the stand-in's size those are nearly
 the whole restore, so marking one critical does little: 57 to 158 of the others ended first.
+
+### Making the others stand still
+One read at a time on each node was still enough to keep the clients' cores busy, and a node yielded only once a
+critical read had reached it. Now a critical open or read stops the others' reads on every node of the cell, and their
+clients then have nothing to decrypt. A long critical restore may be too slow to use the room, so the stop lasts five
+seconds at most, and then a quarter of the time. 100 servers, 5 critical, 547 MiB, after one or two nights; each figure
+is one storm's median of three rounds, at loads of 50 to 180:
+
+| The others stop for | Critical, against alone | Others that ended first | The whole storm, s |
+| --- | --- | --- | --- |
+| Nothing (six storms) | 2.0 to 4.9 | 4 to 23 | 0.25 to 0.58 |
+| 200 ms after each sign (four) | 1.3 to 2.7 | 0 | 0.63 to 0.73 |
+| 80 ms (four; kept) | 1.3 to 2.3 | 0 | 0.36 to 0.45 |
+
+Alone they take 0.03 to 0.11 s, and the ratios come from times cut to 0.01 s. With 80 ms they ended 0.02 to 0.04 s
+later than alone. The others' handshakes and opens still run meanwhile. The price is about a tenth of a second for the storm.
+
+## Two more tries at the aged storm
+One cluster of the same size, 20 nights old, with the variants taking turns, at loads of 500 to 1,500. The nodes' chunk
+caches were emptied between rounds. Nodes' processor seconds in three rounds each:
+
+| | | MiB read |
+| --- | --- | --- |
+| As it is | 3.87, 4.08, 3.80 | 688 to 715 |
+| Never reading a small pack whole | 6.06, 3.82, 4.18 | 675 to 1,055 |
+| Turning off the kernel's read-ahead | 4.05, 4.02, 4.27 | 678 to 719 |
+| Both | 3.78, 3.72, 3.93 | 671 to 694 |
+
+Neither helps, and neither is kept. The fresh storm cost 3.1 to 3.8 s there and read about 550 MiB. With the usual
+30-second cache it often reads under 400 MB, so the benchmark's later rounds are probably not cold on the nodes, and
+part of its ratio may be the cache's doing. Replies are no longer joined before they are sent, which was about a
+twentieth of the nodes' profile. **The aged targets remain open:** the rest of that profile is a third system calls
+and a sixth copying.

@@ -17,6 +17,8 @@ cluster; the slowest backup, in seconds:
 | A kill and two pauses within 0.6 s | 2.35 (seven seeds) | 1.45 |
 | The client's gateway is the leader of an idle cell, and is paused | not run | 1.49 to 1.53 |
 
+With 24 seeds for each fault, the slowest took 1.53 s.
+
 A backup passes through several nodes, and each waited its own second, as did each of a node's four connections to
 another. These options were compared by reasoning:
 
