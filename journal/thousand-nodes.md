@@ -1,6 +1,6 @@
 # A thousand nodes on one machine
 
-The aims: ready in 30 s; idle at 25 MB a node and 2 cores in all; and the full night in 20 s. The first two are met. **The night is not: a twentieth of it takes 13 s, and the whole has not been run.** All figures are from 1,000 processes in 100 cells of 10, on 32 cores that were shared with other heavy work, one run each.
+The aims: ready in 30 s; idle at 25 MB a node and 2 cores in all; and the full night in 20 s. The first two are met. **The night is not: three tenths of it take 16 to 27 s, and the whole has not been run.** Figures are from 1,000 processes in 100 cells of 10 unless they say otherwise, on 32 cores that were shared with other heavy work, one run each.
 
 ## Idle
 
@@ -25,13 +25,64 @@ These runs are a twentieth of the night, or a tenth for the first, with 2,048 ba
 
 On 200 nodes, five nights of 1,040 backups cost 27 to 39 ms of CPU for each backup after the first, restore correctly and leave no duplicate.
 
-## Why it is still slow
+## Why it was still slow
 
-A later night costs 140 ms of CPU for each backup, against 4 ms on 16 nodes. Two things multiply:
+A later night then cost 140 ms of CPU for each backup, against 4 ms on 16 nodes. Two things multiplied:
 
 - **Nothing is batched.** The same backups are spread over 60 times as many nodes, so each node sees a request every few seconds and every batch holds one. A backup makes about 450 calls between nodes, against 13: 210 for Raft, 120 to 150 for the index, and 20 each for shards, key shards and clock readings. Those counts include the first night and start-up.
 - **A call costs about 500 µs, against 50.** That is all CPU divided by all calls. Each one wakes a process whose caches are cold; a third of the time is in system calls.
 
 It feeds itself: slower nights mean emptier batches, and heartbeats and clock readings run by time and not by backup.
 
-Shards, key shards and the twin alone are about 45 calls for each backup, which already exceeds the 12 ms that a 20 s night allows. So tuning will not get there. Small backups would have to be concentrated: on one gateway in each cell, so that they share packs, key writes and log entries again, and on fewer index owners. Neither is built. Neither matters at the real size, where a backup is gigabytes and its requests fill their own batches.
+Shards, key shards and the twin alone were about 45 calls for each backup, which already exceeds the 12 ms that a 20 s night allows. So tuning could not get there.
+
+## Bringing small backups together
+
+The model is 200 nodes with 400 backups at once, which gives each cell the same 20 as 1,000 nodes with 2,048. Each night has 2,080 backups, and the figures are for nights 2 and 4. Calls were counted at the receiver, and include the client's four. The machine's load changed a great deal between runs, and calls and CPU both rise with it, so only rows of like load compare.
+
+| Design | Load average | Calls | Raft | Index | Shards and keys | Clocks | Nodes' CPU, ms |
+|---|---|---|---|---|---|---|---|
+| Before | 650 | 91, 94 | 13 | 30 | 33 | 8 | 49, 47 |
+| One front in each cell, lazy Raft, every call held for a 200 ms tick | 750 | 39, 44 | 13 | 8 | 13 | 0.8 | 35, 37 |
+| Convoys every 600 ms (58f958c) | 510 | 29, 30 | 11 | 5.5 | 6.5 | 0.7 | 24, 26 |
+| Roots share the pack, and the index flushes later (82eae78) | 180 | 19, 19 | 8 | 2.2 | 3 | 0.4 | 12, 11 |
+| The beat follows the load (bb4fa73, kept) | Not noted | 30, 30 | 10 | 7 | 6 | | 17, 17 |
+
+An earlier run of the first design, on a quieter machine, cost 27 to 39 ms.
+
+5. **One front.** With more than eight cells, clients begin at their cell's first node, which usually leads too. All fronts then share one index router. That alone cannot fill a batch: a cell gets 26 backups a second, and each of about 15 stages can spare 50 ms, which gathers 1.3.
+6. **A tick for every call** halved the calls and saved only a quarter of the CPU. A backup spent seven ticks on its way, so 20 at once made groups of under three, and a sync costs more than a call: syncs were 27% of the profile.
+7. **Convoys.** It is better to wait once. Begins wait for a beat of the wall clock, and after that a call waits only until the rest of its convoy have made theirs. A batch also stays open until the goroutines that were woken with its first caller have run; before, the first always left alone.
+8. **Lazy Raft.** Entries for learners, and news of commits, wait up to 200 ms unless that node has proposed or read lately. A round is then six calls and not eighteen. Sending to only three of the six other voters would save about three more calls a backup. It was not built, since it thins the margin behind each commit.
+9. **Two packs for each convoy.** A Put's pack left just before the roots arrived. It now waits for them. Index owners also took each pause between beats for the end of the night, and wrote a table.
+
+## The thousand again
+
+At 82eae78, 15,600 backups a night, 2,048 at once. The load average reached 1,900.
+
+| Night | Window | p99 | Calls a backup | Nodes' CPU a backup |
+|---|---|---|---|---|
+| 1, with start-up in its calls | 43 s | 11.4 s | 129 | 58 ms |
+| 2 | 20 s | 3.6 s | 45 | 26 ms |
+| 3, patches | 23 s | 3.9 s | 53 | 31 ms |
+| 4 | 16 s | 3.1 s | 37 | 20 ms |
+| 5, with cleanup | 27 s | 6.7 s | 66 | 36 ms |
+
+All 36,192 sampled restores were right. The first night left 2.4% duplicates, and cleanup removed all of them.
+
+That is five to seven times cheaper than 140 ms, though that figure came from a smaller night. It is still twice the budget, or three times with cleanup. With the CPU saturated, a backup took four beats and more, so convoys held about five. Stragglers outlasted their 100 ms, and about two thirds of Raft's calls were heartbeats and doubts, which run by time.
+
+10. **A fixed beat is wrong both ways.** It was too short there. And with 2,048 at once, 600 ms holds any cluster, however fast, to 3,400 backups a second. The beat now doubles from nothing to 1.2 s with the time that the log takes over a Begin, and the other waits scale too. On 200 nodes that spent more CPU for shorter nights: 2.2 and 3.1 s against 3.5 and 3.9. **It has not been run on 1,000.**
+
+## Balance
+
+In that run the busiest cell took 1.18 times the mean of Begins and 1.11 of index rows. In CPU it was 1.59, for the cell with the router, whose node took 6.9 times a node's mean. The fullest node owns 52 index partitions, against a mean of 33.
+
+**Single partitions miss the aim of twice the mean:** 75 of 16,384 at one site were over it, and the busiest took 2,872 rows against 131. A router already asks once for a chunk that many look up together. What remains is probably the first night's race, in which every upload under way publishes the same popular chunk; rows were not counted by kind.
+
+## Left to try
+
+- Fewer heartbeats from a leader that is slow and not cut off.
+- A convoy still makes about twice as many log entries as its six steps need.
+- A router is one process, and gets no more of a saturated machine than any other.
+- A paused front delays every new backup of its cell by the client's 400 ms hedge, where it used to delay one in ten.

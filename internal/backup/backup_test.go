@@ -461,6 +461,27 @@ func TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
 	})
 }
 
+func TestACommitInDoubtIsSettledWhenTheAbortFindsItMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, commits := newGateway(t, 1024), 0
+		g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) error {
+			switch method {
+			case api.Abort.Name:
+				return vault.Errorf(vault.Failed, "it has been committed")
+			case api.Commit.Name:
+				if commits++; commits == 1 { // its gateway dies before it answers
+					return errors.Join(vault.Unknown, serve())
+				} else if commits == 2 { // the next lags, and never saw the refs given ahead
+					return vault.Stale
+				}
+			}
+			return serve()
+		}
+		g.backUp(newFolder(2, 100))
+		require.Len(t, g.backups, 1)
+	})
+}
+
 func TestAFailedPutStopsALargeBackupCleanly(t *testing.T) {
 	g, f := newGateway(t, 1024), newFolder(3, 20<<20)
 	var puts atomic.Int64

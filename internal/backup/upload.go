@@ -265,10 +265,10 @@ func (u *upload) abort(ctx context.Context) {
 	u.ended(ctx)
 }
 
-// ended ends the upload, and reports whether it has.
+// ended ends the upload, and reports whether it has. An abort is refused as Failed if a commit ended it first.
 func (u *upload) ended(ctx context.Context) bool {
 	_, err := api.Abort.Call(ctx, u.route.Harmless(), &api.AbortRequest{Upload: u.id[:]})
-	return err == nil
+	return err == nil || vault.KindOf(err) == vault.Failed
 }
 
 // end stops the heartbeat.
