@@ -20,6 +20,10 @@ const maxManifestBytes = 64 << 10
 // commit fails as NotFound only if the upload has made no backup and never will (R5).
 func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
 	reply, err := g.commitOpen(ctx, from, request)
+	// A client in doubt ends its upload and asks again, and this replica may not have heard of that.
+	if vault.KindOf(err) == vault.Stale && g.Log.Barrier(ctx) == nil && !g.isOpen(vault.BackupID(request.Upload)) {
+		err = vault.NotFound
+	}
 	// Any step may be the first to find the upload gone: the twin can know of a commit before this replica does.
 	if vault.KindOf(err) == vault.NotFound {
 		return g.commitAgain(ctx, from, vault.BackupID(request.Upload))

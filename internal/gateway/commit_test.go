@@ -126,3 +126,14 @@ func TestR5_AGatewayThatLacksTheCommitDoesNotDenyIt(t *testing.T) {
 		require.Equal(t, request.Upload, reply.Backup.Id)
 	})
 }
+
+func TestR5_AGatewayThatLacksTheAbortStillSaysThatTheUploadEnded(t *testing.T) {
+	withUpload(t, func(t *testing.T, behind, current *Gateway, request *api.CommitRequest, _ vault.Ref) {
+		behind.Log.(*lagging).freeze()
+		_, err := current.abort(t.Context(), owner, &api.AbortRequest{Upload: request.Upload})
+		require.NoError(t, err)
+		request.RefsAhead = true
+		_, err = behind.commit(t.Context(), owner, request)
+		require.Equal(t, vault.NotFound, vault.KindOf(err))
+	})
+}

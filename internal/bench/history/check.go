@@ -182,10 +182,7 @@ func (c *checker) checkOrder(l *life) {
 
 // blame names the promise that an impossible answer most likely breaks.
 func (l *life) blame(e *Event) string {
-	shows := func(e *Event) bool {
-		return e.Verb == verbRestore && e.Answer == done ||
-			e.Verb == verbList && slices.ContainsFunc(e.Listed, func(b Listed) bool { return b.Bytes == l.backup.Bytes })
-	}
+	shows := l.shows
 	protected := slices.ContainsFunc(l.events, func(p *Event) bool {
 		return p.Answer == done && p.End < e.End && (p.Verb == verbHold || p.Lock > 0)
 	})

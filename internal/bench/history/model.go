@@ -40,6 +40,8 @@ type state struct {
 	// lockDate is the latest date that a lock was acknowledged with.
 	lockDate int64
 	holds    [2]uint64
+	// undecided means that the twin lost a removal which the home had not heard of.
+	undecided bool
 	// now is a time that has surely passed.
 	now time.Duration
 }
@@ -105,10 +107,36 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 			break
 		}
 	}
+	for _, loss := range l.losses {
+		if l.returnsAfter(loss) {
+			add(loss.Start, loss.End, func(s *state) bool {
+				if s.phase == removing {
+					s.phase, s.undecided = live, true
+				}
+				return true
+			})
+			perhaps(loss.Start, func(s *state) bool { return s.undecided && remove(s) })
+		}
+	}
 	if l.backup.Keep > 0 {
 		perhaps(l.backup.Start+l.backup.Keep, remove, advance(removing, gone))
 	}
 	return operations
+}
+
+func (l *life) shows(e *Event) bool {
+	return e.Verb == verbRestore && e.Answer == done ||
+		e.Verb == verbList && slices.ContainsFunc(e.Listed, func(b Listed) bool { return b.Bytes == l.backup.Bytes })
+}
+
+// returnsAfter reports whether the twin said that the backup was gone before a cell lost its log, and
+// someone saw it later. That is allowed only if no client had been told that the removal was complete.
+func (l *life) returnsAfter(loss *Event) bool {
+	return slices.ContainsFunc(l.events, func(e *Event) bool { return e.End > loss.Start && l.shows(e) }) &&
+		slices.ContainsFunc(l.events, func(e *Event) bool {
+			gone := e.Verb == verbList && !l.shows(e) || e.Verb == verbRestore && e.Answer == notFound
+			return gone && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
+		})
 }
 
 func advance(from, to phase) step {

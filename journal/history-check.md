@@ -1,0 +1,75 @@
+# The history check
+
+The aim was a check that shares no idea with the servers. Its model and load were written from the manual and the
+client's reference before any server code was read.
+
+## Choices
+
+**One model for each backup, in five phases.** A plain register (absent, live, gone) cannot be right, because the
+home knows of a commit before the twin and of a removal after it. So a commit and an erasure are each two steps
+within the request's time, and only the home may show the phases between. That makes promise 5 exact: the check
+allows no gap at all, where the promise allows 15 minutes.
+
+**Unknown outcomes and expiry are steps that never return.** Porcupine may then place them last, which is the same
+as never, so the model stays deterministic. A refused request is left out, and any later effect of it shows as a
+violation.
+
+**Time without timing.** A lock cannot start before it is asked for, so its start plus its length bounds its end from
+below, on the checker's own monotonic clock. A removal raises the state's "now" to that bound, and every later step
+must end after it. A slow machine only widens the intervals. Load averages of up to 1,600 gave no false alarm.
+
+**Attempts are told apart by size.** A client that hears "unknown" or "failed" has no ID, and listings show no labels.
+Each attempt of a source is padded to a size of its own.
+
+**Changes are written when they start.** At first only answers were, and a record that was read while it grew showed
+backups vanishing, since their erasures had not returned yet.
+
+## Planted bugs
+
+Each was built with `go build -overlay`, and run with seed 1 for 16 faults, or 19 for the second tries.
+
+| Promise | Bug | Violations | First after |
+| --- | --- | --- | --- |
+| 1 | A pack counts as stored if the other site has not taken it in 0.3 s. | 65: restores found damage | 9 s |
+| 2 | A lock ends by its date alone. | None at first. Then 29: locked backups were erased. | 24 s |
+| 3 | An erasure does not wait for restores' leases. | 3: bytes came 0.1 to 0.7 s after the acknowledgement | 75 s |
+| 4 | A claim does not rescue a condemned slot. | 22: restores found damage | 28 s |
+| 5 | The home leaves unconfirmed backups out of listings. | None at first. Then 41. | 0.2 s |
+
+The two misses were the load's fault, not the model's. Few skews set every clock ahead, and few erasures met a fresh
+lock; now that skew is a fault of its own, and an erasure follows each lock. Random listings almost never fell inside
+a commit; now one change in six is watched by listing at each site in turn.
+
+From outside, bugs 1 and 4 look alike, so the check names both promises.
+
+## Bugs found
+
+None lost data, freed a lock or revived an erased backup. All were untrue answers or needless errors.
+
+| Seen | Cause | Fix and test |
+| --- | --- | --- |
+| Exit 5, "no backup was made", for a locked backup that was committed. Once, in 12 leader faults on separate machines. | The leader died after the twin had decided. The client asked a node whose replica still showed the upload open; that node asked the twin to join it, and passed on "has ended". | Every "not found" in a commit is now settled against the home's current log. `TestR5_AGatewayThatLacksTheCommitDoesNotDenyIt` |
+| By reading, beside that: the same answer if the backup had been erased before the repeat. | A tombstone was taken for an upload that never committed. | `TestR5_AnErasedBackupIsToldFromOneThatWasNeverCommitted` |
+| Exit 1, "already has a hold", for a hold that this very request had placed. Twice in 20 whole-cell faults. | Only the home remembered requests, and it had lost its log. | The twin remembers those that were done. `TestR5_AHomeThatLostItsLogKnowsWhichRequestsWereDone` |
+| Exit 4 from a backup, 8 times in 180 faults. | A repeated Begin found its upload ended by a restart. | It begins anew. `TestOnlyACommitInDoubtIsUnknown` |
+| Exit 6 for a commit that was refused, three times. | The first guess was that the abort which settles the doubt ran out of its 2 s. It came back after that was fixed: a replica that lacks the abort repeats its refusal, and does not say that the upload has ended. | The abort has the route's patience, and the gateway catches up first. `TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow`, `TestR5_AGatewayThatLacksTheAbortStillSaysThatTheUploadEnded` |
+| Exit 5 from `gc` under single pauses. | Patience ran from the first failure, 20 s earlier in the same long call. | `TestALongCleanupOutlivesOneNodeAfterAnother` |
+
+The first had got past more than 1,000 faults on one machine. It needs the twin to have decided while a follower at
+the home has yet to apply the commit. The test reproduces the same answer with a frozen replica.
+
+## A mistake in the model
+
+One run reported a backup that the twin had stopped listing, and then listed again. An erasure was under way: the twin
+had logged it, and lost every disk before the home heard. The new twin copied the backup from the home, which listed
+it as unconfirmed meanwhile, and the erasure then went through and was acknowledged. No system can keep a decision
+that only destroyed disks knew, and promise 3 starts at the acknowledgement. The model now lets a removal that no
+client was told of be undone, only during a fault that takes a cell's log. The same record then passes.
+
+## Left as it is
+
+- One disk capped at 20 operations a second made some backups take up to 14 s, and 30% packet loss at one node up to
+  7 s. No client saw an error. Nothing steers clients away from a gateway that is slow but alive.
+- With a cell split three against five, some restores exited 5 with "no leader", although the five had a quorum.
+- A rolled-back cell waits one second for its twin and then serves reads alone. No run met that with the link up, but
+  a slow enough twin would.
