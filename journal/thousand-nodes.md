@@ -72,7 +72,15 @@ All 36,192 sampled restores were right. The first night left 2.4% duplicates, an
 
 That is five to seven times cheaper than 140 ms, though that figure came from a smaller night. It is still twice the budget, or three times with cleanup. With the CPU saturated, a backup took four beats and more, so convoys held about five. Stragglers outlasted their 100 ms, and about two thirds of Raft's calls were heartbeats and doubts, which run by time.
 
-10. **A fixed beat is wrong both ways.** It was too short there. And with 2,048 at once, 600 ms holds any cluster, however fast, to 3,400 backups a second. The beat now doubles from nothing to 1.2 s with the time that the log takes over a Begin, and the other waits scale too. On 200 nodes that spent more CPU for shorter nights: 2.2 and 3.1 s against 3.5 and 3.9. **It has not been run on 1,000.**
+10. **A fixed beat is wrong both ways.** It was too short there. And with 2,048 at once, 600 ms holds any cluster, however fast, to 3,400 backups a second. The beat now doubles from nothing to 1.2 s with the time that the log takes over a Begin, and the other waits scale too. On 200 nodes that spent more CPU for shorter nights: 2.2 and 3.1 s against 3.5 and 3.9, and in three later runs 2.0 to 2.9 s at 19 to 20 ms. **It has not been run on 1,000.**
+
+## Under faults
+
+The first night on 200 nodes in which a leader, and so a front, was killed **failed**, and the benchmark of that hour lost the error. Lazy Raft widens a window that always existed: the node that takes over a commit may not know that it was made. Two bugs lay there, and either could have been the cause. The gateway could deny the commit (7d33061). Or it called the refs stale, the client's abort was refused, and a committed backup was reported as unknown (0878688). Each has a test. With both fixed, three such runs of three passed, with a p99 of 1.0 to 1.9 s.
+
+A history check on 200 nodes, with 12 faults and 19,442 requests, found no violation. Its load was probably too light to form many convoys.
+
+On 16 nodes only the batches that stay open apply. At a fifth of night 5, two runs each, the nodes took 30.2 and 30.3 s of CPU with that and 34.1 and 34.4 without; on the other nights the difference was smaller.
 
 ## Balance
 

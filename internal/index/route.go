@@ -158,9 +158,11 @@ func (s *Service) caller(to hop) wire.Caller {
 		for i := range 1 + spareCells {
 			// From the middle, since the first member is the cell's front and the last its hub.
 			members := l.siteMap.Members(to.site, vault.CellID((ordinal+1+i)%len(l.siteMap.Cells)))
+			cell := make([]wire.Caller, len(members))
 			for m := range members {
-				choices = append(choices, s.peers.Node(members[(len(members)/2+m)%len(members)].NodeID()))
+				cell[m] = s.peers.Node(members[(len(members)/2+m)%len(members)].NodeID())
 			}
+			choices = append(choices, wire.Failover(cell...)) // a whole cell counts as one failure
 		}
 	}
 	found, _ := l.callers.LoadOrStore(to, wire.Failover(choices...))
