@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,12 +28,8 @@ const (
 	rewriters = 4
 	// groupBytes is how much a rewrite copies at a time: little enough to stay in the processor's cache.
 	groupBytes = 256 << 10
-	// A rewrite during which more than fewRequests were served rests restFactor times as long as
-	// it took, up to longestRest: restores and backups go first.
-	fewRequests = 4
-	restFactor  = 8
-	restStep    = 20 * time.Millisecond
-	longestRest = 2 * time.Second
+	// Restores and backups go first: each segment waits up to longestRest for a lull.
+	longestRest = 8 * time.Second
 )
 
 // Remove forgets shards that were not put again since they were listed. Rewrite takes their bytes away.
@@ -69,19 +66,14 @@ func (s *Store) Rewrite(ctx context.Context, keep map[Key]refset.Slots, thorough
 	var next, done atomic.Int64
 	for range workers {
 		all.Go(func() error {
-			var rest time.Duration
 			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
-				if !s.rest(ctx, rest, thorough) {
+				if !s.awaitLull(ctx, thorough) {
 					break
 				}
-				start, served := time.Now(), s.served.Load()
 				if err := s.rewriteSegment(plans[i-1], keep); err != nil {
 					return err
 				}
 				done.Add(1)
-				if rest = 0; s.served.Load()-served > fewRequests && s.Space().Free > 0 {
-					rest = min(time.Since(start)*restFactor*time.Duration(workers), longestRest)
-				}
 			}
 			return nil
 		})
@@ -95,15 +87,17 @@ func (s *Store) Rewrite(ctx context.Context, keep map[Key]refset.Slots, thorough
 	return clean && err == nil, err
 }
 
-// rest pauses, and reports whether the rewrite should go on. A routine one gives way to a thorough one.
-func (s *Store) rest(ctx context.Context, pause time.Duration, thorough bool) bool {
-	for ; ctx.Err() == nil && (thorough || s.hurried.Load() == 0); pause -= restStep {
-		if pause <= 0 {
-			return true
+// awaitLull reports whether the rewrite should go on, once the node is not busy or has been for
+// long. A routine rewrite gives way to a thorough one.
+func (s *Store) awaitLull(ctx context.Context, thorough bool) bool {
+	// At random, or every node's rewriters would start together and hold up the logs' syncs.
+	patience := longestRest/4 + rand.N(longestRest*3/4)
+	for ; patience > 0 && s.traffic.busy() && s.Space().Free > 0 && (thorough || s.hurried.Load() == 0); patience -= lullTime {
+		if !retry.Sleep(ctx, lullTime) {
+			break
 		}
-		retry.Sleep(ctx, min(pause, restStep))
 	}
-	return false
+	return ctx.Err() == nil && (thorough || s.hurried.Load() == 0)
 }
 
 // plan is a segment to rewrite and the shards in it.

@@ -39,8 +39,8 @@ type StoreConfig struct {
 type Store struct {
 	StoreConfig
 	small, bulk, moved *lane
-	hurried            atomic.Int32  // thorough rewrites waiting for their turn
-	served             atomic.Uint64 // counts the puts and the reads of data
+	hurried            atomic.Int32 // thorough rewrites waiting for their turn
+	traffic            traffic
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
 	rewriting          sync.Mutex     // one rewrite at a time
