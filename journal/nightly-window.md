@@ -1,0 +1,54 @@
+# The nightly window
+
+## The baseline
+
+**74c26f6** is the first commit that did the whole job. With seed 7 on an idle machine, run alternately with 7ea89da:
+
+| | Night 1 | Nights 2 to 4 | Night 5 | Its p99 | Its CPU, nodes + generator |
+| --- | --- | --- | --- | --- | --- |
+| Baseline | 25.3, 25.6, 21.5 s | 15.2 to 19.8 s | failed, failed, 17.3 s | 1.80 s | 412 + 76 s |
+| 7ea89da | 16.4, 16.9, 13.8 s | 7.2 to 10.7 s | 16.1, 11.5, 9.5 s | 2.76, 0.95, 0.75 s | 279, 230, 200 + about 60 s |
+
+The baseline failed its own check twice: cleanup reclaimed nothing, most likely because a repeated Begin had left
+an upload open. In the first two runs of 7ea89da the machine waited 48 and 41 s for its host's processors. Its load
+generator also collects garbage half as often as the baseline's.
+
+## The budget
+
+5 s on 32 cores is 160 CPU-seconds. The baseline's profile of night 5, and what was done about each part:
+
+| Part | CPU-s | Change | Where |
+| --- | --- | --- | --- |
+| Applying the log on 16 replicas, and Pebble under it | 105 | Hashed layers, flushed as finished tables | [replica-state.md](replica-state.md) |
+| Calls between nodes | 60 | Fewer and larger batches | below |
+| Handshakes and connections | 55 | Resumed sessions, P-256 | [transport.md](transport.md) |
+| Shards, and compaction inside the window | 45 | Wider packs; compaction waits | [shard-store.md](shard-store.md), below |
+| Gateway and keys | 30 | Chunks and root share a flush | [upload-protocol.md](upload-protocol.md) |
+| Index | 12 | A memory layer in front of Pebble | [index.md](index.md) |
+
+## Attempts, each timed alternately three times on an idle machine
+
+| Attempt | Result | Kept |
+| --- | --- | --- |
+| Pacing the nodes' garbage collector by allocation rate | Scale 0.4, night 5: 7.5 and 8.2 s before, 8.0 and 8.3 s after; the third run of each failed on an open upload. No gain: the guess that the collector was the cost was wrong. | Yes, since a fixed heap floor had saved 15 to 30% of the nodes' CPU on a large file. It costs about 2 GB over 16 busy nodes. |
+| Refs ahead of the flush, a change of design | Scale 0.4, night 5: 4.62 s to 4.16 s | Yes |
+| Gaps between batches two to four times as wide, with half the threads | Scale 0.4: nights 2 to 4 about 10% shorter and 20% cheaper. Night 5: 4.40 s to 4.71 s, inside the noise. | The gaps |
+| Half the threads alone | Scale 0.3, night 5: 3.5 to 4.4 s against 3.7 to 4.1 s | No |
+| Compaction waits for a lull before each segment | Full size, night 5: 26.2 (host starved), 11.8, 9.9 s before; 11.7, 9.0, 9.5 s after. p99: 2.08, 1.05, 1.07 s before; 0.93, 0.60, 0.67 s after. | Yes. It moves work past the window; it saves none. |
+
+Timers in the gateway found two stalls that no CPU profile showed. New keys waited up to 0.5 s behind the syncs of
+a wave of erasures, which now share one. The log stalled for 0.3 to 0.7 s around cleanup, when every node began by
+rewriting four segments at once.
+
+Timings on the development machine were useless for this work: other jobs kept its load average between 100 and 2,000.
+
+## What limits it now
+
+CPU, spread thin. An ordinary night costs about 4 ms a backup: 1.1 ms in the client, of which half is its connection,
+and 2.9 ms on the nodes. More than half of the nodes' share is the transport, the kernel and the scheduler, and about
+an eighth is applying the log. No function is over a tenth.
+
+Latency is close behind. On a busy cluster the gateway's steps add up to 192 ms (Begin 17, lookup 21, flush 76,
+commit 78), and 2,048 backups at once need under 197 ms to close in 5 s. So the aim needs both about 40% less CPU
+and one stage fewer. Untried: sending the intent with the pack, so that the twin decides on arrival; and letting only
+some replicas apply the catalog.
