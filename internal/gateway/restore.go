@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -68,7 +69,7 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 	if err != nil {
 		return nil, err
 	}
-	allowed, priority, err := g.readRights(ctx, from, request)
+	allowed, priority, err := g.readRights(ctx, from, request, refs)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +93,7 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 
 // readRights returns the only slots that a read may name (R15): those of a
 // backup, or of an open upload's parent.
-func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request *api.ReadRequest) (refset.Set, packs.Priority, error) {
+func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request *api.ReadRequest, asked []vault.Ref) (refset.Set, packs.Priority, error) {
 	id, err := vault.ID16[vault.BackupID](request.Backup)
 	if err != nil {
 		return nil, 0, err
@@ -104,8 +105,19 @@ func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request 
 		open = vault.KindOf(err) == vault.NotFound && g.isOpen(id)
 	}
 	if open {
-		refs, err := g.parentRefs(ctx, from, id)
-		return refs, packs.Backup, err
+		var refs refset.Set
+		refs, err = g.parentRefs(ctx, from, id)
+		if err == nil && !slices.ContainsFunc(asked, func(ref vault.Ref) bool { return !refs.Has(ref) }) {
+			return refs, packs.Backup, nil
+		}
+		// Before refusing: this may be a restore, at a replica that has yet to apply the commit.
+		if err := g.Log.Barrier(ctx); err != nil {
+			return nil, 0, harmless(err)
+		}
+		if g.isOpen(id) {
+			return refs, packs.Backup, err
+		}
+		_, err = g.readable(ctx, from, request.Backup)
 	}
 	if err != nil {
 		return nil, 0, err
