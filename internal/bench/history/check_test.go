@@ -58,7 +58,7 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 		"0-1 backup done lock=5; 2-3 erase locked; 50-51 erase locked; 52-53 erase done",
 		"0-1 backup done keep=2; 1-2 hold done; 9-10 release done; 11-12 list done",
 		"0-1 backup done; 2-9 restore done read=3; 4-5 erase done",
-		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe; 10-11 list done twin committed",
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe twin; 10-11 list done twin committed",
 	} {
 		require.Empty(t, Check(script(t, text)).Violations, text)
 	}
@@ -66,27 +66,28 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 
 func TestTheCheckNamesThePromiseThatIsBroken(t *testing.T) {
 	for text, promise := range map[string]string{
-		"0-1 backup done; 2-3 restore done wrong":                                                                  savedTwice,
-		"0-1 backup done; 2-3 restore not-found twin":                                                              savedTwice,
-		"0-1 backup unavailable; 2-3 list done committed":                                                          savedTwice,
-		"0-1 backup done keep=9; 2-3 list done":                                                                    savedTwice,
-		"0-1 backup done; 2-3 erase unavailable; 4-5 list done":                                                    savedTwice,
-		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done":                                             savedTwice,
-		"0-1 backup done lock=9; 2-3 erase done":                                                                   locksHold,
-		"0-1 backup done keep=1; 1-2 lock done lock=9; 5-6 list done":                                              locksHold,
-		"0-1 backup done lock=3; 1-2 erase locked; 8-9 list done":                                                  locksHold,
-		"0-1 backup done; 2-3 hold done; 4-5 erase done":                                                           locksHold,
-		"0-1 backup done lock=200000000; 2-3 lock done lock=1":                                                     locksHold,
-		"0-1 backup done; 2-3 erase done; 4-5 restore done":                                                        erasedIsGone,
-		"0-1 backup done; 2-3 erase done; 4-5 list done twin committed":                                            erasedIsGone,
-		"0-1 backup done; 2-9 restore not-found read=6; 4-5 erase done":                                            erasedIsGone,
-		"0-1 backup done; 2-3 erase done; 4-5 list done twin; 6-9 fault done wipe; 10-11 list done twin committed": erasedIsGone,
-		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 10-11 list done twin committed":                     listingsAgree,
-		"0-1 backup done; 2-3 restore damaged":                                                                     cleanupIsSafe,
-		"0-1 backup unknown; 2-3 list done committed; 4-5 list done twin; 6-7 list done committed":                 listingsAgree,
-		"0-1 backup done; 2-3 lock done lock=5 committed=5; 4-5 list done twin committed=4":                        listingsAgree,
-		"0-1 backup done; 2-3 erase locked":                                                                        trueAnswers,
-		"0-1 backup done; 2-400 restore hung":                                                                      workResumes,
+		"0-1 backup done; 2-3 restore done wrong":                                                                       savedTwice,
+		"0-1 backup done; 2-3 restore not-found twin":                                                                   savedTwice,
+		"0-1 backup unavailable; 2-3 list done committed":                                                               savedTwice,
+		"0-1 backup done keep=9; 2-3 list done":                                                                         savedTwice,
+		"0-1 backup done; 2-3 erase unavailable; 4-5 list done":                                                         savedTwice,
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done":                                                  savedTwice,
+		"0-1 backup done lock=9; 2-3 erase done":                                                                        locksHold,
+		"0-1 backup done keep=1; 1-2 lock done lock=9; 5-6 list done":                                                   locksHold,
+		"0-1 backup done lock=3; 1-2 erase locked; 8-9 list done":                                                       locksHold,
+		"0-1 backup done; 2-3 hold done; 4-5 erase done":                                                                locksHold,
+		"0-1 backup done lock=200000000; 2-3 lock done lock=1":                                                          locksHold,
+		"0-1 backup done; 2-3 erase done; 4-5 restore done":                                                             erasedIsGone,
+		"0-1 backup done; 2-3 erase done; 4-5 list done twin committed":                                                 erasedIsGone,
+		"0-1 backup done; 2-9 restore not-found read=6; 4-5 erase done":                                                 erasedIsGone,
+		"0-1 backup done; 2-3 erase done; 4-5 list done twin; 6-9 fault done wipe twin; 10-11 list done twin committed": erasedIsGone,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 10-11 list done twin committed":                          listingsAgree,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe; 10-11 list done twin committed":     listingsAgree,
+		"0-1 backup done; 2-3 restore damaged":                                                                          cleanupIsSafe,
+		"0-1 backup unknown; 2-3 list done committed; 4-5 list done twin; 6-7 list done committed":                      listingsAgree,
+		"0-1 backup done; 2-3 lock done lock=5 committed=5; 4-5 list done twin committed=4":                             listingsAgree,
+		"0-1 backup done; 2-3 erase locked":                                                                             trueAnswers,
+		"0-1 backup done; 2-400 restore hung":                                                                           workResumes,
 	} {
 		violations := Check(script(t, text)).Violations
 		require.NotEmpty(t, violations, text)

@@ -139,8 +139,12 @@ func (s *striker) ofCell(count int) (names []string) {
 
 // wholeCell picks a cell that is to lose its log.
 func (s *striker) wholeCell() []string {
-	s.event.LosesLog = true
-	return s.ofCell(len(s.nodes))
+	names := s.ofCell(len(s.nodes))
+	s.event.LosesLog, s.event.Site = true, 1
+	if slices.ContainsFunc(s.nodes, func(n dev.Node) bool { return n.Name == names[0] && n.Site != s.siteName(1) }) {
+		s.event.Site = 2
+	}
+	return names
 }
 
 // leader picks a cell's leader, or any node if none is known.

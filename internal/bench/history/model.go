@@ -129,10 +129,11 @@ func (l *life) shows(e *Event) bool {
 		e.Verb == verbList && slices.ContainsFunc(e.Listed, func(b Listed) bool { return b.Bytes == l.backup.Bytes })
 }
 
-// returnsAfter reports whether the twin said that the backup was gone before a cell lost its log, and
+// returnsAfter reports whether the twin said that the backup was gone before its site lost a log, and
 // someone saw it later. That is allowed only if no client had been told that the removal was complete.
 func (l *life) returnsAfter(loss *Event) bool {
-	return slices.ContainsFunc(l.events, func(e *Event) bool { return e.End > loss.Start && l.shows(e) }) &&
+	return loss.Site != l.home &&
+		slices.ContainsFunc(l.events, func(e *Event) bool { return e.End > loss.Start && l.shows(e) }) &&
 		slices.ContainsFunc(l.events, func(e *Event) bool {
 			gone := e.Verb == verbList && !l.shows(e) || e.Verb == verbRestore && e.Answer == notFound
 			return gone && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End

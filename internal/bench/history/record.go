@@ -55,7 +55,7 @@ type Event struct {
 	Verb   string        `json:"verb"`
 	Start  time.Duration `json:"start"`
 	End    time.Duration `json:"end"`
-	// Site is 1 or 2 if the client was tied to the first or second site.
+	// Site is 1 or 2 if the client was tied to the first or second site, or a fault took a log there.
 	Site   int             `json:"site,omitzero"`
 	ID     client.BackupID `json:"id,omitzero"`
 	Source string          `json:"source,omitzero"`
