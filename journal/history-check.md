@@ -54,6 +54,7 @@ None lost data, freed a lock or revived an erased backup. All were untrue answer
 | Exit 4 from a backup, 8 times in 180 faults. | A repeated Begin found its upload ended by a restart. | It begins anew. `TestOnlyACommitInDoubtIsUnknown` |
 | Exit 6 for a commit that was refused, three times. | The first guess was that the abort which settles the doubt ran out of its 2 s. It came back after that was fixed: a replica that lacks the abort repeats its refusal, and does not say that the upload has ended. | The abort has the route's patience, and the gateway catches up first. `TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow`, `TestR5_AGatewayThatLacksTheAbortStillSaysThatTheUploadEnded` |
 | Exit 5 from `gc` under single pauses. | Patience ran from the first failure, 20 s earlier in the same long call. | `TestALongCleanupOutlivesOneNodeAfterAnother` |
+| "Denied" for a restore that began 0.1 ms after its backup was acknowledged. Once in 72,780 requests on separate machines, while one disk at that site was slow. | A gateway whose replica still showed the upload open allowed only the parent's chunks. The record does not name the gateway; a frozen replica reproduces the refusal. | It catches up before it refuses. `TestR15_AGatewayThatLacksTheCommitLetsTheBackupBeRead` |
 
 The first had got past more than 1,000 faults on one machine. It needs the twin to have decided while a follower at
 the home has yet to apply the commit. The test reproduces the same answer with a frozen replica.
@@ -66,6 +67,11 @@ it as unconfirmed meanwhile, and the erasure then went through and was acknowled
 that only destroyed disks knew, and promise 3 starts at the acknowledgement. The model now lets a removal that no
 client was told of be undone, only during a fault that takes a cell's log. The same record then passes.
 
+A second reader found that allowance too wide. It kept an acknowledged erasure final, but it also applied when the
+*home* lost its log, where the twin still has the decision and must keep it. A scripted record of that passed. A fault
+now records the site that lost the log, only the twin's counts, and the script fails as it should. The whole-cell
+faults have not been run again under the narrower rule, and older records name no site, so they keep the wide one.
+
 ## Left as it is
 
 - One disk capped at 20 operations a second made some backups take up to 14 s, and 30% packet loss at one node up to
@@ -73,3 +79,6 @@ client was told of be undone, only during a fault that takes a cell's log. The s
 - With a cell split three against five, some restores exited 5 with "no leader", although the five had a quorum.
 - A rolled-back cell waits one second for its twin and then serves reads alone. No run met that with the link up, but
   a slow enough twin would.
+- With the default upload timeout, the check reported `gc` as hung. Its load kills clients in mid-backup, cleanup waits
+  5 minutes for their uploads as the manual says, and the check's limit is also 5 minutes. The call began 20 s before the load
+  ended; the next `gc` returned 322 s after that end. The limit is unchanged, so the check needs a cluster with a short timeout.
