@@ -82,3 +82,4 @@ faults have not been run again under the narrower rule, and older records name n
 - With the default upload timeout, the check reported `gc` as hung. Its load kills clients in mid-backup, cleanup waits
   5 minutes for their uploads as the manual says, and the check's limit is also 5 minutes. The call began 20 s before the load
   ended; the next `gc` returned 322 s after that end. The limit is unchanged, so the check needs a cluster with a short timeout.
+  With 5 s, the fix above, and the same seed and faults, 71,039 requests gave no violation, and all 21 calls of `gc` finished.
