@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,6 +30,11 @@ type rawUpload struct {
 }
 
 func beginRaw(c *cluster, source string) *rawUpload {
+	return beginRawWith(c, &api.BeginRequest{Source: source})
+}
+
+func beginRawWith(c *cluster, request *api.BeginRequest) *rawUpload {
+	source := request.Source
 	cfg, err := c.handle().Secrets.Client(vault.Identity{Name: source, Roles: vault.RoleSource, Source: source})
 	require.NoError(c.t, err)
 	pool := wire.NewPool(wire.PoolConfig{TLS: cfg.ClientTLS(), Identify: pki.Identify})
@@ -35,7 +42,7 @@ func beginRaw(c *cluster, source string) *rawUpload {
 	nodes, err := remote.New(pool, cfg.Map, cache.None{}, "east")
 	require.NoError(c.t, err)
 	u := &rawUpload{t: c.t, route: nodes.Anywhere(0), codec: chunk.NewCodec(cfg.DedupSecret)}
-	begun, err := api.Begin.Call(c.t.Context(), u.route, &api.BeginRequest{Source: source})
+	begun, err := api.Begin.Call(c.t.Context(), u.route, request)
 	require.NoError(c.t, err)
 	u.id = begun.Upload
 	return u
@@ -135,4 +142,25 @@ func TestAFaultyClientLosesNoDataAndGainsNone(t *testing.T) {
 		require.Equal(t, string(secret)+string(own), c.ok("cat", u.name(), "file"))
 		c.ok("check", "--read-data")
 	})
+}
+
+func TestR13_AClientsWrongClockDatesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	for _, year := range []int{1980, 2099} {
+		wrong, source := time.Date(year, time.June, 1, 0, 0, 0, 0, time.UTC), fmt.Sprint("clock-", year)
+		u := beginRawWith(c, &api.BeginRequest{
+			Source: source, Nonce: 1, AskedAt: wrong.UnixMilli(), Lock: &api.Span{Nanos: int64(time.Hour)}, Keep: &api.Span{Nanos: int64(time.Hour)},
+		})
+		shared, grant := u.put(randomBytes(45, 900))
+		require.NoError(t, u.commit([][]byte{grant}, shared))
+		c.ok("gc", "--wait")
+		c.fails(3, "erase", u.name(), "--yes")
+		var listed []struct {
+			LockedUntil time.Time `json:"locked_until"`
+		}
+		c.json(&listed, "list", "--source", source)
+		require.Len(t, listed, 1)
+		require.WithinDuration(t, time.Now().Add(time.Hour), listed[0].LockedUntil, 30*time.Minute)
+	}
 }

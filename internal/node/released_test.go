@@ -1,0 +1,91 @@
+//go:build unix
+
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/node"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// The archive is a stopped development cluster that release 0.1.0 wrote, with secrets
+// that guard nothing else. It never changes: every later release must open it.
+func TestTheFirstReleasesStoreOpensWhole(t *testing.T) {
+	dir, network := t.TempDir(), &wire.Memory{}
+	out, err := exec.Command("tar", "-xzf", "testdata/store-v1.tar.gz", "-C", dir).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for _, path := range configs {
+		cfg, err := config.LoadNode(path)
+		require.NoError(t, err)
+		cfg.Dev = false
+		running.Go(func() {
+			assert.NoError(t, node.RunOn(ctx, cfg, node.Host{FS: vfs.Default, Network: network, Logger: slog.New(slog.DiscardHandler)}))
+		})
+	}
+	secrets, err := config.LoadCluster(filepath.Join(dir, "dev-cluster.json"))
+	require.NoError(t, err)
+	credential, err := secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
+	require.NoError(t, err)
+	erased, err := vault.ParseBackupID("7c9be63d89d9d9b316e417c745030000")
+	require.NoError(t, err)
+	var shared strings.Builder
+	for line := 1; line <= 3000; line++ {
+		fmt.Fprintln(&shared, line)
+	}
+
+	for _, site := range []string{"east", "west"} {
+		c, err := client.New(credential, client.Options{Site: site, Cache: client.NoCache{}, Network: network})
+		require.NoError(t, err)
+		defer c.Close()
+		require.NoError(t, c.WaitHealthy(ctx, 3*time.Minute))
+		var sources []string
+		for listed, err := range c.List(ctx, "") {
+			require.NoError(t, err)
+			sources = append(sources, listed.Source)
+			want := map[string]string{"": "", "own": "only in " + listed.Source + "\n", "shared": shared.String()}
+			require.Equal(t, want, contentsOf(t, c, listed.ID))
+			if listed.Source != "plain" {
+				_, err := c.Erase(ctx, listed.ID)
+				require.ErrorIs(t, err, client.Locked)
+			}
+		}
+		require.Equal(t, []string{"locked", "held", "plain"}, sources)
+		require.ErrorIs(t, c.Read(ctx, erased, client.ReadOptions{}, nil), client.NotFound)
+	}
+}
+
+func contentsOf(t *testing.T, c *client.Client, id client.BackupID) map[string]string {
+	files := map[string]string{}
+	require.NoError(t, c.Read(t.Context(), id, client.ReadOptions{}, func(e *client.Entry, content io.Reader) (err error) {
+		var raw []byte
+		if e.Kind == client.File {
+			raw, err = io.ReadAll(content)
+		}
+		files[e.Path] = string(raw)
+		return err
+	}))
+	return files
+}
