@@ -1,3 +1,6 @@
 // Package e2e drives the real lockvault binary against real clusters of processes.
-// It holds only tests. However they end, they leave no process and no file behind.
+// However its tests end, they leave no process and no file behind.
+//
+// The tests are in the packages below it, because go test gives each package ten
+// minutes. Keep each under five on two cores.
 package e2e

@@ -14,7 +14,7 @@ The catalog, the two-site protocol and cleanup were left to the simulation. The 
 | `policy set` with only `--lock-monthly`, or with no rule, expired everything else after two days. | It needs `--keep-all` or a number of periods. | `TestALeftOutValueNeverMeansEverything` |
 | `restore --overwrite --path "$UNSET"` overwrote with the whole backup. | An empty `--path` is refused. | The same |
 | A prefix went to live backups first, so a repeated `erase 3fa9 --yes` could erase a second backup. | An erased backup makes its prefix ambiguous. | `TestThePrefixOfAnErasedBackupNeverNamesAnother` |
-| A case opened with an absolute path matched nothing, and could be closed with the files still in every backup. | Such a path is refused. | `e2e/cases_test.go` |
+| A case opened with an absolute path matched nothing, and could be closed with the files still in every backup. | Such a path is refused. | `e2e/locks/cases_test.go` |
 | Where an ACL was refused, its mask became the group's permission. | The entry is left to its owner alone. | `TestARefusedACLOpensAFileToNobody` |
 | A disk that another program filled stopped the node at every start, since the log is written first. | A ballast file, given up through `vfs.OnDiskFull`. | `TestDisksFilledByAnotherProgramStopOnlyNewBackups` |
 | One pack out of reach failed a whole read. With a different one at each site, the restore failed at both. | A failed read is repeated with a quarter of its packs, and each call takes the sites by turns, whatever other calls have found. | `TestRestoreTakesEachPackFromTheSiteThatCanReadIt` |

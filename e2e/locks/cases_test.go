@@ -1,0 +1,158 @@
+//go:build unix
+
+package locks
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+const patient = "patients/Ada Quillfeather"
+
+// records returns a folder whose tree has many leaves, with one patient's files in the middle.
+func records(t testing.TB) string {
+	folder := t.TempDir()
+	for i := range 3000 {
+		e2e.WriteFile(t, filepath.Join(folder, []string{"admin", "patients", "wards"}[i%3], fmt.Sprint(i)), fmt.Append(nil, "record ", i%7))
+	}
+	e2e.WriteFile(t, filepath.Join(folder, patient, "scans", "1"), e2e.RandomBytes(1, 300_000))
+	e2e.WriteFile(t, filepath.Join(folder, patient+" Jr"), e2e.RandomBytes(2, 300_000))
+	return folder
+}
+
+// restoresWithout checks that a backup is a folder as it was, less the patient.
+func restoresWithout(u *e2e.User, id, folder string, flags ...string) {
+	u.T.Helper()
+	want, destination := e2e.DescribeTree(u.T, folder), filepath.Join(u.T.TempDir(), "restored")
+	for _, path := range []string{"", "/scans", "/scans/1"} {
+		path = "/" + patient + path
+		require.Contains(u.T, want, path)
+		delete(want, path)
+	}
+	e2e.NewUser(u.T, u.Config).OK(append([]string{"restore", id, destination}, flags...)...)
+	require.Equal(u.T, want, e2e.DescribeTree(u.T, destination))
+}
+
+func caseStatus(u *e2e.User, reference string) map[string]string {
+	u.T.Helper()
+	var shown struct{ Backups []struct{ ID, Status string } }
+	u.JSON(&shown, "case", "show", reference)
+	statuses := map[string]string{}
+	for _, b := range shown.Backups {
+		statuses[b.ID] = b.Status
+	}
+	return statuses
+}
+
+func TestErasureRequests(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t, "--max-skew", "2s")
+	folder := records(t)
+	t.Run("a case from request to export", func(t *testing.T) { answerACase(c.In(t), folder) })
+	t.Run("a redaction outlives a leader and a rival", func(t *testing.T) { redactUnderFaults(c.In(t), folder) })
+}
+
+type dated struct {
+	ID        string
+	Created   time.Time
+	KeepUntil *time.Time `json:"keep_until"`
+}
+
+func answerACase(c *e2e.Cluster, folder string) {
+	officer := c.As(vault.Identity{Name: "carol", Roles: vault.RoleCompliance})
+	free := c.Backup(folder, "records-1", "--keep", "90d", "--site", "east").ID
+	held := c.Backup(folder, "records-1", "--site", "west").ID
+	locked := c.Backup(folder, "records-2", "--site", "west").ID
+	c.Backup(e2e.MakeTree(c.T, 3, 3, 100), "records-3")
+	outside := c.Backup(folder, "laptop").ID
+	officer.OK("hold", held, "--name", "inquest", "--reason", "the coroner")
+	officer.OK("hold", locked, "--name", "for now", "--reason", "a test")
+	var before, after []dated
+	c.JSON(&before, "list", "--source", "records-1")
+
+	officer.OK("case", "open", "DSR-1", "--path", patient+"/", "--sources", "records-*", "--received", "2020-01-01")
+	officer.Fails(1, "case", "open", "DSR-1", "--path", "other")
+	officer.Fails(2, "case", "open", "DSR-2", "--path", ".")
+	officer.Fails(2, "case", "open", "DSR-2", "--path", "/srv/records/"+patient)
+	require.Regexp(c.T, `overdue .* 2020-01-3\d .* DSR-1`, officer.OK("case", "list", "--site", "west"))
+	require.Equal(c.T, map[string]string{free: "due", held: "held", locked: "held"}, caseStatus(officer, "DSR-1"))
+	officer.Fails(3, "redact", held, "--case", "DSR-1", "--yes")
+	officer.Fails(4, "redact", free, "--path", "nobody", "--yes")
+	officer.Fails(1, "erase", free, "--case", "DSR-9", "--yes")
+	officer.Fails(3, "case", "redact", "DSR-1", "--yes", "--site", "west")
+	officer.Fails(3, "case", "close", "DSR-1")
+
+	c.JSON(&after, "list", "--source", "records-1")
+	require.NotEqual(c.T, free, after[0].ID)
+	replacement := after[0].ID
+	after[0].ID = free
+	require.Equal(c.T, before, after, "the same place, date and retention")
+	require.Contains(c.T, officer.Fails(4, "erase", free, "--yes"), "replaced by "+replacement)
+	c.Fails(4, "restore", free, filepath.Join(c.T.TempDir(), "out"))
+
+	officer.OK("lock", locked, "--for", "1s")
+	officer.OK("release", locked, "--name", "for now", "--reason", "a test")
+	officer.OK("release", held, "--name", "inquest", "--reason", "closed")
+	e2e.Eventually(c.T, "the lock to end", func() bool { return caseStatus(officer, "DSR-1")[locked] == "due" })
+	require.Equal(c.T, map[string]string{held: "due", locked: "due"}, caseStatus(officer, "DSR-1"), "nothing was queued")
+	officer.OK("erase", locked, "--case", "DSR-1", "--yes")
+	officer.OK("case", "redact", "DSR-1", "--yes")
+	officer.OK("case", "close", "DSR-1")
+
+	export, file := officer.OK("case", "export", "DSR-1"), filepath.Join(c.T.TempDir(), "export.json")
+	require.NotContains(c.T, export, "Quillfeather")
+	e2e.WriteFile(c.T, file, []byte(export))
+	var valid []struct{ Backup string }
+	officer.JSON(&valid, "verify-receipt", file)
+	require.Equal(c.T, []struct{ Backup string }{{free}, {locked}, {held}}, valid)
+
+	c.Restores(outside, folder)
+	chunks := c.Status().Sites[0].Chunks
+	c.OK("erase", outside, "--yes")
+	c.OK("gc", "--wait")
+	require.Less(c.T, c.Status().Sites[0].Chunks, chunks)
+	for _, site := range e2e.BothSites {
+		restoresWithout(c.User, replacement, folder, "--site", site)
+	}
+	require.NoError(c.T, filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, _ error) error {
+		if entry != nil && entry.Type().IsRegular() {
+			content, _ := os.ReadFile(path) // a running node may have removed it
+			require.False(c.T, bytes.Contains(content, []byte("Quillfeather")), "%s names the patient", path)
+		}
+		return nil
+	}))
+}
+
+func redactUnderFaults(c *e2e.Cluster, folder string) {
+	ids := make([]string, 4)
+	for i := range ids {
+		ids[i] = c.Backup(folder, "storm", "--site", e2e.BothSites[i%2]).ID
+	}
+	leader, results := c.LeaderOf("east"), make([]e2e.Result, 2*len(ids))
+	var redacting sync.WaitGroup
+	for i := range results {
+		redacting.Go(func() { results[i] = c.Run("redact", ids[i/2], "--path", patient, "--yes") })
+	}
+	c.Dev("kill", leader)
+	redacting.Wait()
+	for pair := range slices.Chunk(results, 2) {
+		require.ElementsMatch(c.T, []int{0, 4}, []int{pair[0].Code, pair[1].Code}, pair[0].Stderr+pair[1].Stderr)
+	}
+	left := c.List("--source", "storm")
+	require.Len(c.T, left, len(ids))
+	for _, b := range left {
+		restoresWithout(c.User, b.ID, folder)
+	}
+}
