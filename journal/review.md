@@ -42,7 +42,6 @@ are written, which leaves little for the end. The added time was not measured.
   kernel's cache and prefer them to an older copy. That costs one node's shards, until a read or the scrub repairs them.
 - **A pack stored again after its removal.** A node whose replica still shows the old pack would cut the new shard down to
   the old pack's untrimmed slots; the simulation's disks do not. It takes a store call that outlives two cleanup cycles.
-- **Wrong bytes under good checksums.** `check --read-data` finds them, but the slot stays live, so the next backup can share it.
 - **Two placements.** Shards weigh free space and slow writes, and keys need neither.
 
 ## Design

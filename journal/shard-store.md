@@ -130,3 +130,24 @@ against their checksums and does not decrypt files.
 A client's put no longer gives up its memory (1b8f232). And since R1 speaks of the very bytes that are
 stored, `Append` now takes a checksum, which each site compares after it has coded the pack. A mistake
 of this kind, or a bit that flips meanwhile, fails the backup instead.
+
+## Wrong bytes under good checksums
+
+`check --read-data` named the backups hit, and did no more. `internal/node/damage_test.go` showed the rest: a good copy
+at the other site was never used, and another source's next backup got an index hit on the wrong chunk, committed, and
+would not restore. A wrong parity piece was not seen at all, since reads join the data pieces. It came out only after
+repairs had spread it.
+
+| Option | Why not |
+| --- | --- |
+| Drop the slot's pieces, and let ordinary repair fetch them | Repair has no key, so it would copy the twin's wrong bytes back. And a checker with bad memory would destroy good copies. |
+| Mark the whole pack lost | The audit finds six sound shards and takes the mark off. It also stops the sharing of up to 4,095 good chunks. |
+| Each node rebuilds its shard from the others | While some are mended and some not, any four give garbage. |
+
+So the check, which has the key, picks the copy that opens, and each node swaps that chunk's piece in its own shard. Bytes
+are given up only for bytes that opened. What cannot be mended is listed in the pack's record, slot by slot, and a claim
+misses it. A slot is listed only if it is stored under the pointer's ID, or under none: otherwise one tree with a wrong
+key could stop everyone from sharing a good chunk. The check also tests all six pieces against the code.
+
+A restart used to choose between two copies of a shard by length and by the order of the folder's listing, which could
+have brought the wrong bytes back. It now takes the one begun later.

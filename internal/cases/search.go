@@ -102,7 +102,7 @@ func (s *service) read(ctx context.Context, b *catalog.Backup) (*api.Manifest, *
 		return nil, nil, err
 	}
 	root, err := vault.ParsePointer(manifest.Root)
-	return manifest, tree.NewReader(ctx, root, s.Opener.TreeFetch(packs.Backup)), err
+	return manifest, tree.NewReader(ctx, root, s.Opener.Chunks(packs.Backup)), err
 }
 
 func holdsAny(reader *tree.Reader, paths []string) (bool, error) {

@@ -43,7 +43,7 @@ var (
 // Opener opens backups with this site's keys and packs. A gateway is one.
 type Opener interface {
 	Manifest(ctx context.Context, b *catalog.Backup) (*api.Manifest, error)
-	TreeFetch(priority packs.Priority) tree.Fetch
+	Chunks(priority packs.Priority) tree.Fetch
 }
 
 // Config is what the service needs. The log must run Apply as rsm.Cases.

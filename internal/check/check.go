@@ -15,7 +15,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
-	"github.com/lockvault/lockvault/internal/keys"
+	"github.com/lockvault/lockvault/internal/chunk"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/packs"
@@ -45,9 +45,10 @@ type Config struct {
 	Log    rsm.Log
 	Logger *slog.Logger
 	Packs  *packs.Service
-	Keys   *keys.Service
-	// Trees reads any backup's tree.
-	Trees tree.Fetch
+	Codec  *chunk.Codec
+	// Manifest and Chunks open any backup with what this site holds.
+	Manifest func(context.Context, *catalog.Backup) (*api.Manifest, error)
+	Chunks   tree.Fetch
 }
 
 type service struct {
@@ -111,12 +112,12 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 		refs, _ := catalog.Union(b.EncodedRefs(state)) // an unreadable refset is reported below
 		all.Merge(refs)
 	}
-	lost, err := s.Packs.Verify(ctx, all, readData)
+	lost, doubted, err := s.Packs.Verify(ctx, all, readData)
 	if err != nil {
 		return nil, err
 	}
 	if readData {
-		opened := &contents{service: s, taken: lost.Clone(), bad: lost.Clone()}
+		opened := &contents{service: s, mend: s.mend, doubted: doubted, taken: lost.Without(doubted), bad: lost.Clone()}
 		if err := eachBackup(ctx, state, atOnce, opened.open); err != nil {
 			return nil, err
 		}

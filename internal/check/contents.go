@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -17,9 +18,13 @@ const (
 )
 
 // contents opens each stored chunk once with the key that a tree holds for it.
-// That finds wrong bytes even under good checksums.
+// That finds wrong bytes even under good checksums, and has them mended.
 type contents struct {
 	*service
+	mend func(context.Context, []vault.Pointer) (bad refset.Set, err error)
+	// doubted chunks are mended even if they open.
+	doubted refset.Set
+
 	mu         sync.Mutex
 	taken, bad refset.Set
 }
@@ -46,11 +51,11 @@ func (c *contents) openTree(ctx context.Context, b *catalog.Backup) error {
 	}
 	var pointers []vault.Pointer
 	size := 0
-	for entry, err := range tree.NewReader(ctx, root, c.Trees).Under("") {
+	for entry, err := range tree.NewReader(ctx, root, c.fetchTree).Under("") {
 		if err != nil {
 			return err
 		}
-		for extent, err := range entry.Content.All(ctx, c.Trees) {
+		for extent, err := range entry.Content.All(ctx, c.fetchTree) {
 			if err != nil {
 				return err
 			}
@@ -79,7 +84,7 @@ func (c *contents) openChunks(ctx context.Context, pointers []vault.Pointer) err
 		}
 	}
 	c.mu.Unlock()
-	err := c.sift(ctx, own)
+	err := c.examine(ctx, own)
 	if err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -90,22 +95,67 @@ func (c *contents) openChunks(ctx context.Context, pointers []vault.Pointer) err
 	return err
 }
 
-// sift halves a read that fails until it has found each bad chunk.
-func (c *contents) sift(ctx context.Context, pointers []vault.Pointer) error {
+// fetchTree mends a tree's own chunks as it meets them, since the walk cannot go on without them.
+func (c *contents) fetchTree(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+	plains, err := c.Chunks(ctx, pointers)
+	if vault.KindOf(err) != vault.Damaged && !slices.ContainsFunc(pointers, c.doubts) {
+		return plains, err
+	}
+	if err := c.examine(ctx, pointers); err != nil {
+		return nil, err
+	}
+	return c.Chunks(ctx, pointers)
+}
+
+func (c *contents) doubts(p vault.Pointer) bool { return c.doubted.Has(p.Ref) }
+
+// examine mends what it can of the chunks that are wrong, and notes the rest as bad.
+func (c *contents) examine(ctx context.Context, pointers []vault.Pointer) error {
+	var wrong, others []vault.Pointer
+	for _, p := range pointers {
+		if c.doubts(p) {
+			wrong = append(wrong, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	if err := c.sift(ctx, others, &wrong); err != nil || len(wrong) == 0 {
+		return err
+	}
+	bad, err := c.mend(ctx, wrong)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range wrong {
+		c.bad.Subtract(refset.Of(p.Ref))
+	}
+	c.bad.Merge(bad)
+	return nil
+}
+
+// sift halves a read that fails until it has found each wrong chunk.
+func (c *contents) sift(ctx context.Context, pointers []vault.Pointer, wrong *[]vault.Pointer) error {
 	if len(pointers) == 0 {
 		return nil
 	}
-	if _, err := c.Trees(ctx, pointers); vault.KindOf(err) != vault.Damaged {
+	if _, err := c.Chunks(ctx, pointers); vault.KindOf(err) != vault.Damaged {
 		return err
 	}
 	if len(pointers) == 1 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.bad.Add(pointers[0].Ref)
+		*wrong = append(*wrong, pointers[0])
 		return nil
 	}
-	if err := c.sift(ctx, pointers[:len(pointers)/2]); err != nil {
+	if err := c.sift(ctx, pointers[:len(pointers)/2], wrong); err != nil {
 		return err
 	}
-	return c.sift(ctx, pointers[len(pointers)/2:])
+	return c.sift(ctx, pointers[len(pointers)/2:], wrong)
+}
+
+func (s *service) mend(ctx context.Context, pointers []vault.Pointer) (refset.Set, error) {
+	return s.Packs.Mend(ctx, pointers, func(p *vault.Pointer, sealed []byte) bool {
+		_, err := s.Codec.Open(nil, &p.Key, sealed)
+		return err == nil
+	})
 }

@@ -26,7 +26,14 @@ func TestEachChunkThatDoesNotOpenIsFoundAndAnOutageHidesNone(t *testing.T) {
 		}
 		return make([][]byte, len(asked)), nil
 	}
-	c := &contents{service: &service{Config: Config{Trees: fetch}}, taken: refset.Set{}, bad: refset.Set{}}
+	mendNone := func(_ context.Context, asked []vault.Pointer) (refset.Set, error) {
+		bad := refset.Set{}
+		for _, p := range asked {
+			bad.Add(p.Ref)
+		}
+		return bad, nil
+	}
+	c := &contents{service: &service{Config: Config{Chunks: fetch}}, mend: mendNone, taken: refset.Set{}, bad: refset.Set{}}
 	require.ErrorIs(t, c.openChunks(t.Context(), pointers), vault.Unavailable)
 	require.Empty(t, c.bad)
 	down = false

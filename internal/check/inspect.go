@@ -29,7 +29,7 @@ func (s *service) inspect(ctx context.Context, b *catalog.Backup, refs, lost ref
 }
 
 func (s *service) rootOf(ctx context.Context, b *catalog.Backup) (vault.Pointer, error) {
-	manifest, err := s.Keys.StartRead(b).Manifest(ctx)
+	manifest, err := s.Manifest(ctx, b)
 	if err != nil {
 		return vault.Pointer{}, err
 	}
@@ -42,12 +42,12 @@ func (s *service) walk(ctx context.Context, b *catalog.Backup, refs, lost refset
 		return err
 	}
 	if gone := refs.Len() - refs.Without(lost).Len(); gone > 0 {
-		if err := nameFiles(ctx, root, s.Trees, lost, damage); err != nil {
+		if err := nameFiles(ctx, root, s.Chunks, lost, damage); err != nil {
 			return err
 		}
 		return vault.Errorf(vault.Damaged, "%d of its chunks are lost", gone)
 	}
-	summary, err := tree.Survey(ctx, root, s.Trees)
+	summary, err := tree.Survey(ctx, root, s.Chunks)
 	if err == nil && !bytes.Equal(summary.Refs.Encode(), refs.Encode()) {
 		err = vault.Errorf(vault.Damaged, "its tree and its refset differ")
 	}

@@ -197,6 +197,6 @@ func (g *Gateway) survey(ctx context.Context, u *upload, root treeRoot, rights *
 				return nil, errForeignRefs
 			}
 		}
-		return g.TreeFetch(packs.Backup)(ctx, pointers)
+		return g.Chunks(packs.Backup)(ctx, pointers)
 	})
 }

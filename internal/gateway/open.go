@@ -15,8 +15,8 @@ func (g *Gateway) Manifest(ctx context.Context, b *catalog.Backup) (*api.Manifes
 	return g.Keys.StartRead(b).Manifest(ctx)
 }
 
-// TreeFetch reads tree chunks from this site, whichever backup they belong to.
-func (g *Gateway) TreeFetch(priority packs.Priority) tree.Fetch {
+// Chunks reads and opens chunks, of trees or of files, from this site, whichever backup they belong to.
+func (g *Gateway) Chunks(priority packs.Priority) tree.Fetch {
 	return func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 		refs := make([]vault.Ref, len(pointers))
 		for i, p := range pointers {
@@ -28,10 +28,10 @@ func (g *Gateway) TreeFetch(priority packs.Priority) tree.Fetch {
 		}
 		for i, sealed := range chunks {
 			if sealed == nil {
-				return nil, vault.Errorf(vault.Damaged, "a part of the backup's list of files is lost")
+				return nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost", refs[i].Slot, refs[i].Pack)
 			}
 			if chunks[i], err = g.codec.Open(nil, &pointers[i].Key, sealed); err != nil {
-				return nil, vault.Errorf(vault.Damaged, "a part of the backup's list of files cannot be read: %v", err)
+				return nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is damaged: %v", refs[i].Slot, refs[i].Pack, err)
 			}
 		}
 		return chunks, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/cell"
 	"github.com/lockvault/lockvault/internal/check"
+	"github.com/lockvault/lockvault/internal/chunk"
 	"github.com/lockvault/lockvault/internal/claim"
 	"github.com/lockvault/lockvault/internal/cleanup"
 	"github.com/lockvault/lockvault/internal/enrol"
@@ -205,6 +206,9 @@ func (n *node) openGateway() error {
 		Peers: n.gated, Server: n.server, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),
 	})
-	check.Register(check.Config{Server: n.server, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Keys: n.keys, Trees: door.TreeFetch(packs.Background)})
+	check.Register(check.Config{
+		Server: n.server, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs,
+		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background),
+	})
 	return nil
 }

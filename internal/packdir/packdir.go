@@ -38,6 +38,8 @@ const (
 	LackChanged = 'l'
 	// SlotsTrimmed says that some bytes may leave the disks.
 	SlotsTrimmed = 't'
+	// SlotsMended says that the bytes of some slots were replaced.
+	SlotsMended = 'm'
 	// ShardsPlaced is followed by a pack's ID and the nodes of its shards, four bytes each.
 	ShardsPlaced = 'p'
 )
@@ -93,6 +95,8 @@ func (d *directory) run(c *Command) error {
 	case c.MarkLost != nil:
 		d.markLost(c.MarkLost)
 		return nil
+	case c.MarkSpoilt != nil:
+		return d.markSpoilt(c.MarkSpoilt)
 	case c.Lack != nil:
 		d.lack(c.Lack)
 		return nil

@@ -113,7 +113,9 @@ type Pack struct {
 	Lost bool `protobuf:"varint,14,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When the oldest slot not yet trimmed was reclaimed, in Unix milliseconds by
 	// a clock that may be wrong. It is only reported.
-	DeadSince     int64 `protobuf:"varint,15,opt,name=dead_since,json=deadSince,proto3" json:"dead_since,omitempty"`
+	DeadSince int64 `protobuf:"varint,15,opt,name=dead_since,json=deadSince,proto3" json:"dead_since,omitempty"`
+	// Slots that hold wrong bytes under good checksums, and could not be put right.
+	Spoilt        []byte `protobuf:"bytes,16,opt,name=spoilt,proto3" json:"spoilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Pack) GetDeadSince() int64 {
 		return x.DeadSince
 	}
 	return 0
+}
+
+func (x *Pack) GetSpoilt() []byte {
+	if x != nil {
+		return x.Spoilt
+	}
+	return nil
 }
 
 // Totals sums up a directory.
@@ -338,6 +347,7 @@ type Command struct {
 	Trim          *Trim                  `protobuf:"bytes,5,opt,name=trim,proto3" json:"trim,omitempty"`
 	MarkLost      *MarkLost              `protobuf:"bytes,6,opt,name=mark_lost,json=markLost,proto3" json:"mark_lost,omitempty"`
 	Fence         *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	MarkSpoilt    *MarkSpoilt            `protobuf:"bytes,8,opt,name=mark_spoilt,json=markSpoilt,proto3" json:"mark_spoilt,omitempty"`
 	Lack          *Lack                  `protobuf:"bytes,20,opt,name=lack,proto3" json:"lack,omitempty"`
 	Resume        *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -419,6 +429,13 @@ func (x *Command) GetMarkLost() *MarkLost {
 func (x *Command) GetFence() *Fence {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *Command) GetMarkSpoilt() *MarkSpoilt {
+	if x != nil {
+		return x.MarkSpoilt
 	}
 	return nil
 }
@@ -995,6 +1012,67 @@ func (x *MarkLost) GetFound() bool {
 	return false
 }
 
+// MarkSpoilt records that slots hold wrong bytes, or that all six shards have the right ones again.
+type MarkSpoilt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Slots         []byte                 `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	Mended        bool                   `protobuf:"varint,3,opt,name=mended,proto3" json:"mended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkSpoilt) Reset() {
+	*x = MarkSpoilt{}
+	mi := &file_internal_packdir_packdir_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkSpoilt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkSpoilt) ProtoMessage() {}
+
+func (x *MarkSpoilt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packdir_packdir_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkSpoilt.ProtoReflect.Descriptor instead.
+func (*MarkSpoilt) Descriptor() ([]byte, []int) {
+	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MarkSpoilt) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *MarkSpoilt) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *MarkSpoilt) GetMended() bool {
+	if x != nil {
+		return x.Mended
+	}
+	return false
+}
+
 // Fence refuses from now on all shards begun before an index of the log, so that
 // those which the directory does not name may go.
 type Fence struct {
@@ -1006,7 +1084,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_packdir_packdir_proto_msgTypes[14]
+	mi := &file_internal_packdir_packdir_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1096,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packdir_packdir_proto_msgTypes[14]
+	mi := &file_internal_packdir_packdir_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1109,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{14}
+	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fence) GetBefore() uint64 {
@@ -1052,7 +1130,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_internal_packdir_packdir_proto_msgTypes[15]
+	mi := &file_internal_packdir_packdir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1142,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packdir_packdir_proto_msgTypes[15]
+	mi := &file_internal_packdir_packdir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1155,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{15}
+	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lack) GetCell() uint32 {
@@ -1105,7 +1183,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_internal_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_packdir_packdir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1195,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_packdir_packdir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1208,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{16}
+	return file_internal_packdir_packdir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resume) GetCycle() uint64 {
@@ -1150,7 +1228,7 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\vdata_shards\x18\x03 \x01(\rR\n" +
 	"dataShards\x12#\n" +
 	"\rparity_shards\x18\x04 \x01(\rR\fparityShards\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xb4\x02\n" +
+	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xcc\x02\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
@@ -1165,7 +1243,8 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\x05swept\x18\f \x01(\x04R\x05swept\x12\x12\n" +
 	"\x04lost\x18\x0e \x01(\bR\x04lost\x12\x1d\n" +
 	"\n" +
-	"dead_since\x18\x0f \x01(\x03R\tdeadSince\"\x9e\x02\n" +
+	"dead_since\x18\x0f \x01(\x03R\tdeadSince\x12\x16\n" +
+	"\x06spoilt\x18\x10 \x01(\fR\x06spoilt\"\x9e\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1d\n" +
 	"\n" +
@@ -1176,7 +1255,7 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xd5\x03\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\x95\x04\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1184,7 +1263,9 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\brelocate\x18\x04 \x01(\v2\x1b.lockvault.packdir.RelocateR\brelocate\x12+\n" +
 	"\x04trim\x18\x05 \x01(\v2\x17.lockvault.packdir.TrimR\x04trim\x128\n" +
 	"\tmark_lost\x18\x06 \x01(\v2\x1b.lockvault.packdir.MarkLostR\bmarkLost\x12.\n" +
-	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\x12+\n" +
+	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\x12>\n" +
+	"\vmark_spoilt\x18\b \x01(\v2\x1d.lockvault.packdir.MarkSpoiltR\n" +
+	"markSpoilt\x12+\n" +
 	"\x04lack\x18\x14 \x01(\v2\x17.lockvault.packdir.LackR\x04lack\x121\n" +
 	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\"6\n" +
 	"\x06Result\x12\x14\n" +
@@ -1219,7 +1300,12 @@ const file_internal_packdir_packdir_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"4\n" +
 	"\bMarkLost\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
-	"\x05found\x18\x02 \x01(\bR\x05found\"\x1f\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\"N\n" +
+	"\n" +
+	"MarkSpoilt\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x16\n" +
+	"\x06mended\x18\x03 \x01(\bR\x06mended\"\x1f\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\"0\n" +
 	"\x04Lack\x12\x12\n" +
@@ -1240,25 +1326,26 @@ func file_internal_packdir_packdir_proto_rawDescGZIP() []byte {
 	return file_internal_packdir_packdir_proto_rawDescData
 }
 
-var file_internal_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_packdir_packdir_proto_goTypes = []any{
-	(*Stripe)(nil),   // 0: lockvault.packdir.Stripe
-	(*Pack)(nil),     // 1: lockvault.packdir.Pack
-	(*Totals)(nil),   // 2: lockvault.packdir.Totals
-	(*Command)(nil),  // 3: lockvault.packdir.Command
-	(*Result)(nil),   // 4: lockvault.packdir.Result
-	(*Register)(nil), // 5: lockvault.packdir.Register
-	(*Rescue)(nil),   // 6: lockvault.packdir.Rescue
-	(*Sweep)(nil),    // 7: lockvault.packdir.Sweep
-	(*Unmarked)(nil), // 8: lockvault.packdir.Unmarked
-	(*Relocate)(nil), // 9: lockvault.packdir.Relocate
-	(*Move)(nil),     // 10: lockvault.packdir.Move
-	(*Trim)(nil),     // 11: lockvault.packdir.Trim
-	(*Trimmed)(nil),  // 12: lockvault.packdir.Trimmed
-	(*MarkLost)(nil), // 13: lockvault.packdir.MarkLost
-	(*Fence)(nil),    // 14: lockvault.packdir.Fence
-	(*Lack)(nil),     // 15: lockvault.packdir.Lack
-	(*Resume)(nil),   // 16: lockvault.packdir.Resume
+	(*Stripe)(nil),     // 0: lockvault.packdir.Stripe
+	(*Pack)(nil),       // 1: lockvault.packdir.Pack
+	(*Totals)(nil),     // 2: lockvault.packdir.Totals
+	(*Command)(nil),    // 3: lockvault.packdir.Command
+	(*Result)(nil),     // 4: lockvault.packdir.Result
+	(*Register)(nil),   // 5: lockvault.packdir.Register
+	(*Rescue)(nil),     // 6: lockvault.packdir.Rescue
+	(*Sweep)(nil),      // 7: lockvault.packdir.Sweep
+	(*Unmarked)(nil),   // 8: lockvault.packdir.Unmarked
+	(*Relocate)(nil),   // 9: lockvault.packdir.Relocate
+	(*Move)(nil),       // 10: lockvault.packdir.Move
+	(*Trim)(nil),       // 11: lockvault.packdir.Trim
+	(*Trimmed)(nil),    // 12: lockvault.packdir.Trimmed
+	(*MarkLost)(nil),   // 13: lockvault.packdir.MarkLost
+	(*MarkSpoilt)(nil), // 14: lockvault.packdir.MarkSpoilt
+	(*Fence)(nil),      // 15: lockvault.packdir.Fence
+	(*Lack)(nil),       // 16: lockvault.packdir.Lack
+	(*Resume)(nil),     // 17: lockvault.packdir.Resume
 }
 var file_internal_packdir_packdir_proto_depIdxs = []int32{
 	0,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
@@ -1268,18 +1355,19 @@ var file_internal_packdir_packdir_proto_depIdxs = []int32{
 	9,  // 4: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
 	11, // 5: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
 	13, // 6: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
-	14, // 7: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
-	15, // 8: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
-	16, // 9: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
-	1,  // 10: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
-	8,  // 11: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	10, // 12: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	12, // 13: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 7: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
+	14, // 8: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
+	16, // 9: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
+	17, // 10: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
+	1,  // 11: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
+	8,  // 12: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
+	10, // 13: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	12, // 14: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_packdir_packdir_proto_init() }
@@ -1293,7 +1381,7 @@ func file_internal_packdir_packdir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_packdir_packdir_proto_rawDesc), len(file_internal_packdir_packdir_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

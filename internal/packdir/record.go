@@ -23,6 +23,14 @@ func (p *Pack) TrimmedSlots() refset.Slots { return storedSlots(p.Trimmed) }
 // KeptSlots returns the slots that are not reclaimed.
 func (p *Pack) KeptSlots() refset.Slots { return p.AllSlots().AndNot(p.ReclaimedSlots()) }
 
+// SpoiltSlots returns the kept slots that are known to hold wrong bytes.
+func (p *Pack) SpoiltSlots() refset.Slots {
+	if len(p.Spoilt) == 0 {
+		return nil
+	}
+	return storedSlots(p.Spoilt).AndNot(p.ReclaimedSlots())
+}
+
 // EncodeSlots returns slots as a record or a command holds them.
 func EncodeSlots(slots refset.Slots) []byte {
 	if slots.Empty() {
@@ -56,7 +64,7 @@ func (p *Pack) share() share {
 	s.dead = trimmed < reclaimed
 	if s.chunks > 0 {
 		s.bytes = p.Bytes * s.chunks / uint64(int(p.Slots)-trimmed)
-		if p.Lost {
+		if p.Lost || !p.SpoiltSlots().Empty() {
 			s.lost = 1
 		}
 	}

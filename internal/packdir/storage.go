@@ -132,3 +132,18 @@ func (d *directory) markLost(c *MarkLost) {
 		d.update(p, func() { p.Lost = !c.Found })
 	}
 }
+
+func (d *directory) markSpoilt(c *MarkSpoilt) error {
+	slots, err := parseSlots(c.Slots)
+	p := get(d.store, c.Pack)
+	if err != nil || p == nil || slots.Empty() {
+		return err
+	}
+	spoilt := p.SpoiltSlots().Or(slots).And(p.KeptSlots())
+	if c.Mended {
+		spoilt = spoilt.AndNot(slots)
+		d.at.Emit([]byte{SlotsMended})
+	}
+	d.update(p, func() { p.Spoilt = EncodeSlots(spoilt) })
+	return nil
+}

@@ -22,7 +22,7 @@ func (p *Pack) Classify(wanted refset.Slots) (missed, condemned refset.Slots) {
 	if p == nil || p.Lost {
 		return slices.Clone(wanted), nil
 	}
-	missed = slices.Clone(wanted).AndNot(p.AllSlots().AndNot(p.ReclaimedSlots()))
+	missed = slices.Clone(wanted).AndNot(p.KeptSlots().AndNot(p.SpoiltSlots()))
 	return missed, p.CondemnedSlots().And(wanted)
 }
 

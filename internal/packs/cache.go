@@ -38,6 +38,12 @@ type cachedPack struct {
 	widened bool // a reader has taken on reading all of it
 }
 
+func (c *cache) empty() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.packs, c.bytes = nil, 0
+}
+
 // take fills in the chunks that the cache has, and returns the places of the others.
 func (c *cache) take(refs []vault.Ref, places []int32, chunks []pack.Chunk) (lacking []int32) {
 	c.mu.Lock()
@@ -64,11 +70,7 @@ func (c *cache) note(id vault.PackID, slots refset.Slots) (second, repeat bool) 
 	if c.packs == nil {
 		// It fails only for a size below one.
 		c.packs, _ = simplelru.NewLRU(math.MaxInt32, func(_ vault.PackID, p *cachedPack) { c.bytes -= p.bytes })
-		time.AfterFunc(cacheLife, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.packs, c.bytes = nil, 0
-		})
+		time.AfterFunc(cacheLife, c.empty)
 	}
 	p, known := c.packs.Get(id)
 	if !known {

@@ -317,6 +317,7 @@ func (x *VerifyRequest) GetReadData() bool {
 type VerifyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lost          []byte                 `protobuf:"bytes,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	Doubted       []byte                 `protobuf:"bytes,2,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +359,92 @@ func (x *VerifyReply) GetLost() []byte {
 	return nil
 }
 
+func (x *VerifyReply) GetDoubted() []byte {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
+}
+
+// MendRequest gives a cell the right bytes of some slots of a pack, as StoreRequest does. Without
+// any, it says that the slots hold wrong ones.
+type MendRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pack   []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Ids    []byte                 `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
+	Sealed [][]byte               `protobuf:"bytes,3,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	Sum    uint32                 `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	// As refset.Slots.Append writes them.
+	Slots         []byte `protobuf:"bytes,5,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MendRequest) Reset() {
+	*x = MendRequest{}
+	mi := &file_internal_packs_packs_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MendRequest) ProtoMessage() {}
+
+func (x *MendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_packs_packs_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
+func (*MendRequest) Descriptor() ([]byte, []int) {
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MendRequest) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *MendRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *MendRequest) GetSealed() [][]byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *MendRequest) GetSum() uint32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *MendRequest) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
 // CompactRequest asks a node to drop all that is dead once it has applied an index of the log.
 type CompactRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +455,7 @@ type CompactRequest struct {
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_internal_packs_packs_proto_msgTypes[6]
+	mi := &file_internal_packs_packs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +467,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[6]
+	mi := &file_internal_packs_packs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +480,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{6}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompactRequest) GetApplied() uint64 {
@@ -411,7 +498,7 @@ type CompactReply struct {
 
 func (x *CompactReply) Reset() {
 	*x = CompactReply{}
-	mi := &file_internal_packs_packs_proto_msgTypes[7]
+	mi := &file_internal_packs_packs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +510,7 @@ func (x *CompactReply) String() string {
 func (*CompactReply) ProtoMessage() {}
 
 func (x *CompactReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[7]
+	mi := &file_internal_packs_packs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +523,7 @@ func (x *CompactReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactReply.ProtoReflect.Descriptor instead.
 func (*CompactReply) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{7}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{8}
 }
 
 // HealthRequest asks a node about its disk, once it has applied an index of the log.
@@ -449,7 +536,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_internal_packs_packs_proto_msgTypes[8]
+	mi := &file_internal_packs_packs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +548,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[8]
+	mi := &file_internal_packs_packs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +561,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{8}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HealthRequest) GetApplied() uint64 {
@@ -499,7 +586,7 @@ type HealthReply struct {
 
 func (x *HealthReply) Reset() {
 	*x = HealthReply{}
-	mi := &file_internal_packs_packs_proto_msgTypes[9]
+	mi := &file_internal_packs_packs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +598,7 @@ func (x *HealthReply) String() string {
 func (*HealthReply) ProtoMessage() {}
 
 func (x *HealthReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[9]
+	mi := &file_internal_packs_packs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +611,7 @@ func (x *HealthReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthReply.ProtoReflect.Descriptor instead.
 func (*HealthReply) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{9}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HealthReply) GetMissing() []byte {
@@ -565,7 +652,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_packs_packs_proto_msgTypes[10]
+	mi := &file_internal_packs_packs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +664,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[10]
+	mi := &file_internal_packs_packs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +677,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{10}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DescribeRequest) GetPack() []byte {
@@ -610,7 +697,7 @@ type SizeRequest struct {
 
 func (x *SizeRequest) Reset() {
 	*x = SizeRequest{}
-	mi := &file_internal_packs_packs_proto_msgTypes[11]
+	mi := &file_internal_packs_packs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +709,7 @@ func (x *SizeRequest) String() string {
 func (*SizeRequest) ProtoMessage() {}
 
 func (x *SizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[11]
+	mi := &file_internal_packs_packs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +722,7 @@ func (x *SizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRequest.ProtoReflect.Descriptor instead.
 func (*SizeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{11}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SizeRequest) GetRefs() []byte {
@@ -654,7 +741,7 @@ type SizeReply struct {
 
 func (x *SizeReply) Reset() {
 	*x = SizeReply{}
-	mi := &file_internal_packs_packs_proto_msgTypes[12]
+	mi := &file_internal_packs_packs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +753,7 @@ func (x *SizeReply) String() string {
 func (*SizeReply) ProtoMessage() {}
 
 func (x *SizeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[12]
+	mi := &file_internal_packs_packs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +766,7 @@ func (x *SizeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeReply.ProtoReflect.Descriptor instead.
 func (*SizeReply) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{12}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SizeReply) GetBytes() uint64 {
@@ -699,7 +786,7 @@ type PiecesRequest struct {
 
 func (x *PiecesRequest) Reset() {
 	*x = PiecesRequest{}
-	mi := &file_internal_packs_packs_proto_msgTypes[13]
+	mi := &file_internal_packs_packs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +798,7 @@ func (x *PiecesRequest) String() string {
 func (*PiecesRequest) ProtoMessage() {}
 
 func (x *PiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[13]
+	mi := &file_internal_packs_packs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +811,7 @@ func (x *PiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PiecesRequest.ProtoReflect.Descriptor instead.
 func (*PiecesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{13}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PiecesRequest) GetRef() []byte {
@@ -743,7 +830,7 @@ type PiecesReply struct {
 
 func (x *PiecesReply) Reset() {
 	*x = PiecesReply{}
-	mi := &file_internal_packs_packs_proto_msgTypes[14]
+	mi := &file_internal_packs_packs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +842,7 @@ func (x *PiecesReply) String() string {
 func (*PiecesReply) ProtoMessage() {}
 
 func (x *PiecesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[14]
+	mi := &file_internal_packs_packs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +855,7 @@ func (x *PiecesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PiecesReply.ProtoReflect.Descriptor instead.
 func (*PiecesReply) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{14}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PiecesReply) GetShards() [][]byte {
@@ -787,7 +874,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_packs_packs_proto_msgTypes[15]
+	mi := &file_internal_packs_packs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +886,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_packs_packs_proto_msgTypes[15]
+	mi := &file_internal_packs_packs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +899,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_packs_packs_proto_rawDescGZIP(), []int{15}
+	return file_internal_packs_packs_proto_rawDescGZIP(), []int{16}
 }
 
 var File_internal_packs_packs_proto protoreflect.FileDescriptor
@@ -839,9 +926,16 @@ const file_internal_packs_packs_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x03(\rR\x04lost\"@\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x1b\n" +
-	"\tread_data\x18\x02 \x01(\bR\breadData\"!\n" +
+	"\tread_data\x18\x02 \x01(\bR\breadData\";\n" +
 	"\vVerifyReply\x12\x12\n" +
-	"\x04lost\x18\x01 \x01(\fR\x04lost\"*\n" +
+	"\x04lost\x18\x01 \x01(\fR\x04lost\x12\x18\n" +
+	"\adoubted\x18\x02 \x01(\fR\adoubted\"s\n" +
+	"\vMendRequest\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
+	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x16\n" +
+	"\x06sealed\x18\x03 \x03(\fR\x06sealed\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x14\n" +
+	"\x05slots\x18\x05 \x01(\fR\x05slots\"*\n" +
 	"\x0eCompactRequest\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\x0e\n" +
 	"\fCompactReply\")\n" +
@@ -876,7 +970,7 @@ func file_internal_packs_packs_proto_rawDescGZIP() []byte {
 	return file_internal_packs_packs_proto_rawDescData
 }
 
-var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_packs_packs_proto_goTypes = []any{
 	(*StoreRequest)(nil),    // 0: lockvault.packs.StoreRequest
 	(*StoreReply)(nil),      // 1: lockvault.packs.StoreReply
@@ -884,16 +978,17 @@ var file_internal_packs_packs_proto_goTypes = []any{
 	(*ReadReply)(nil),       // 3: lockvault.packs.ReadReply
 	(*VerifyRequest)(nil),   // 4: lockvault.packs.VerifyRequest
 	(*VerifyReply)(nil),     // 5: lockvault.packs.VerifyReply
-	(*CompactRequest)(nil),  // 6: lockvault.packs.CompactRequest
-	(*CompactReply)(nil),    // 7: lockvault.packs.CompactReply
-	(*HealthRequest)(nil),   // 8: lockvault.packs.HealthRequest
-	(*HealthReply)(nil),     // 9: lockvault.packs.HealthReply
-	(*DescribeRequest)(nil), // 10: lockvault.packs.DescribeRequest
-	(*SizeRequest)(nil),     // 11: lockvault.packs.SizeRequest
-	(*SizeReply)(nil),       // 12: lockvault.packs.SizeReply
-	(*PiecesRequest)(nil),   // 13: lockvault.packs.PiecesRequest
-	(*PiecesReply)(nil),     // 14: lockvault.packs.PiecesReply
-	(*Notice)(nil),          // 15: lockvault.packs.Notice
+	(*MendRequest)(nil),     // 6: lockvault.packs.MendRequest
+	(*CompactRequest)(nil),  // 7: lockvault.packs.CompactRequest
+	(*CompactReply)(nil),    // 8: lockvault.packs.CompactReply
+	(*HealthRequest)(nil),   // 9: lockvault.packs.HealthRequest
+	(*HealthReply)(nil),     // 10: lockvault.packs.HealthReply
+	(*DescribeRequest)(nil), // 11: lockvault.packs.DescribeRequest
+	(*SizeRequest)(nil),     // 12: lockvault.packs.SizeRequest
+	(*SizeReply)(nil),       // 13: lockvault.packs.SizeReply
+	(*PiecesRequest)(nil),   // 14: lockvault.packs.PiecesRequest
+	(*PiecesReply)(nil),     // 15: lockvault.packs.PiecesReply
+	(*Notice)(nil),          // 16: lockvault.packs.Notice
 }
 var file_internal_packs_packs_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -914,7 +1009,7 @@ func file_internal_packs_packs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_packs_packs_proto_rawDesc), len(file_internal_packs_packs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

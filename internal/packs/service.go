@@ -108,6 +108,7 @@ func New(config Config) (*Service, error) {
 	sizeMethod.Handle(config.Server, s.serveSize)
 	compactMethod.Handle(config.Server, s.serveCompact)
 	healthMethod.Handle(config.Server, s.serveHealth)
+	mendMethod.Handle(config.Server, s.serveMend)
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
 	config.Log.Watch(rsm.Packdir, s.see)
@@ -137,6 +138,8 @@ func (s *Service) see(event []byte) {
 	case event[0] == packdir.SlotsTrimmed:
 		s.shrunk.Store(true)
 		s.trimmed.Ring()
+	case event[0] == packdir.SlotsMended:
+		s.cache.empty()
 	case event[0] == packdir.ShardsPlaced:
 		s.placed.Store(true)
 		// The disk may have been swapped between the shard's write and its registration.

@@ -112,7 +112,7 @@ func TestAnOutageIsNeverTakenForLoss(t *testing.T) {
 		via := c.holders(0, s)[5]
 		_, err := c.nodes[via].Read(t.Context(), s.refs, Restore)
 		require.Equal(t, vault.Unavailable, vault.KindOf(err))
-		_, err = c.nodes[via].Verify(t.Context(), refset.Of(s.refs...), true)
+		_, _, err = c.nodes[via].Verify(t.Context(), refset.Of(s.refs...), true)
 		require.Equal(t, vault.Unavailable, vault.KindOf(err))
 		_, err = c.tryStore(via, s.chunks)
 		require.Equal(t, vault.Unavailable, vault.KindOf(err), "five nodes cannot give full redundancy")

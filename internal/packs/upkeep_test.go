@@ -133,7 +133,7 @@ func TestCompactTakesReclaimedBytesOffEveryDisk(t *testing.T) {
 		ids, err := c.nodes[1].Table(t.Context(), c.nodes[1].record(s.refs[0].Pack))
 		require.NoError(t, err)
 		require.Equal(t, []vault.ChunkID{s.chunks[89].ID, {}}, ids[89:91])
-		lost, err := c.nodes[0].Verify(t.Context(), refset.Of(s.refs...), false)
+		lost, _, err := c.nodes[0].Verify(t.Context(), refset.Of(s.refs...), false)
 		require.NoError(t, err)
 		require.Equal(t, dead.refs, slices.Collect(lost.All()))
 
@@ -242,7 +242,7 @@ func TestRotIsNeverServedAndIsRepaired(t *testing.T) {
 	for name, find := range map[string]func(*cluster, stored){
 		"by a read": func(c *cluster, s stored) { c.mustRead(0, s) },
 		"by a check": func(c *cluster, s stored) {
-			lost, err := c.nodes[0].Verify(c.Context(), refset.Of(s.refs...), true)
+			lost, _, err := c.nodes[0].Verify(c.Context(), refset.Of(s.refs...), true)
 			require.NoError(c, err)
 			require.Empty(c, lost)
 		},
@@ -271,7 +271,7 @@ func TestChunkLostAtBothSitesIsMarkedAndTheRestStillReads(t *testing.T) {
 		c := newCluster(t, 1)
 		s := c.store(0, 50, 1000)
 		c.rot(append(c.holders(0, s)[:3], c.holders(cellNodes, s)[:3]...)...)
-		lost, err := c.nodes[0].Verify(t.Context(), refset.Of(s.refs...), true)
+		lost, _, err := c.nodes[0].Verify(t.Context(), refset.Of(s.refs...), true)
 		require.NoError(t, err)
 		require.Equal(t, 1, lost.Len())
 		time.Sleep(time.Minute)

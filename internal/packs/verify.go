@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -34,9 +35,10 @@ var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("packs.verify", va
 
 // Verify returns the refs that this site cannot give back. It reads the packs' tables, and with
 // readData every piece of the refs on all six shards; nodes repair the damage that this finds.
-func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (refset.Set, error) {
+// It also returns the refs that only Mend can put right: their bytes are known to be wrong, or their pieces disagree.
+func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (lost, doubted refset.Set, err error) {
 	var mu sync.Mutex
-	lost := refset.Set{}
+	lost, doubted = refset.Set{}, refset.Set{}
 	strays, err := s.inParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
 		reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), &VerifyRequest{Refs: part, ReadData: readData})
 		if err != nil {
@@ -44,13 +46,13 @@ func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (r
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		return lost.MergeEncoded(reply.Lost)
+		return errors.Join(lost.MergeEncoded(reply.Lost), doubted.MergeEncoded(reply.Doubted))
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	lost.Merge(strays)
-	return lost, nil
+	return lost, doubted, nil
 }
 
 // inParts gives ask each cell's refs in encoded parts, several at once. It returns the refs of cells that do not exist.
@@ -87,7 +89,7 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 	if err := s.Complete(ctx, maps.Keys(refs)); err != nil {
 		return nil, err
 	}
-	depth, lost := shard.IDsOnly, refs.Clone()
+	depth, lost, doubted := shard.IDsOnly, refs.Clone(), refset.Set{}
 	if request.ReadData {
 		depth = shard.Everything
 	}
@@ -108,16 +110,28 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 		if err := s.gather(ctx, wants, depth); err != nil {
 			return err
 		}
-		sound := refset.Set{}
-		for _, w := range wants {
-			w.Shards.List(func(slot uint16, _ vault.ChunkID, _ int) { sound.Add(vault.Ref{Pack: w.Pack, Slot: slot}) })
+		sound, odd := refset.Set{}, refset.Set{}
+		for i, w := range wants {
+			wrong := packs[i].SpoiltSlots().And(w.Slots)
+			w.Shards.List(func(slot uint16, _ vault.ChunkID, _ int) {
+				if !wrong.Has(slot) {
+					sound.Add(vault.Ref{Pack: w.Pack, Slot: slot})
+				}
+			})
+			if request.ReadData {
+				wrong = wrong.Or(w.Shards.Uneven())
+			}
+			if !wrong.Empty() {
+				odd[w.Pack] = wrong
+			}
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		lost.Subtract(sound)
+		doubted.Merge(odd)
 		return nil
 	})
-	return &VerifyReply{Lost: lost.Encode()}, err
+	return &VerifyReply{Lost: lost.Encode(), Doubted: doubted.Encode()}, err
 }
 
 // keepScrubbed starts each pass at a random place, so that a node that restarts often still covers its disk.

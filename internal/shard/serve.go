@@ -30,6 +30,7 @@ func (s *Store) Serve(on wire.Registrar) {
 		return &PutReply{FreeBytes: s.Space().Free}, err
 	})
 	getMethod.Handle(on, s.serveGet)
+	patchMethod.Handle(on, s.servePatch)
 }
 
 func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*GetReply, error) {

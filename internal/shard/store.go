@@ -44,6 +44,7 @@ type Store struct {
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
 	rewriting          sync.Mutex     // one rewrite at a time
+	patching           sync.Mutex     // and one patch
 	writing            sync.RWMutex   // shared by writers, so that Close can wait for them
 	warnings           rate.Sometimes // a bad file can hold thousands of shards
 
@@ -164,16 +165,17 @@ func readFooter(file io.ReaderAt, size int64) []record {
 	return parseFooter(footer, start)
 }
 
-// adopt indexes a record found at start. A crash or a repair may have left two copies, either of
-// which has every live slot; the one that passes its checks stays.
+// adopt indexes a record found at start. A crash or a repair may have left two copies. Of those
+// that pass their checks the one begun later stays, or else the one that a rewrite has cut down.
 func (s *Store) adopt(seg *segment, r record, whole bool) {
 	found := s.placeOf(seg, r)
 	found.stored = math.MinInt64 / 2
 	if old, twice := s.shards[r.key]; twice {
+		better := old.begun > r.begun || old.begun == r.begun && old.length < found.length
 		old.begun = max(old.begun, r.begun)
 		s.shards[r.key] = old
 		whole = whole && s.whole(r.key, found)
-		if !whole || old.length < found.length && s.whole(r.key, old) {
+		if !whole || better && s.whole(r.key, old) {
 			seg.garbage = true
 			return
 		}
