@@ -54,6 +54,10 @@ func newBenchTarget(flags *pflag.FlagSet) *benchTarget {
 	return t
 }
 
+func everyFlag(flags *pflag.FlagSet, every *time.Duration) {
+	flags.Var((*units.Duration)(every), "every", "start each timed part on a multiple of this time, so that generators on several machines coincide")
+}
+
 // onCluster runs play on the cluster that the config names, or else on one that it starts.
 func (a *app) onCluster(cmd *cobra.Command, t *benchTarget, play func(*stage.Cluster) error) (err error) {
 	if path := cmp.Or(a.configPath, os.Getenv("LOCKVAULT_CONFIG")); path != "" && t.dir == "" {

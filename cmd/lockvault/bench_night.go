@@ -12,8 +12,8 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// maxScale keeps the generated machines within memory.
-const maxScale = 16
+// These keep the generated machines, and the record of their backups, within memory.
+const maxScale, maxNights = 16, 1000
 
 func (a *app) benchNightCommand() *cobra.Command {
 	options := night.Options{Report: a.printNight}
@@ -37,12 +37,17 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the data and the schedule")
 	cmd.Flags().Float64Var(&options.Scale, "scale", 1, "multiplies the number of machines")
 	cmd.Flags().IntVar(&options.AtOnce, "at-once", 2048, "backups that run at the same time")
+	cmd.Flags().IntVar(&options.Nights, "nights", night.Nights, "nights to play; the last takes the place of night 5")
+	everyFlag(cmd.Flags(), &options.Every)
 	cmd.Flags().BoolVar(&options.NoCleanup, "no-cleanup", false, "leave erasure and cleanup out of night 5")
 	cmd.Flags().BoolVar(&killLeader, "kill-leader", false, "kill a cell's leader halfway through night 5")
 	cmd.Flags().IntVar(&profileNight, "profile", 0, "write CPU profiles of this night into the cluster's --dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !(options.Scale > 0 && options.Scale <= maxScale) || options.AtOnce < 1 {
 			return vault.Errorf(vault.Invalid, "--scale must be above 0 and at most %d, and --at-once at least 1", maxScale)
+		}
+		if options.Nights < 2 || options.Nights > maxNights {
+			return vault.Errorf(vault.Invalid, "--nights must be from 2 to %d", maxNights)
 		}
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
 			if cluster.Dev == nil && (killLeader || profileNight != 0) {
@@ -64,7 +69,7 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			return a.print(result, func(w io.Writer) {
 				show.Printf(w, "Both listings match, and %s gave the right answer. After cleanup, %d of %s are duplicates.\n",
 					show.Count(result.Restored, "restore"), result.DuplicateChunks, show.Count(result.Chunks, "chunk"))
-				show.Printf(w, "%.2f\n", result.Nights[night.Nights-1].Window)
+				show.Printf(w, "%.2f\n", result.Nights[options.Nights-1].Window)
 			})
 		})
 	}

@@ -32,7 +32,11 @@ and restores every server at once with cold caches. It fails if any byte differs
 restore asks the index. The last line is the aged storm's time in seconds.
 
 With --size the servers have that much in all, and the default chunk size. That needs about twice
-as much memory, and three and a half times as much disk.`,
+as much memory, and three and a half times as much disk.
+
+Given a config it uses that cluster, and leaves backups there that are locked for seven years.
+There is then one storm, after the last night. It waits for you to stop or cut off the first
+site, and the nodes' caches are not emptied.`,
 		Example: "  lockvault bench storm\n  lockvault bench storm --size 10GB",
 		Args:    cobra.NoArgs,
 	}
@@ -44,6 +48,7 @@ as much memory, and three and a half times as much disk.`,
 	flags.IntVar(&options.Nights, "nights", 30, "nights for which they age")
 	flags.IntVar(&options.Critical, "critical", 10, "restores that are marked critical")
 	flags.IntVar(&options.Rounds, "rounds", 3, "times that each storm is run; the median counts")
+	everyFlag(flags, &options.Every)
 	flags.BoolVar(&profile, "profile", false, "write CPU profiles of the aged storm into the cluster's --dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if min(options.Critical, options.Nights, options.Rounds) < 1 || options.Critical > options.Servers ||
@@ -55,7 +60,7 @@ as much memory, and three and a half times as much disk.`,
 			target.chunkSize = units.Size(site.DefaultSettings().ChunkSize)
 		}
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
-			if cluster.Dev == nil {
+			if cluster.Dev == nil && profile {
 				return errNeedsDev
 			}
 			if profile {
@@ -73,6 +78,9 @@ as much memory, and three and a half times as much disk.`,
 
 func printStorm(w io.Writer, result *storm.Result) {
 	for _, f := range []*storm.Figures{result.Fresh, result.Aged} {
+		if f == nil {
+			continue
+		}
 		bytes := math.Max(float64(f.Bytes), 1)
 		show.Printf(w, "After night %d: %s in %.3f s, %.2f GB/s; rounds took %.3f s\n",
 			f.Night, show.Bytes(f.Bytes), f.Seconds, bytes/f.Seconds/1e9, f.Rounds)
@@ -82,5 +90,9 @@ func printStorm(w io.Writer, result *storm.Result) {
 			f.IndexLookups, float64(f.PackReads)/bytes*(1<<20), float64(f.BytesRead)/bytes)
 		show.Printf(w, "  nodes: %.1f CPU s; load generator: %.1f CPU s\n", f.NodeCPU, f.GeneratorCPU)
 	}
-	show.Printf(w, "Every byte matched. The aged storm took %.2f times as long as the fresh one.\n%.3f\n", result.Slowdown, result.Aged.Seconds)
+	show.Printf(w, "Every byte matched.")
+	if result.Fresh != nil {
+		show.Printf(w, " The aged storm took %.2f times as long as the fresh one.", result.Slowdown)
+	}
+	show.Printf(w, "\n%.3f\n", result.Aged.Seconds)
 }

@@ -78,11 +78,14 @@ func (c *Cell) found(answers []*Standing) (why string, err error) {
 		}
 	}
 	plan := planner{self: c.disk.id, nodes: c.config.Peers.Members(), health: map[uint64]health{}}
-	roster := &Roster{Voters: []uint64{c.disk.id}}
-	for _, a := range answers[1:] {
+	roster := new(Roster)
+	for _, a := range answers {
 		roster.Learners = append(roster.Learners, a.RaftId)
 		plan.health[a.RaftId] = current
 	}
+	// The first voter stands first for leader, which suits the cell's first member.
+	first := slices.IndexFunc(answers, func(a *Standing) bool { return nodeOf(a.RaftId) == plan.nodes[0].NodeID() })
+	roster = roster.with(answers[max(first, 0)].RaftId, voter)
 	for id := plan.bestLearner(roster); id != 0 && len(roster.Voters) < vault.Voters; id = plan.bestLearner(roster) {
 		roster = roster.with(id, voter)
 	}

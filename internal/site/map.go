@@ -47,13 +47,16 @@ func (m *Map) Node(id vault.NodeID) *Node {
 }
 
 // Members returns a cell's nodes at one site. It walks the whole map: keep the result.
+// Duties go by place in this list, and cells are dealt over the hosts in the same order. So each
+// cell's list starts at another place, or one host would lead them all.
 func (m *Map) Members(s vault.Site, cell vault.CellID) (members []*Node) {
 	for _, n := range m.Nodes {
 		if n.SiteID() == s && n.CellID() == cell {
 			members = append(members, n)
 		}
 	}
-	return members
+	first := int(cell) % max(len(members), 1)
+	return append(members[first:], members[:first]...)
 }
 
 // mostNarrowCells is the most cells at which each still gets enough traffic to fill its batches unaided.

@@ -18,7 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/bench/stage"
 )
 
-// Nights is how many nights are played. The last is the one that counts.
+// Nights is how many nights are played by default. The last is the one that counts.
 const Nights = 5
 
 // generatorGCPercent mostly keeps collections out of a window. One holds up some of
@@ -30,6 +30,10 @@ type Options struct {
 	Seed   uint64
 	Scale  float64
 	AtOnce int
+	// Nights is how many are played. More of them age the store.
+	Nights int
+	// Every, if set, starts each window on a multiple of it, so that several generators' coincide.
+	Every time.Duration
 	// NoCleanup leaves erasure and cleanup out of the last night, to measure their cost.
 	NoCleanup bool
 	// AtPeak, if set, is called when half of the last night's backups have started.
@@ -44,6 +48,8 @@ type Options struct {
 type Figures struct {
 	Night   int `json:"night"`
 	Backups int `json:"backups"`
+	// Opened is when the first backup began.
+	Opened time.Time `json:"opened"`
 	// Window runs from the first begin to the last acknowledgement.
 	Window  float64 `json:"window_seconds"`
 	P50     float64 `json:"p50_seconds"`
@@ -84,7 +90,7 @@ type Result struct {
 type run struct {
 	*stage.Stage
 	Options
-	saved                  [Nights][]stage.Saved
+	saved                  [][]stage.Saved
 	logicalBytes, newBytes int64
 }
 
@@ -96,8 +102,8 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 	}
 	defer s.Close()
 	defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
-	r, result := &run{Stage: s, Options: options}, &Result{}
-	for night := 1; night <= Nights; night++ {
+	r, result := &run{Stage: s, Options: options, saved: make([][]stage.Saved, options.Nights)}, &Result{}
+	for night := 1; night <= r.Nights; night++ {
 		if night > 1 {
 			s.Fleet.Advance()
 		}
@@ -122,6 +128,7 @@ func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 		return nil, err
 	}
 	runtime.GC() // of the generator's own garbage, which no real machine would have
+	stage.AwaitMultiple(ctx, r.Every)
 	before, err := r.Usage(ctx)
 	if err == nil && r.Around != nil {
 		err = r.Around(ctx, night, true)
@@ -155,7 +162,7 @@ func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 
 // window runs the night's backups, and starts in background what happens beside them.
 func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fleet.Turn, before stage.Usage, figures *Figures) error {
-	last := figures.Night == Nights
+	last := figures.Night == r.Nights
 	cleaned := make(chan struct{})
 	if last && !r.NoCleanup {
 		r.cleanUp(ctx, background, before, figures, cleaned)
@@ -164,7 +171,7 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 	}
 	var logical, fresh, sent, retries atomic.Int64
 	saved, took := r.saved[figures.Night-1], make([]time.Duration, len(turns))
-	opened := time.Now()
+	figures.Opened = time.Now()
 	err := stage.Each(ctx, turns, r.AtOnce, func(ctx context.Context, i int, turn fleet.Turn) error {
 		if last && i == len(turns)/2 && r.AtPeak != nil {
 			background.Go(func() error { return r.AtPeak(context.WithoutCancel(ctx)) })
@@ -189,7 +196,7 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 		retries.Add(int64(result.Retries))
 		return nil
 	})
-	figures.Window = time.Since(opened).Seconds()
+	figures.Window = time.Since(figures.Opened).Seconds()
 
 	slices.Sort(took)
 	figures.P50, figures.P99, figures.Slowest = took[len(took)/2].Seconds(), took[len(took)*99/100].Seconds(), took[len(took)-1].Seconds()

@@ -34,7 +34,7 @@ func (r *run) verify(ctx context.Context, result *Result) error {
 	var chosen []*stage.Saved
 	for night, saved := range r.saved {
 		for i := range saved {
-			if night == Nights-1 || i%sampleOneIn == night {
+			if night == r.Nights-1 || i%sampleOneIn == night%sampleOneIn {
 				chosen = append(chosen, &saved[i])
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/bench/fleet"
 	"github.com/lockvault/lockvault/internal/cache"
 	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -120,6 +122,13 @@ func Each[T any](ctx context.Context, items []T, atOnce int, do func(ctx context
 		})
 	}
 	return group.Wait()
+}
+
+// AwaitMultiple returns when the clock next shows a multiple of every, or at once if that is zero.
+func AwaitMultiple(ctx context.Context, every time.Duration) {
+	if every > 0 {
+		retry.Sleep(ctx, every-time.Duration(time.Now().UnixNano())%every)
+	}
 }
 
 // memoryCache stands for a machine's cache folder. It keeps what the last two backups used.

@@ -21,11 +21,13 @@ import (
 const (
 	lostSite, survivingSite = 0, 1
 	recoveryPatience        = 5 * time.Minute
+	lossPoll                = time.Second
 )
 
 // Figures describe the median round of one storm. Times are from its start, in seconds.
 type Figures struct {
 	Night   int       `json:"night"`
+	Began   time.Time `json:"began"`
 	Bytes   int64     `json:"bytes"`
 	Seconds float64   `json:"seconds"`
 	Rounds  []float64 `json:"rounds"` // each one's seconds, in order
@@ -55,7 +57,7 @@ func (r *run) disaster(ctx context.Context, around func(context.Context, bool) e
 		return nil, err
 	}
 	defer func() {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && r.Dev != nil {
 			err = cmp.Or(err, r.Dev.Start(ctx, dev.All), r.Dev.WaitHealthy(ctx, recoveryPatience))
 		}
 	}()
@@ -87,6 +89,9 @@ func median(rounds []*Figures) *Figures {
 
 // strike returns once the surviving site has leaders again.
 func (r *run) strike(ctx context.Context) error {
+	if r.Dev == nil {
+		return r.awaitLoss(ctx)
+	}
 	if err := r.Dev.Kill(ctx, r.SiteName(lostSite)); err != nil {
 		return err
 	}
@@ -99,6 +104,19 @@ func (r *run) strike(ctx context.Context) error {
 		r.Note("After night %d, %s and %s are dead", r.Fleet.Night(), r.SiteName(lostSite), led.Leaders[0])
 	}
 	return err
+}
+
+// awaitLoss returns once the first site is out of the other's reach, and that one has leaders.
+func (r *run) awaitLoss(ctx context.Context) error {
+	r.Note("Now stop or cut off %s", r.SiteName(lostSite))
+	for retry.Sleep(ctx, lossPoll) {
+		cluster, err := r.Sites[survivingSite].QuickStatus(ctx)
+		if err == nil && cluster.Sites[lostSite].NodesUp == 0 {
+			_, err = r.awaitLeaders(ctx)
+			return err
+		}
+	}
+	return context.Cause(ctx)
 }
 
 func (r *run) awaitLeaders(ctx context.Context) (site *health.Site, err error) {
@@ -125,14 +143,17 @@ func (r *run) round(ctx context.Context, saved []stage.Saved, around func(contex
 		around = func(context.Context, bool) error { return nil }
 	}
 	runtime.GC()
-	if err := r.forgetFiles(); err != nil {
-		return nil, err
+	if r.Dev != nil {
+		if err := r.forgetFiles(); err != nil {
+			return nil, err
+		}
 	}
 	before, err := r.survivor(ctx)
 	if err = cmp.Or(err, around(ctx, true)); err != nil {
 		return nil, err
 	}
 	ended, sizes := make([]float64, len(saved)), make([]int64, len(saved))
+	stage.AwaitMultiple(ctx, r.Every)
 	cpuBefore, _ := status.ProcessUsage()
 	began := time.Now()
 	// The critical ones start last, so that they get no head start.
@@ -155,7 +176,7 @@ func (r *run) round(ctx context.Context, saved []stage.Saved, around func(contex
 			after.Name, before.NodesUp, before.IndexLookups, after.NodesUp, after.IndexLookups)
 	}
 	f := &Figures{
-		Night: r.Fleet.Night(), Seconds: slices.Max(ended), Critical: slices.Max(ended[:r.Critical]),
+		Night: r.Fleet.Night(), Began: began, Seconds: slices.Max(ended), Critical: slices.Max(ended[:r.Critical]),
 		IndexLookups: after.IndexLookups - before.IndexLookups,
 		PackReads:    (after.ShardReads - before.ShardReads) / vault.DataShards, BytesRead: after.ShardBytesRead - before.ShardBytesRead,
 		NodeCPU: float64(after.CPU - before.CPU), GeneratorCPU: (cpuAfter - cpuBefore).Seconds(),

@@ -30,6 +30,8 @@ type Options struct {
 	Nights   int
 	Critical int // servers whose restores are marked so
 	Rounds   int // of each measurement, of which the median counts
+	// Every, if set, starts each round on a multiple of it, so that several generators' coincide.
+	Every time.Duration
 	// Note hears of each step.
 	Note func(format string, args ...any)
 	// Around runs before and after the first round of the aged storm.
@@ -38,6 +40,7 @@ type Options struct {
 
 // Result is what a storm measured.
 type Result struct {
+	// Fresh is nil unless the cluster is on this machine.
 	Fresh *Figures `json:"fresh"`
 	Aged  *Figures `json:"aged"`
 	// Slowdown is the aged storm's time over the fresh one's.
@@ -62,7 +65,8 @@ func (o *Options) kind() fleet.Kind {
 	return kind
 }
 
-// Run plays the storms on a cluster of this machine, and leaves all its nodes running.
+// Run plays the storms. It leaves all the nodes of a cluster on this machine running. On any other
+// it plays only the aged storm, once someone has taken the first site away.
 func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result, error) {
 	s, err := stage.New(ctx, cluster, fleet.New(options.Seed, 1, options.kind()))
 	if err != nil {
@@ -73,8 +77,10 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 	if err := r.night(ctx); err != nil {
 		return nil, err
 	}
-	if r.result.Fresh, err = r.disaster(ctx, nil); err != nil {
-		return nil, err
+	if r.Dev != nil {
+		if r.result.Fresh, err = r.disaster(ctx, nil); err != nil {
+			return nil, err
+		}
 	}
 	for r.Fleet.Night() < r.Nights {
 		r.Fleet.Advance()
@@ -85,7 +91,9 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 	if r.result.Aged, err = r.disaster(ctx, r.Around); err != nil {
 		return nil, err
 	}
-	r.result.Slowdown = r.result.Aged.Seconds / r.result.Fresh.Seconds
+	if r.result.Fresh != nil {
+		r.result.Slowdown = r.result.Aged.Seconds / r.result.Fresh.Seconds
+	}
 	return &r.result, nil
 }
 
