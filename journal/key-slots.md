@@ -14,6 +14,11 @@ that cheap enough for 10,000 backups a second: twelve shard writes and four read
   linearizable read, is simpler and costs nothing on the common path.
 - **Erasure asks every node of the cell**, not the six that the record names, since a failed write or an earlier
   secret may have left shards elsewhere.
+- **And it counts every silent node.** At first it counted only the record's six. With two holders of an earlier
+  secret down since before a repair, and two more down at the erasure, it was acknowledged although four disks might
+  still give the key (`TestR15_DestroyCountsTheShardsOfEverySecret`). Logging every secret's nodes would be exact,
+  but a repeated commit's first secret is in no record, and a log entry for it would be on every backup's path. The price: with
+  three nodes of a cell down, all of its erasures wait, and not only those with three shards there.
 
 The first version made all 16 nodes read each new backup's record, to see whether they held a stray shard: 4.3 of
 317 CPU-seconds in the baseline's profile. The commit's event now carries the secret that stays open, so a node that

@@ -33,6 +33,30 @@ Three traps, all found by reading the protocol:
 Uploads that the cell has forgotten are ended at their home. Copying them would mean inventing the epochs that
 they were promised.
 
+## A twin that answers, but cannot be compared with
+
+The comparison needs the twin's leader. After a second without one, the cell served reads alone. So a rolled-back
+cell restored an erased backup while the twin's nodes were up and knew better, and it went on doing so while each
+slow try at comparing ran (`TestR16_ARolledBackCellHeedsATwinThatHasNoLeader`).
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer | Any limit is wrong for some twin, and every restart with the other site lost would pay it. |
+| Stay closed while any node of the twin answers | Three surviving nodes of a ruined site would close the good one for ever. |
+| Ask the twin about each backup as it is opened | Leaves listings wrong, and puts the link on the restore's path. |
+| Adopt from the furthest node that answers, with no quorum | Built. What a node has applied was committed, and the merge only moves forward, so an old answer does no harm. The cell closes while it copies, and asks again before each try at comparing. |
+
+It does not replace the comparison, since one node may lack the newest changes. The first version failed its test:
+a node applied its log only once Raft had started, so one without a quorum knew only its last flush. A node now applies
+what its log shows to be committed as it opens.
+
+A single comparison had a second hole. A node of the home may hold the twin's "done" while the twin is rolled
+back, restarts and compares. The home then settles a lock that the twin has forgotten
+(`TestR16_ADecisionThatTheTwinHasForgottenIsAskedForAgain`). Comparing again on a timer would only shorten that,
+and would miss it once a later change had raised the twin's sequence number. Cancelling the home's open intents
+could race with a late copy of one. So a comparison now moves them into a new round, and a decision counts only in the round
+in which it was asked for. Either the home had settled before and the comparison sees it, or it asks again.
+
 ## Keys after opening, not before
 
 R8 has keys copied before the cell serves. Here they follow, ahead of the packs. A missing key is "unavailable",
@@ -81,6 +105,6 @@ not come yet. Both now wait for the backfill, and in the second run the two inde
 
 ## Left open
 
-- A cell compares once. If a home node is frozen while it holds the twin's decision, and the twin is rolled back
-  and restarted meanwhile, that one change is then at the home only until the twin's next start.
+- A rolled-back cell that can reach no node of its twin serves what it has: promise 1 demands that. It notices
+  the twin's return by polling, so it goes on for up to about a second after it.
 - A superseded site stops only once it hears from the survivor.

@@ -74,3 +74,10 @@ Neither helps, and neither is kept. The fresh storm cost 3.1 to 3.8 s there and 
 part of its ratio may be the cache's doing. Replies are no longer joined before they are sent, which was about a
 twentieth of the nodes' profile. **The aged targets remain open:** the rest of that profile is a third system calls
 and a sixth copying.
+
+## Who may be critical
+
+Any credential could mark its restore critical, so a few taken-over laptops could have held real ones back. The
+gateway now grants it to the restore role alone (`TestOnlyTheRestoreRoleMakesARestoreCritical`). Others are served
+at the ordinary priority and told so: refusing them would fail a script in the middle of a disaster. A role of its
+own was not added, since the people who rank restores are those who hold this one.

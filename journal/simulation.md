@@ -54,7 +54,7 @@ Five bugs are planted in the drivers for good, one for each promise; each is cau
 
 The miss on R10 is why harsh runs exist: a lagging replica catches up whenever it proposes, so it was seldom a whole cycle behind. The R5 guard seems to be a second line of defence, since every driver reads the refusal before it would carry the intent on, and the leader cancels it.
 
-## Seen and left
+## Seen while reading
 
-- An open upload may read its parent's chunks, with no lease, even after the parent is erased. Only the source's own credential can, and only with a key that it was given before the erasure.
-- An erasure counts the shards of the current secret only. If four holders were down together long enough for repair to fetch the key from the twin, their disks keep the old secret until they return.
+Two gaps lay outside what the simulation models. Both are closed: an upload's reads of an erased parent
+([upload-protocol.md](upload-protocol.md)), and the shards of earlier secrets ([key-slots.md](key-slots.md)).

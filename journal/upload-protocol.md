@@ -68,3 +68,18 @@ Answering early broke an assumption made elsewhere in the same hour: that a Put'
 returns. For seven minutes of commits, small backups could store wrong bytes under good checksums. Three things
 changed: the buffer is never reused, a checksum taken during R1's check now travels to the coder at both sites,
 and `check --read-data` opens every chunk with its key.
+
+## Two gaps at an upload's edges
+
+**Reading an erased parent.** An upload reads its parent's tree with no lease, and its pin outlives the parent. So
+it could read every chunk after the erasure was acknowledged. Each such read now starts with a barrier and needs the
+parent to exist. A check of the local replica alone passes at a node that lags, as
+`TestR15_AnUploadCannotReadAParentThatWasErased` shows. A lease would make erasures wait for backups. A client with its
+parent in its cache reads nothing, so an ordinary night pays nothing. The pin stays: a running backup must commit the
+files that it found unchanged.
+
+**A Begin with no answer.** An interrupted client did not know its upload's ID, and `gc` waited five minutes for it. It
+now sends the Begin itself in an Abort, to each site that left it unanswered. The node works the ID out and buries it,
+so it does not matter which of the two arrives first (`TestR7_ABeginThatIsInterruptedLeavesNoUpload`). A gateway that
+aborted when its caller went away could end an upload that a repeat at another node was using. A shorter timeout for
+new uploads would fail clients that are only queuing.

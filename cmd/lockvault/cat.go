@@ -23,7 +23,7 @@ func (a *app) catCommand() *cobra.Command {
 		}),
 	}
 	source := sourceFlag(command)
-	readFlags(command, &options)
+	a.readFlags(command, &options)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		if err != nil {

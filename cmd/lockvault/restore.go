@@ -42,7 +42,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 		},
 	}
 	source := sourceFlag(command)
-	readFlags(command, &options.ReadOptions)
+	a.readFlags(command, &options.ReadOptions)
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup; may be repeated")
 	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace what is in the way in a DEST that is not empty")
@@ -65,8 +65,13 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 	return command
 }
 
-func readFlags(command *cobra.Command, options *client.ReadOptions) {
-	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores")
+func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
+	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role")
+	command.PreRun = func(*cobra.Command, []string) {
+		if options.Critical && errors.Is(a.needRole(vault.MayBeCritical, ""), vault.Denied) {
+			a.note("--critical needs the restore role, so this restore takes its turn with the others")
+		}
+	}
 	command.Flags().Var((*units.Size)(&options.BytesPerSecond), "limit-rate", "fetch at most this much a second")
 }
 

@@ -688,8 +688,10 @@ func (x *CommitReply) GetBackup() *Backup {
 }
 
 type AbortRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Upload        []byte                 `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Upload []byte                 `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	// In place of upload: a Begin that got no answer. It opens nothing at this site afterwards.
+	Unanswered    *BeginRequest `protobuf:"bytes,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (*AbortRequest) Descriptor() ([]byte, []int) {
 func (x *AbortRequest) GetUpload() []byte {
 	if x != nil {
 		return x.Upload
+	}
+	return nil
+}
+
+func (x *AbortRequest) GetUnanswered() *BeginRequest {
+	if x != nil {
+		return x.Unanswered
 	}
 	return nil
 }
@@ -829,9 +838,12 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\n" +
 	"refs_ahead\x18\a \x01(\bR\trefsAhead\"<\n" +
 	"\vCommitReply\x12-\n" +
-	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\"&\n" +
+	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\"c\n" +
 	"\fAbortRequest\x12\x16\n" +
-	"\x06upload\x18\x01 \x01(\fR\x06upload\"\a\n" +
+	"\x06upload\x18\x01 \x01(\fR\x06upload\x12;\n" +
+	"\n" +
+	"unanswered\x18\x02 \x01(\v2\x1b.lockvault.api.BeginRequestR\n" +
+	"unanswered\"\a\n" +
 	"\x05EmptyB-Z+github.com/lockvault/lockvault/internal/apib\x06proto3"
 
 var (
@@ -870,11 +882,12 @@ var file_internal_api_upload_proto_depIdxs = []int32{
 	13, // 2: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
 	13, // 3: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
 	14, // 4: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	0,  // 5: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_upload_proto_init() }

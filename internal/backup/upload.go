@@ -52,15 +52,15 @@ type upload struct {
 }
 
 func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCauseFunc) (*upload, *api.BeginReply, error) {
-	request := &api.BeginRequest{Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock}
 	for ended := 0; ; {
 		known := job.Cluster.Map()
 		cell := known.CellFor(job.Source)
 		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
-		// A Begin whose answer is lost leaves an upload that times out unseen, unless its repeat reaches the same site.
-		request.Nonce, request.AskedAt = rand.Uint64(), u.began.UnixMilli()
+		request := &api.BeginRequest{
+			Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock, Nonce: rand.Uint64(), AskedAt: u.began.UnixMilli(),
+		}
 		route := job.Cluster.Anywhere(cell).Together()
-		reply, err := call(ctx, u, route.Queuing(floodPatience).Graceful(remote.Grace).Harmless(), api.Begin, request)
+		reply, err := u.ask(ctx, route, request)
 		// A repeat may find that its upload was opened, and has been ended since.
 		if vault.KindOf(err) == vault.NotFound && ended < maxEndedBegins {
 			ended++

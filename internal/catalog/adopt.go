@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/kv"
@@ -20,7 +21,7 @@ const adoptNonce = 1<<64 - 1
 
 // settled returns the number of the last change whose outcome the record shows.
 func (b *Backup) settled(r kv.Reader, id vault.BackupID) uint64 {
-	if in := GetIntent(r, id); in != nil && !in.Decided && in.Sequence > FirstSequence {
+	if in := GetIntent(r, id); in.undecidedChange() {
 		return in.Sequence - 1
 	}
 	return b.Sequence
@@ -89,6 +90,19 @@ func ToAbandon(id vault.BackupID) *Command {
 	return &Command{Id: id[:], Op: &Command_Adopt{Adopt: &Adopt{Abandoned: true}}}
 }
 
+// ToAskAgain returns the commands that keep this home from settling, after its twin has compared
+// the two, a decision that the twin gave before. The twin may have lost it since.
+func ToAskAgain(r kv.Reader) (commands []*Command) {
+	for _, o := range Intents(r, math.MaxInt) {
+		if o.Intent.undecidedChange() {
+			commands = append(commands, &Command{Id: o.ID[:], Op: &Command_Adopt{Adopt: &Adopt{AskAgain: true}}})
+		}
+	}
+	return commands
+}
+
+func (in *Intent) undecidedChange() bool { return in.GetSequence() > FirstSequence && !in.Decided }
+
 // Ended reports whether the ID has become a backup or a tombstone.
 func Ended(r kv.Reader, id vault.BackupID) bool { return r.Get(backupTable.key().id(id)) != nil }
 
@@ -117,12 +131,19 @@ func (m *machine) adopt(id vault.BackupID, c *Adopt) (err error) {
 		}
 		return nil
 	}
+	if c.GetAskAgain() {
+		if in := GetIntent(m, id); in.undecidedChange() {
+			in.Round++
+			m.putIntent(id, in)
+		}
+		return nil
+	}
 	theirs := c.GetBackup()
 	if theirs == nil || theirs.Gone == nil && len(theirs.Wraps) != vault.Sites {
 		return malformed("adopt")
 	}
 	if in := GetIntent(m, id); in != nil && in.Sequence == theirs.Sequence && in.Sequence > FirstSequence {
-		m.settle(id, &Decision{Sequence: in.Sequence, Refusal: theirs.LastRefusal})
+		m.settle(id, &Decision{Sequence: in.Sequence, Refusal: theirs.LastRefusal, Round: in.Round})
 	}
 	switch mine := storedBackup(m, id); {
 	case !behind(m, id, mine, theirs.Sequence, theirs.Gone != nil):

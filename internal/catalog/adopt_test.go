@@ -15,6 +15,9 @@ import (
 
 // catchUp has a site adopt all in which its twin is ahead.
 func (w *world) catchUp(s vault.Site) {
+	for _, command := range ToAskAgain(w.at(s.Other())) {
+		w.do(s.Other(), command)
+	}
 	twin := w.at(s.Other())
 	for origin := range vault.Site(vault.Sites) {
 		command, _ := ToRecoverTrail(twin, origin, s, 0)
@@ -139,4 +142,23 @@ func requireTrailKept(t *testing.T, now, truth kv.Reader, s vault.Site) {
 	if length > 0 {
 		require.Equal(t, TrailEntry(truth, s, length), TrailEntry(now, s, length))
 	}
+}
+
+func TestR16_ADecisionThatTheTwinHasForgottenIsAskedForAgain(t *testing.T) {
+	w := newWorld(t)
+	u := w.begin(east, &Upload{Source: "s"})
+	id := u.ID()
+	w.do(east, w.commitCommands(u, 1, refsOf(1))...)
+	w.carry(id)
+	w.intend(id, w.lockFor(time.Hour))
+	image := w.state[west].Clone()
+	late := w.askTwin(id, false) // a node of the home is frozen while it holds this
+	w.state[west] = *image
+	w.catchUp(west)
+	w.do(east, late)
+	if GetIntent(w.at(east), id) != nil {
+		w.carry(id)
+	}
+	require.NotNil(t, GetBackup(w.at(east), id).Lock)
+	require.NotNil(t, GetBackup(w.at(west), id).Lock)
 }

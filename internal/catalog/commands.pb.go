@@ -1091,9 +1091,11 @@ func (x *Decide) GetRefs() *Parts {
 }
 
 type Decision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Refusal       *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Refusal  *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The intent's, as the twin was asked.
+	Round         uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1142,13 @@ func (x *Decision) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Decision) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 // Shredded records that this site has destroyed a removed backup's key and seen its leases out.
@@ -1498,10 +1507,12 @@ type Adopt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Backup *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	Refs   *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
-	// The ID is an upload of this home that only the twin remembers.
+	// The ID is an upload of this home that must end, even if the home knows nothing of it.
 	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The IDs of the requests that were done, whose clients may still be asking.
-	Done          [][]byte `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
+	Done [][]byte `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
+	// The twin is comparing itself with this home, so the ID's undecided change goes into a new round.
+	AskAgain      bool `protobuf:"varint,5,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1562,6 +1573,13 @@ func (x *Adopt) GetDone() [][]byte {
 		return x.Done
 	}
 	return nil
+}
+
+func (x *Adopt) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
 }
 
 var File_internal_catalog_commands_proto protoreflect.FileDescriptor
@@ -1637,10 +1655,11 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x121\n" +
 	"\x06backup\x18\x03 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
-	"\x04refs\x18\x04 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\\\n" +
+	"\x04refs\x18\x04 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"r\n" +
 	"\bDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\"\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\"\n" +
 	"\n" +
 	"\bShredded\"\b\n" +
 	"\x06Finish\"\xad\x01\n" +
@@ -1660,12 +1679,13 @@ const file_internal_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\x9a\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xb7\x01\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x12\n" +
-	"\x04done\x18\x04 \x03(\fR\x04doneB1Z/github.com/lockvault/lockvault/internal/catalogb\x06proto3"
+	"\x04done\x18\x04 \x03(\fR\x04done\x12\x1b\n" +
+	"\task_again\x18\x05 \x01(\bR\baskAgainB1Z/github.com/lockvault/lockvault/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_commands_proto_rawDescOnce sync.Once

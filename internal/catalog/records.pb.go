@@ -935,8 +935,10 @@ type Intent struct {
 	// For an expiry by a policy: how old the backup must be. Each site counts from its own commit.
 	Age *Period `protobuf:"bytes,11,opt,name=age,proto3" json:"age,omitempty"`
 	// An erasure that ends a redaction goes ahead only while this replacement is committed.
-	Redacts       bool   `protobuf:"varint,12,opt,name=redacts,proto3" json:"redacts,omitempty"`
-	Replacement   []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Redacts     bool   `protobuf:"varint,12,opt,name=redacts,proto3" json:"redacts,omitempty"`
+	Replacement []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// Counts the twin's restarts while this was undecided. An earlier round's decision may be one that it has lost (R16).
+	Round         uint32 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1062,13 @@ func (x *Intent) GetReplacement() []byte {
 		return x.Replacement
 	}
 	return nil
+}
+
+func (x *Intent) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 // Refusal says why a change will never take effect.
@@ -1268,7 +1277,7 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\"\n" +
 	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\x12 \n" +
-	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xac\x03\n" +
+	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xc2\x03\n" +
 	"\x06Intent\x121\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x19.lockvault.catalog.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1283,7 +1292,8 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	" \x01(\bR\adecided\x12+\n" +
 	"\x03age\x18\v \x01(\v2\x19.lockvault.catalog.PeriodR\x03age\x12\x18\n" +
 	"\aredacts\x18\f \x01(\bR\aredacts\x12 \n" +
-	"\vreplacement\x18\r \x01(\fR\vreplacement\"g\n" +
+	"\vreplacement\x18\r \x01(\fR\vreplacement\x12\x14\n" +
+	"\x05round\x18\x0e \x01(\rR\x05round\"g\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

@@ -53,18 +53,41 @@ func (r *replica) applyLoop() {
 	}
 }
 
-func (r *replica) apply(m *raftpb.Message) error {
+// replay applies what the node's own log shows to be committed. A cell that cannot have a
+// leader would otherwise know only its last flush, and its twin may need to ask it (R16).
+func (c *Cell) replay() error {
+	for idle := (&replica{Cell: c}); c.Applied() < c.disk.hard.commit && c.Applied() > 0; {
+		entries, err := c.disk.Entries(c.Applied()+1, c.disk.hard.commit+1, maxApplyingBytes)
+		if err == nil {
+			_, err = idle.applyAll(entries)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) applyAll(entries []*raftpb.Entry) (*applier, error) {
 	a := &applier{replica: r, writer: r.disk.state.Begin(), outcomes: map[uint64][]outcome{}}
 	a.at = rsm.Entry{Site: r.self.SiteID(), Cell: r.self.CellID(), Emit: func(data []byte) {
 		a.events = append(a.events, event{a.machine, data})
 	}}
-	for _, entry := range m.GetEntries() {
+	for _, entry := range entries {
 		if err := a.applyEntry(entry); err != nil {
 			a.writer.Release()
-			return vault.Errorf(vault.Failed, "apply entry %d of the cell's log: %w", entry.GetIndex(), err)
+			return nil, vault.Errorf(vault.Failed, "apply entry %d of the cell's log: %w", entry.GetIndex(), err)
 		}
 	}
 	a.writer.Commit(a.bytes)
+	return a, nil
+}
+
+func (r *replica) apply(m *raftpb.Message) error {
+	a, err := r.applyAll(m.GetEntries())
+	if err != nil {
+		return err
+	}
 	r.announce(a.events)
 	r.do(func() {
 		a.finish()

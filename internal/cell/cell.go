@@ -41,9 +41,6 @@ type Config struct {
 	Logger   *slog.Logger
 	Machines map[rsm.Machine]rsm.Apply
 
-	// MayFound, if set, is asked before an empty cell is founded, which happens only
-	// when every member says that it has no history. After an error it is asked again.
-	MayFound func(ctx context.Context) error
 	// MayAbandon, if set, is asked when every member answers and together they can never
 	// have a leader again. If it agrees, they drop their history and found the cell anew.
 	MayAbandon func(ctx context.Context) error
@@ -112,6 +109,16 @@ func Open(config Config) (*Cell, error) {
 	var err error
 	if c.disk, err = openDisk(config); err != nil {
 		return nil, err
+	}
+	replayed := make(chan error, 1)
+	go func() { replayed <- c.replay() }()
+	select {
+	case err = <-replayed:
+	case <-c.disk.state.Failed(): // it may be stuck in the store
+		return nil, c.disk.state.Err()
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.disk.close())
 	}
 	c.standing = c.disk.standing(c.disk.hard.term, c.disk.hard.commit)
 	c.life, c.stop = context.WithCancelCause(context.Background())

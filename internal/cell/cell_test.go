@@ -2,7 +2,6 @@ package cell
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -299,10 +298,7 @@ func TestR16_OperatorStartsFromABareMajority(t *testing.T) {
 }
 
 func TestR16_EmptyDisksNeverFoundOverAHistory(t *testing.T) {
-	var refusal atomic.Pointer[error]
-	refusal.Store(new(error))
-	tune := func(config *Config) { config.MayFound = func(context.Context) error { return *refusal.Load() } }
-	scenario(t, 6, tune, func(_ *testing.T, c *cluster) {
+	scenario(t, 6, nil, func(_ *testing.T, c *cluster) {
 		c.crash(c.hosts...)
 		last := c.hosts[5]
 		for _, h := range c.hosts[:5] {
@@ -316,11 +312,7 @@ func TestR16_EmptyDisksNeverFoundOverAHistory(t *testing.T) {
 		c.crash(last)
 		old := last.fs
 		last.fs = vfs.NewCrashableMem()
-		refusal.Store(new(errors.New("the twin has a history")))
 		c.start(last)
-		c.requireStalled()
-
-		refusal.Store(new(error))
 		c.acked.Clear()
 		c.verify()
 		c.crash(last)

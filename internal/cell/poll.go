@@ -72,11 +72,6 @@ func (c *Cell) found(answers []*Standing) (why string, err error) {
 	if founder := answers[0].RaftId; founder != c.disk.id {
 		return fmt.Sprintf("node %d has yet to found the cell", nodeOf(founder)), nil
 	}
-	if c.config.MayFound != nil {
-		if refusal := c.config.MayFound(c.life); refusal != nil {
-			return fmt.Sprint("the cell is empty and may not be founded: ", refusal), nil
-		}
-	}
 	plan := planner{self: c.disk.id, nodes: c.config.Peers.Members(), health: map[uint64]health{}}
 	roster := new(Roster)
 	for _, a := range answers {

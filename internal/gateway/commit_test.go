@@ -142,7 +142,7 @@ func TestR15_AGatewayThatLacksTheCommitLetsTheBackupBeRead(t *testing.T) {
 	withUpload(t, func(t *testing.T, first, behind *Gateway, request *api.CommitRequest, root vault.Ref) {
 		behind.Log.(*lagging).freeze()
 		commitUnheard(t, first, request, root)
-		allowed, _, err := behind.readRights(t.Context(), owner, &api.ReadRequest{Backup: request.Upload}, []vault.Ref{root})
+		allowed, _, err := behind.readRights(t.Context(), owner, &api.ReadRequest{Backup: request.Upload})
 		require.NoError(t, err)
 		require.True(t, allowed.Has(root))
 	})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -36,7 +35,7 @@ func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.O
 	if err != nil {
 		return nil, err
 	}
-	if request.Critical {
+	if request.Critical && from.Has(vault.MayBeCritical) {
 		g.Packs.ExpectCritical()
 		defer g.Packs.ExpectCritical()
 	}
@@ -69,7 +68,7 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 	if err != nil {
 		return nil, err
 	}
-	allowed, priority, err := g.readRights(ctx, from, request, refs)
+	allowed, priority, err := g.readRights(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
@@ -93,37 +92,34 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 
 // readRights returns the only slots that a read may name (R15): those of a
 // backup, or of an open upload's parent.
-func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request *api.ReadRequest, asked []vault.Ref) (refset.Set, packs.Priority, error) {
+func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request *api.ReadRequest) (refset.Set, packs.Priority, error) {
 	id, err := vault.ID16[vault.BackupID](request.Backup)
 	if err != nil {
 		return nil, 0, err
 	}
 	open := g.isOpen(id)
+	if open {
+		// An upload has no lease, so this replica must not lack its parent's erasure. Nor may it
+		// take a restore for an upload because it has yet to apply the commit.
+		if err := g.Log.Barrier(ctx); err != nil {
+			return nil, 0, harmless(err)
+		}
+		open = g.isOpen(id)
+	}
 	if !open {
-		// Not finding the backup brings this replica up to date, and it may then show an upload.
+		// Not finding the backup brings this replica up to date too, and it may then show an upload.
 		_, err = g.readable(ctx, from, request.Backup)
 		open = vault.KindOf(err) == vault.NotFound && g.isOpen(id)
 	}
 	if open {
-		var refs refset.Set
-		refs, err = g.parentRefs(ctx, from, id)
-		if err == nil && !slices.ContainsFunc(asked, func(ref vault.Ref) bool { return !refs.Has(ref) }) {
-			return refs, packs.Backup, nil
-		}
-		// Before refusing: this may be a restore, at a replica that has yet to apply the commit.
-		if err := g.Log.Barrier(ctx); err != nil {
-			return nil, 0, harmless(err)
-		}
-		if g.isOpen(id) {
-			return refs, packs.Backup, err
-		}
-		_, err = g.readable(ctx, from, request.Backup)
+		refs, err := g.parentRefs(ctx, from, id)
+		return refs, packs.Backup, err
 	}
 	if err != nil {
 		return nil, 0, err
 	}
 	refs, err := g.refset(id, func() (refset.Set, error) { return g.Twin.Refs(id) })
-	if request.Critical {
+	if request.Critical && from.Has(vault.MayBeCritical) {
 		return refs, packs.Critical, err
 	}
 	return refs, packs.Restore, err
@@ -138,6 +134,10 @@ func (g *Gateway) parentRefs(ctx context.Context, from *vault.Identity, id vault
 	u, err := g.upload(ctx, from, id[:])
 	if err != nil || len(u.Parent) == 0 {
 		return nil, err
+	}
+	// The pin keeps the parent's chunks for the commit, but not for reading (R15).
+	if _, err := g.Twin.Backup(ctx, vault.BackupID(u.Parent)); err != nil {
+		return nil, harmless(err)
 	}
 	return g.refset(vault.BackupID(u.Parent), func() (refset.Set, error) {
 		parent, _, err := g.Twin.Pinned(id)

@@ -125,6 +125,9 @@ func (g *Gateway) disownParent(ctx context.Context, u *upload, missed refset.Set
 }
 
 func (g *Gateway) abort(ctx context.Context, from *vault.Identity, request *api.AbortRequest) (*api.Empty, error) {
+	if request.Unanswered != nil {
+		return &api.Empty{}, g.Twin.Withdraw(ctx, from, request.Unanswered)
+	}
 	u, err := g.upload(ctx, from, request.Upload)
 	if vault.KindOf(err) == vault.NotFound {
 		return &api.Empty{}, nil

@@ -250,3 +250,32 @@ func TestR15_AHolderThatLeftTheCellCountsAsAShardNotGone(t *testing.T) {
 		require.NoError(w, w.services[0].Destroy(w.Context(), w.id, wrap))
 	})
 }
+
+func TestR15_DestroyCountsTheShardsOfEverySecret(t *testing.T) {
+	withUpload(t, func(w *world) {
+		w.commit()
+		old := w.wrap()
+		away := w.holders()[:2]
+		for _, at := range away {
+			w.net.Nodes[at].Down.Store(true)
+		}
+		time.Sleep(time.Minute)
+		require.NotEqual(w, old.Secret, w.wrap().Secret)
+		var both []int
+		for _, at := range w.holders() {
+			if slices.Contains(old.Nodes, uint32(at+1)) && len(both) < 2 {
+				both = append(both, at)
+			}
+		}
+		// The eraser cannot know whether two more that go down have destroyed their old shards.
+		wrap := w.wrap()
+		for _, at := range both {
+			w.net.Nodes[at].Down.Store(true)
+		}
+		require.ErrorIs(w, w.services[0].Destroy(w.Context(), w.id, wrap), vault.Unavailable, "four holders of the old secret are down")
+		w.net.Nodes[away[0]].Down.Store(false)
+		require.ErrorIs(w, w.services[0].Destroy(w.Context(), w.id, wrap), vault.Unavailable)
+		w.net.Nodes[away[1]].Down.Store(false)
+		require.NoError(w, w.services[0].Destroy(w.Context(), w.id, wrap))
+	})
+}

@@ -160,8 +160,8 @@ func (r Reading) Manifest(ctx context.Context) (*api.Manifest, error) {
 }
 
 // Destroy wipes the backup's shards on every node of this cell that answers, and
-// fails unless that leaves at most two of the wrap's (R15). The log must already
-// hold the erasure.
+// fails unless that leaves at most two of any of its secrets (R15). The log must
+// already hold the erasure.
 func (s *Service) Destroy(ctx context.Context, id vault.BackupID, wrap *catalog.Wrap) error {
 	outcome, err := s.destroys.Do(ctx, wrapOf{id, wrap}, 1)
 	if err != nil {

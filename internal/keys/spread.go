@@ -175,21 +175,19 @@ func (s *Service) destroyEverywhere(ctx context.Context, doomed []wrapOf) ([]err
 	}
 	group.Wait()
 
+	// The log does not say where those others lie, so any node that is silent may hold one of each.
+	silent := len(slices.DeleteFunc(failed, func(failed bool) bool { return !failed }))
 	outcomes := make([]error, len(doomed))
 	for i, d := range doomed {
 		// A holder that has left the cell keeps its shard. It cannot be waited for, but it counts.
-		left, departed := 0, len(d.wrap.GetNodes())
-		for m, node := range members {
-			holds := slices.Contains(d.wrap.GetNodes(), node.Id)
-			if holds {
+		departed := len(d.wrap.GetNodes())
+		for _, node := range members {
+			if slices.Contains(d.wrap.GetNodes(), node.Id) {
 				departed--
 			}
-			if failed[m] && (holds || d.wrap == nil) {
-				left++
-			}
 		}
-		if left > max(vault.ParityShards-departed, 0) {
-			outcomes[i] = vault.Errorf(vault.Unavailable, "key of backup %s: %d nodes that hold its shards do not answer", d.id, left)
+		if silent > max(vault.ParityShards-departed, 0) {
+			outcomes[i] = vault.Errorf(vault.Unavailable, "key of backup %s: %d nodes that may hold its shards do not answer", d.id, silent)
 		}
 	}
 	return outcomes, nil

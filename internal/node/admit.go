@@ -32,5 +32,6 @@ func (n *node) admit(from *vault.Identity, method string) error {
 // answeredEarly reports whether a method is safe on a node whose disk may be out of date.
 func (n *node) answeredEarly(method string) bool {
 	family, _, _ := strings.Cut(method, ".")
-	return family == "cell" || family == "peers" || family == "status" || family == "rebuild" && n.rebuild.Joined()
+	return family == "cell" || family == "peers" || family == "status" || family == rebuild.HearsayFamily ||
+		family == "rebuild" && n.rebuild.Joined()
 }

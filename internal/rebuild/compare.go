@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 const (
@@ -128,10 +129,21 @@ func (s *Service) abandonUploads(ctx context.Context, outline *Outline) error {
 	return nil
 }
 
+// records is where a catalog is read from.
+type records struct {
+	at        wire.Caller
+	summaries wire.Method[Page, Page]
+	copies    wire.Method[CopyRequest, CopyReply]
+}
+
 func (st *starter) copyRecords(ctx context.Context, _ *Outline) error {
+	return st.copyFrom(ctx, records{st.twin(), summariesCall, copyCall})
+}
+
+func (st *starter) copyFrom(ctx context.Context, from records) error {
 	compared, copied := 0, 0
 	for after := new(Page); ; {
-		page, err := call(ctx, summariesCall, st.twin(), after)
+		page, err := call(ctx, from.summaries, from.at, after)
 		if err != nil {
 			return err
 		}
@@ -153,7 +165,7 @@ func (st *starter) copyRecords(ctx context.Context, _ *Outline) error {
 		var all errgroup.Group
 		all.SetLimit(copiesAtOnce)
 		for ids := range slices.Chunk(wanted, idsPerCopy*idSize) {
-			all.Go(func() error { return st.copySome(ctx, ids) })
+			all.Go(func() error { return st.copySome(ctx, from, ids) })
 		}
 		if err := all.Wait(); err != nil {
 			return err
@@ -167,9 +179,9 @@ func (st *starter) copyRecords(ctx context.Context, _ *Outline) error {
 	return nil
 }
 
-func (s *Service) copySome(ctx context.Context, ids []byte) error {
+func (s *Service) copySome(ctx context.Context, from records, ids []byte) error {
 	for request := (&CopyRequest{Ids: ids}); len(request.Ids) > 0; {
-		reply, err := call(ctx, copyCall, s.twin(), request)
+		reply, err := call(ctx, from.copies, from.at, request)
 		if err == nil {
 			err = s.adopt(ctx, reply.Commands)
 		}

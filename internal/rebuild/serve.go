@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/cases"
@@ -60,17 +61,17 @@ func (s *Service) register() {
 	handle(s, registryCall, serveRegistry)
 	handle(s, endedCall, serveEnded)
 	handle(s, packsCall, servePacks)
+	s.registerHearsay()
 }
 
 // handle answers a method from a snapshot of all that the cell has committed.
 func handle[Request, Reply any](s *Service, method wire.Method[Request, Reply], serve func(context.Context, kv.Reader, *Request) (*Reply, error)) {
-	method.Handle(s.Server, func(ctx context.Context, _ *vault.Identity, request *Request) (*Reply, error) {
+	answer := fromSnapshot(s, serve)
+	method.Handle(s.Server, func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error) {
 		if err := s.Log.Barrier(ctx); err != nil {
 			return nil, vault.Rekind(vault.Unavailable, err)
 		}
-		state, release := s.Log.Snapshot()
-		defer release()
-		return serve(ctx, state, request)
+		return answer(ctx, from, request)
 	})
 }
 
@@ -118,8 +119,13 @@ func (s *Service) serveLack(ctx context.Context, _ kv.Reader, request *packdir.L
 	return &Nothing{}, err
 }
 
-func (s *Service) serveOutline(_ context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
+func (s *Service) serveOutline(ctx context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
 	s.twinCame.Ring()
+	for commands := range slices.Chunk(catalog.ToAskAgain(state), idsPerCopy) {
+		if err := s.adopt(ctx, commands); err != nil {
+			return nil, err
+		}
+	}
 	outline := &Outline{Established: established(state)}
 	for u := range catalog.Uploads(state) {
 		outline.Uploads, outline.Checkpoints = append(outline.Uploads, u.Id), append(outline.Checkpoints, u.Checkpoints)

@@ -26,13 +26,16 @@ type starter struct {
 	lastHeard time.Time // from the twin, or else when the node joined
 	level     bool      // the catalog has been compared
 	behind    bool      // and the twin's was ahead
+
+	heardUpTo    uint64 // the index in the twin's log up to which its nodes' word has been adopted
+	failedToTell map[vault.NodeID]int
 }
 
 // Run returns once the node is SETTLED, or ctx ends. Call it once the node has caught up
 // with its own cell. It calls serve when the node first answers.
 func (s *Service) Run(ctx context.Context, serve func()) {
 	s.joined.Store(true)
-	st := &starter{Service: s, serve: sync.OnceFunc(serve), lastHeard: time.Now()}
+	st := &starter{Service: s, serve: sync.OnceFunc(serve), lastHeard: time.Now(), failedToTell: map[vault.NodeID]int{}}
 	for pause := firstPause; s.Stage() < Stage_SETTLED && ctx.Err() == nil; {
 		err := st.step(ctx)
 		if err == nil {
@@ -98,6 +101,11 @@ func (st *starter) lead(ctx context.Context) error {
 		return st.follow(ctx, from, standing)
 	}
 	if !st.level && st.Stage() < Stage_OPEN {
+		if st.Stage() == Stage_READING { // a twin that is slow to compare with may be back all the same
+			if err := st.readAlone(ctx); err != nil {
+				return err
+			}
+		}
 		if err := st.compare(ctx); err != nil {
 			return st.readMeanwhile(ctx, err)
 		}
@@ -137,7 +145,7 @@ func (st *starter) readMeanwhile(ctx context.Context, cause error) error {
 	st.tell("Its cell cannot tell yet whether it is behind its twin: %v.", cause)
 	if st.Stage() == Stage_CLOSED && time.Since(st.lastHeard) > twinPatience && view(st.Service, established) {
 		st.Logger.Warn("serving only reads", "reason", cause)
-		if err := st.enter(ctx, Stage_READING); err != nil {
+		if err := st.readAlone(ctx); err != nil {
 			return err
 		}
 	}

@@ -191,3 +191,12 @@ func (s *Service) Abort(ctx context.Context, id vault.BackupID) error {
 	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Abort{Abort: &catalog.Abort{}}})
 	return err
 }
+
+// Withdraw ends the upload that a Begin has opened at this site, or has yet to. It leaves a backup alone.
+func (s *Service) Withdraw(ctx context.Context, from *vault.Identity, request *api.BeginRequest) error {
+	if err := s.checkBegin(from, request); err != nil {
+		return err
+	}
+	_, err := s.propose(ctx, catalog.ToAbandon(s.uploadID(request)))
+	return err
+}

@@ -20,6 +20,8 @@ const (
 
 	// AnyUser is every role that a person or a machine being backed up can hold.
 	AnyUser = RoleSource | RoleRestore | RoleCompliance | RoleAuditor | RoleAdmin
+	// MayBeCritical may put a restore ahead of others. Any laptop is a source, and may be in the wrong hands.
+	MayBeCritical = RoleRestore
 )
 
 // AnySource is the Identity.Source that lets RoleSource act for every source.

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/remote"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// ask sends a Begin. Where it may have opened an upload that this client will never use, it is
+// withdrawn: that upload would hold cleanup up until it timed out.
+func (u *upload) ask(ctx context.Context, route remote.Route, request *api.BeginRequest) (reply *api.BeginReply, err error) {
+	var unanswered [vault.Sites]bool
+	again := false
+	err = route.Queuing(floodPatience).Graceful(remote.Grace).Harmless().Do(ctx, func(at vault.Site, node wire.Caller) (err error) {
+		if again {
+			u.retries.Add(1)
+		}
+		again = true
+		reply, err = api.Begin.Call(ctx, node, request)
+		unanswered[at] = err != nil && (vault.Transient(err) || ctx.Err() != nil)
+		return err
+	})
+	for at, doubt := range unanswered {
+		switch there := route.At(vault.Site(at)); {
+		case !doubt:
+		case err == nil:
+			go withdraw(ctx, there, request) // that site may be down, and the backup need not wait for it
+		default:
+			withdraw(ctx, there, request)
+		}
+	}
+	if vault.KindOf(err) == vault.Busy {
+		err = vault.Rekind(vault.Unavailable, err)
+	}
+	return reply, err
+}
+
+func withdraw(ctx context.Context, route remote.Route, request *api.BeginRequest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	_, _ = api.Abort.Call(ctx, route.Patient(0), &api.AbortRequest{Unanswered: request}) // if not, it times out
+}

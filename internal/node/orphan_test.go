@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+func TestR7_ABeginThatIsInterruptedLeavesNoUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		defer c.close()
+		network := &hookedNetwork{Network: &c.network}
+		own := c.clientOn(siteNames[0], network)
+		require.NoError(t, own.WaitHealthy(t.Context(), patience))
+		_, err := own.Backup(t.Context(), noise(1, 9<<10), client.BackupOptions{Source: "laptop"})
+		require.NoError(t, err)
+
+		ctx, interrupt := context.WithCancel(t.Context())
+		network.onAnswer.Store(&interrupt)
+		_, err = own.Backup(ctx, noise(2, 9<<10), client.BackupOptions{Source: "laptop"})
+		require.ErrorIs(t, err, context.Canceled)
+		time.Sleep(time.Second)
+		status, err := own.Status(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, status.Sites[0].OpenUploads)
+	})
+}
+
+// hookedNetwork calls a function, once, just before it delivers something.
+type hookedNetwork struct {
+	wire.Network
+	onAnswer atomic.Pointer[context.CancelFunc]
+}
+
+func (n *hookedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	inner, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return hookedConn{inner, n}, nil
+}
+
+type hookedConn struct {
+	net.Conn
+	of *hookedNetwork
+}
+
+func (c hookedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if hook := c.of.onAnswer.Swap(nil); hook != nil {
+		(*hook)()
+		time.Sleep(time.Millisecond)
+	}
+	return n, err
+}
