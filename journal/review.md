@@ -38,10 +38,6 @@ are written, which leaves little for the end. The added time was not measured.
   empty stays 1: the same command line is right once the folder is emptied.
 - **A million files in one folder.** For 200,000 one-byte files, a bare loop took 16.3 s of system time to create them and
   7.0 s to rename them, or 5.3 s in name order. So most of the cost is the file system's, with or without a staging.
-- **A failed sync of a segment.** The segment is abandoned, but a restart may read its unwritten pages from the
-  kernel's cache and prefer them to an older copy. That costs one node's shards, until a read or the scrub repairs them.
-- **A pack stored again after its removal.** A node whose replica still shows the old pack would cut the new shard down to
-  the old pack's untrimmed slots; the simulation's disks do not. It takes a store call that outlives two cleanup cycles.
 - **Two placements.** Shards weigh free space and slow writes, and keys need neither.
 
 ## Design

@@ -151,3 +151,17 @@ key could stop everyone from sharing a good chunk. The check also tests all six 
 
 A restart used to choose between two copies of a shard by length and by the order of the folder's listing, which could
 have brought the wrong bytes back. It now takes the one begun later.
+
+## Two copies of one shard
+
+Two faults were found by reading, and then shown by tests.
+
+- **A pack stored again after its removal.** A store call that outlives two cleanup cycles registers the pack afresh. A
+  node whose replica still showed the old, half-trimmed pack cut the new shard down to match. Comparing the shard's
+  `begun` with the replica's index leaves a gap, since a writer reads its index before it looks for the pack. So a node now
+  passes a barrier between listing a shard and cutting it, and a cut applies only to the copy that was listed. The price
+  is that a cell without a quorum cuts nothing, but it trims nothing either.
+- **A failed sync, then a restart.** Linux marks the pages clean after a failed sync, so the next start read the copy from
+  the cache, synced it without error, preferred it, and compacted the real one away. Wiping the tail after the failure
+  would miss a process that is killed first. A start now writes each segment without a footer over itself, and syncs
+  that. If it cannot, those shards count as damaged: they are still served, and are repaired.

@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/clock"
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/rsm"
@@ -32,6 +34,7 @@ type cluster struct {
 type testNode struct {
 	*Service
 	peer     *testnet.Node
+	log      laggingLog
 	disk     vfs.FS
 	dir      string
 	capacity int64
@@ -67,6 +70,24 @@ func (n *testNode) hang() (resume func()) {
 	return sync.OnceFunc(func() { close(n.hung) })
 }
 
+// laggingLog gives snapshots of an old state, once it has one, until the next Barrier.
+type laggingLog struct {
+	rsm.Log
+	old atomic.Pointer[kv.Reader]
+}
+
+func (l *laggingLog) Snapshot() (kv.Reader, func()) {
+	if old := l.old.Load(); old != nil {
+		return *old, func() {}
+	}
+	return l.Log.Snapshot()
+}
+
+func (l *laggingLog) Barrier(ctx context.Context) error {
+	l.old.Store(nil)
+	return l.Log.Barrier(ctx)
+}
+
 type fakeIndex struct{ dropped sync.Map }
 
 func (f *fakeIndex) Drop(_ context.Context, ids []vault.ChunkID, refs []vault.Ref) error {
@@ -80,7 +101,7 @@ func newCluster(tb testing.TB, cells int, options ...func(*testNode)) *cluster {
 	tb.Helper()
 	c := &cluster{TB: tb, net: testnet.New(tb.Context(), cells, cellNodes, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
 	for _, peer := range c.net.Nodes {
-		n := &testNode{peer: peer, disk: vfs.NewCrashableMem(), dir: "/data/shards"}
+		n := &testNode{peer: peer, log: laggingLog{Log: peer.Log}, disk: vfs.NewCrashableMem(), dir: "/data/shards"}
 		for _, option := range options {
 			option(n)
 		}
@@ -100,7 +121,7 @@ func newCluster(tb testing.TB, cells int, options ...func(*testNode)) *cluster {
 func (c *cluster) start(i int) {
 	n := c.nodes[i]
 	service, err := New(Config{
-		Peers: n.peer, Server: n, Log: n.peer.Log, FS: n.disk, Dir: n.dir, Clock: new(clock.Wall),
+		Peers: n.peer, Server: n, Log: &n.log, FS: n.disk, Dir: n.dir, Clock: new(clock.Wall),
 		Logger: slog.New(slog.DiscardHandler), Index: &c.index[n.peer.Self().Site], Capacity: n.capacity,
 	})
 	require.NoError(c, err)

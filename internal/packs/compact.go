@@ -11,7 +11,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
-	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/shard"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -104,8 +103,34 @@ func (s *Service) compactDisk(ctx context.Context, thorough bool) (scan time.Dur
 		}
 	}
 	s.store.Remove(found.orphans)
-	clean, rewriteErr := s.store.Rewrite(ctx, found.keep, thorough)
-	return scan, errors.Join(err, rewriteErr, s.dead.note(clean))
+	keep, lagErr := s.confirm(ctx, found.keep)
+	clean, rewriteErr := s.store.Rewrite(ctx, keep, thorough)
+	return scan, errors.Join(err, lagErr, rewriteErr, s.dead.note(clean && lagErr == nil))
+}
+
+// confirm works the cuts out again from a state that is later than their shards. A pack can be
+// stored again after its removal, and a replica that lags would cut it down as if it were the old one.
+func (s *Service) confirm(ctx context.Context, cuts shard.Cuts) (shard.Cuts, error) {
+	if len(cuts) == 0 {
+		return nil, nil
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	confirmed := make(shard.Cuts, len(cuts))
+	for _, cut := range cuts {
+		s.addCut(confirmed, s.record(cut.Of.Pack), cut.Of)
+	}
+	return confirmed, nil
+}
+
+func (s *Service) addCut(cuts shard.Cuts, p *packdir.Pack, h shard.Held) {
+	if len(p.GetTrimmed()) == 0 {
+		return
+	}
+	if slots := p.AllSlots().AndNot(p.TrimmedSlots()); slots.Len() < h.Slots {
+		cuts[h.Key] = shard.Cut{Of: h, Slots: slots}
+	}
 }
 
 // outwait returns the strays that have no place by the time they are all old enough to be given up.
@@ -124,13 +149,13 @@ func (s *Service) isMine(p *packdir.Pack, h shard.Held) bool {
 
 // deadShards sorts out the shards that hold bytes which nothing uses.
 type deadShards struct {
-	keep    map[shard.Key]refset.Slots // what stays of those with trimmed slots
-	orphans []shard.Held               // can never have a place
-	strays  []shard.Held               // have none yet
+	keep    shard.Cuts   // what stays of those with trimmed slots
+	orphans []shard.Held // can never have a place
+	strays  []shard.Held // have none yet
 }
 
 func (s *Service) findDead(held []shard.Held) deadShards {
-	found := deadShards{keep: map[shard.Key]refset.Slots{}}
+	found := deadShards{keep: shard.Cuts{}}
 	if len(held) == 0 {
 		return found
 	}
@@ -141,12 +166,7 @@ func (s *Service) findDead(held []shard.Held) deadShards {
 		for _, h := range shards {
 			switch {
 			case s.isMine(p, h):
-				if len(p.Trimmed) == 0 {
-					continue
-				}
-				if slots := p.AllSlots().AndNot(p.TrimmedSlots()); slots.Len() < h.Slots {
-					found.keep[h.Key] = slots
-				}
+				s.addCut(found.keep, p, h)
 			case h.Begun < max(fence, p.GetStripe().GetBegun()):
 				found.orphans = append(found.orphans, h)
 			default:

@@ -376,3 +376,34 @@ func TestChunkThatNeitherSiteCanReadIsRebuiltFromThePiecesOfBoth(t *testing.T) {
 		c.mustBeWhole(cellNodes, s)
 	})
 }
+
+func TestALaggingNodeLeavesWholeAPackThatWasStoredAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		s := c.store(0, 20, 1000)
+		c.reclaim(s.refs[:10]...)
+		require.NoError(t, c.nodes[0].Compact(t.Context()))
+		halfTrimmed, release := c.nodes[0].peer.Log.Snapshot()
+		defer release()
+		c.reclaim()
+		require.NoError(t, c.nodes[0].Compact(t.Context()))
+		id := s.refs[0].Pack
+		require.Nil(t, c.nodes[0].record(id))
+
+		// The late call, and the same nodes draw the same shards.
+		record := &packdir.Pack{Id: id[:], Slots: 20, Stripe: packdir.Get(halfTrimmed, id).Stripe}
+		record.Stripe.Begun = c.nodes[0].log.Applied()
+		for index, raw := range pack.Split(nil, id, record.AllSlots(), s.chunks) {
+			require.NoError(t, c.nodes[record.Stripe.Nodes[index]-1].store.Put(t.Context(), raw, record.Stripe.Begun, false))
+		}
+		_, err := (&packdir.Command{Register: &packdir.Register{Pack: record}}).Propose(t.Context(), &c.nodes[0].log)
+		require.NoError(t, err)
+		for _, i := range east {
+			c.nodes[i].log.old.Store(&halfTrimmed)
+			_, err := c.nodes[i].compactDisk(t.Context(), true)
+			require.NoError(t, err)
+			c.nodes[i].log.old.Store(nil)
+		}
+		c.mustBeWhole(0, s)
+	})
+}

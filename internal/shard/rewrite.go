@@ -32,6 +32,22 @@ const (
 	longestRest = 8 * time.Second
 )
 
+// Cuts names the shards of which only some slots stay.
+type Cuts map[Key]Cut
+
+// Cut is what stays of one copy of a shard. A copy that was put since it was listed stays whole.
+type Cut struct {
+	Of    Held
+	Slots refset.Slots
+}
+
+func (c Cuts) at(key Key, p place) (refset.Slots, bool) {
+	if cut, ok := c[key]; ok && cut.Of.Begun == p.begun && cut.Of.stored == p.stored {
+		return cut.Slots, true
+	}
+	return nil, false
+}
+
 // Remove forgets shards that were not put again since they were listed. Rewrite takes their bytes away.
 func (s *Store) Remove(held []Held) {
 	s.mu.Lock()
@@ -48,7 +64,7 @@ func (s *Store) Remove(held []Held) {
 // Rewrite takes off the disk the bytes of removed shards, and of the slots that keep leaves out of
 // those that it names. Unless it is thorough, it goes only where enough is dead. It
 // reports whether no dead bytes are left.
-func (s *Store) Rewrite(ctx context.Context, keep map[Key]refset.Slots, thorough bool) (clean bool, err error) {
+func (s *Store) Rewrite(ctx context.Context, keep Cuts, thorough bool) (clean bool, err error) {
 	if thorough {
 		s.hurried.Add(1)
 	}
@@ -108,12 +124,12 @@ type plan struct {
 }
 
 // plan chooses the segments, those that free the most for the least first.
-func (s *Store) plan(keep map[Key]refset.Slots, thorough bool) (plans []*plan, everyOne bool) {
+func (s *Store) plan(keep Cuts, thorough bool) (plans []*plan, everyOne bool) {
 	staying, edited, chosen := map[*segment]int64{}, map[*segment]bool{}, map[*segment]bool{}
 	s.mu.RLock()
 	for key, p := range s.shards {
 		size := int64(p.length)
-		if slots, ok := keep[key]; ok && slots.Len() < int(p.slots) {
+		if slots, ok := keep.at(key, p); ok && slots.Len() < int(p.slots) {
 			size, edited[p.segment] = size*int64(slots.Len())/int64(p.slots), true
 		}
 		staying[p.segment] += size + 2*headerBytes
@@ -151,7 +167,7 @@ func (s *Store) plan(keep map[Key]refset.Slots, thorough bool) (plans []*plan, e
 }
 
 // copyOut yields, in groups, what stays of the plan's shards. A group is valid until the next.
-func (s *Store) copyOut(p *plan, keep map[Key]refset.Slots, yield func([]put) error) error {
+func (s *Store) copyOut(p *plan, keep Cuts, yield func([]put) error) error {
 	file, err := s.FS.Open(s.path(p.segment.number))
 	if errors.Is(err, fs.ErrNotExist) {
 		for _, one := range p.shards {
@@ -176,7 +192,7 @@ func (s *Store) copyOut(p *plan, keep map[Key]refset.Slots, yield func([]put) er
 		group := make([]put, 0, count)
 		for _, one := range rest[:count] {
 			one.raw, one.slots = span[one.from.offset-start:][:one.from.length], one.from.slots
-			if want, edited := keep[one.key]; !edited && n == len(span) || s.narrow(&one, want, buffer) {
+			if want, edited := keep.at(one.key, *one.from); !edited && n == len(span) || s.narrow(&one, want, buffer) {
 				group = append(group, one)
 			}
 		}
@@ -205,7 +221,7 @@ func (s *Store) narrow(one *put, want refset.Slots, buffer *pack.Buffer) bool {
 	return err == nil
 }
 
-func (s *Store) rewriteSegment(p *plan, keep map[Key]refset.Slots) error {
+func (s *Store) rewriteSegment(p *plan, keep Cuts) error {
 	if len(p.shards) > 0 {
 		if err := s.moved.commit(func(w *writer) error { return s.copyOut(p, keep, w.write) }); err != nil {
 			return err

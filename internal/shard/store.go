@@ -107,7 +107,7 @@ func (s *Store) load() error {
 			return fmt.Errorf("segment %s: %w", name, err)
 		}
 	}
-	return nil
+	return folder.Sync(s.FS, s.Dir) // a killed process may have made a file and not named it
 }
 
 func (s *Store) loadSegment(number uint64) error {
@@ -129,15 +129,16 @@ func (s *Store) loadSegment(number uint64) error {
 		}
 		return nil
 	}
-	// What a killed process left in the page cache must be durable before it counts.
-	if err := file.SyncData(); err != nil {
-		return err
-	}
 	raw := make([]byte, min(seg.size, maxSegmentBytes))
 	n, _ := file.ReadAt(raw, 0) // shards in an unreadable part count as missing
+	// What is only in the page cache must be durable before it counts. A sync alone would not do:
+	// after one that failed, the kernel takes the pages for written.
+	_, err = file.WriteAt(raw[:n], 0)
+	durable := err == nil && file.SyncData() == nil
 	var records []record
 	owned, allWhole := int64(0), true
 	err = scanRecords(raw[:n], func(r record, whole bool) {
+		whole = whole && durable
 		s.adopt(seg, r, whole)
 		records, owned, allWhole = append(records, r), owned+headerBytes+int64(r.length), allWhole && whole
 	})
@@ -220,6 +221,8 @@ type Held struct {
 	// Age is how long it has been here. One found at the start counts as very old.
 	Age     time.Duration
 	Damaged bool
+
+	stored time.Duration
 }
 
 // List returns every shard, in the order of their packs.
@@ -228,7 +231,7 @@ func (s *Store) List() []Held {
 	held, open := make([]Held, 0, len(s.shards)), time.Since(s.opened)
 	for key, p := range s.shards {
 		_, damaged := s.damaged[key]
-		held = append(held, Held{key, p.begun, int(p.length), int(p.slots), open - p.stored, damaged})
+		held = append(held, Held{key, p.begun, int(p.length), int(p.slots), open - p.stored, damaged, p.stored})
 	}
 	s.mu.RUnlock()
 	slices.SortFunc(held, func(a, b Held) int { return a.Pack.Compare(b.Pack) })

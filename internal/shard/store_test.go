@@ -56,6 +56,11 @@ func read(t *testing.T, s *Store, key Key, want refset.Slots) []byte {
 	return raw
 }
 
+func cutToFirst(s *Store, key Key) Cuts {
+	held := s.List()
+	return Cuts{key: {held[slices.IndexFunc(held, func(h Held) bool { return h.Key == key })], firstSlot}}
+}
+
 func narrowed(raw []byte) []byte {
 	part, _, _ := pack.Select(nil, io.NewSectionReader(bytes.NewReader(raw), 0, int64(len(raw))), firstSlot, false)
 	return part
@@ -110,7 +115,7 @@ func TestPowerLossAtAnyStepLosesNothingAcknowledged(t *testing.T) {
 		acked.Add(1)
 		mustPut(t, s, number/2, sizes[number/2])
 		if number%2 == 1 {
-			_, err := s.Rewrite(t.Context(), map[Key]refset.Slots{key: firstSlot}, true)
+			_, err := s.Rewrite(t.Context(), cutToFirst(s, key), true)
 			require.NoError(t, err)
 		}
 	}
@@ -187,6 +192,16 @@ func TestShardPutAgainSurvivesAStaleRemoval(t *testing.T) {
 	require.Equal(t, raw, read(t, s, key, everySlot))
 }
 
+func TestShardPutAgainSurvivesAStaleCut(t *testing.T) {
+	s := open(t, vfs.NewMem(), testDir)
+	key, raw := mustPut(t, s, 0, 100)
+	stale := cutToFirst(s, key)
+	require.NoError(t, s.Put(t.Context(), raw, 2, false))
+	_, err := s.Rewrite(t.Context(), stale, true)
+	require.NoError(t, err)
+	require.Equal(t, raw, read(t, s, key, everySlot))
+}
+
 func TestReadsAndPutsRaceRewrites(t *testing.T) {
 	s := open(t, vfs.Default, t.TempDir())
 	var workers sync.WaitGroup
@@ -194,7 +209,7 @@ func TestReadsAndPutsRaceRewrites(t *testing.T) {
 		workers.Go(func() {
 			for i := range 40 {
 				key, raw := mustPut(t, s, worker*100+i%10, 500)
-				_, err := s.Rewrite(t.Context(), map[Key]refset.Slots{key: firstSlot}, true)
+				_, err := s.Rewrite(t.Context(), cutToFirst(s, key), true)
 				require.NoError(t, err)
 				require.Equal(t, narrowed(raw), read(t, s, key, firstSlot))
 			}
