@@ -116,12 +116,11 @@ linters:
             - pkg: github.com/lockvault/lockvault/internal/claim
             - pkg: github.com/lockvault/lockvault/internal/settings
         machine:
-          files: ["!$test", *tools, *node, *services, *stores, &machine "!**/internal/{cell,shard,peers,folder}/**.go"]
+          files: ["!$test", *tools, *node, *services, *stores, &machine "!**/internal/{cell,shard,peers}/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/cell
             - pkg: github.com/lockvault/lockvault/internal/shard
             - pkg: github.com/lockvault/lockvault/internal/peers
-            - pkg: github.com/lockvault/lockvault/internal/folder
             - pkg: github.com/cockroachdb/pebble
             - pkg: go.etcd.io/raft
         state:

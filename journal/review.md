@@ -38,7 +38,6 @@ are written, which leaves little for the end. The added time was not measured.
   empty stays 1: the same command line is right once the folder is emptied.
 - **A million files in one folder.** For 200,000 one-byte files, a bare loop took 16.3 s of system time to create them and
   7.0 s to rename them, or 5.3 s in name order. So most of the cost is the file system's, with or without a staging.
-- **Two placements.** Shards weigh free space and slow writes, and keys need neither.
 
 ## Design
 Nine copies of a wake-up became `wake`, five of a folder sync `folder`, and two checks of the chunk size one.

@@ -165,3 +165,9 @@ Two faults were found by reading, and then shown by tests.
   the cache, synced it without error, preferred it, and compacted the real one away. Wiping the tail after the failure
   would miss a process that is killed first. A start now writes each segment without a footer over itself, and syncs
   that. If it cannot, those shards count as damaged: they are still served, and are repaired.
+
+## One meter
+
+Compaction judged a node busy by its shard calls, and repair by a meter in each service. A node now has one meter, fed by
+the calls that clients wait for and by each new backup in the log. Shard calls no longer count: repair makes them too,
+and would have given way to itself.

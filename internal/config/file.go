@@ -11,9 +11,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/lockvault/lockvault/internal/chunk"
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -96,29 +96,16 @@ func writeJSON(path string, value any, like fs.FileInfo) error {
 }
 
 func replace(path string, content []byte, like fs.FileInfo) error {
-	dir := filepath.Dir(path)
-	file, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(content); err == nil && like != nil {
-		err = ownLike(file, like)
+	if like != nil {
+		if err := ownLike(file, like); err != nil {
+			return errors.Join(err, file.Close(), os.Remove(file.Name()))
+		}
 	}
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(file.Name())
-		return err
-	}
-	if runtime.GOOS == "windows" { // it cannot sync a folder
-		return nil
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return folder.Replace(folder.OS{}, file, file.Name(), path, content)
 }
 
 // checkMap makes sure that nothing indexes past a map's lists.

@@ -5,13 +5,16 @@ package folder
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
+	"runtime"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Sync makes a folder's entries durable.
-func Sync(disk vfs.FS, dir string) error {
+func Sync[F File](disk Disk[F], dir string) error {
+	if runtime.GOOS == "windows" { // it cannot sync a folder
+		return nil
+	}
 	opened, err := disk.OpenDir(dir)
 	if err != nil {
 		return err
@@ -20,12 +23,12 @@ func Sync(disk vfs.FS, dir string) error {
 }
 
 // Make makes a private folder if need be, and syncs those above it, which may be as new.
-func Make(disk vfs.FS, dir string) error {
+func Make[F File](disk Disk[F], dir string) error {
 	err := disk.MkdirAll(dir, 0o700)
 	if err != nil {
 		return err
 	}
-	for parent := disk.PathDir(dir); err == nil && parent != dir; dir, parent = parent, disk.PathDir(parent) {
+	for parent := filepath.Dir(dir); err == nil && parent != dir; dir, parent = parent, filepath.Dir(parent) {
 		err = Sync(disk, parent)
 	}
 	// A folder that this user may not open, or that cannot be written, was not made by it.

@@ -7,6 +7,7 @@
 package keys
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type Config struct {
 	Dir    string
 	Logger *slog.Logger
 	Master [32]byte
+	// Clients is the node's meter. Without one, the service has its own.
+	Clients *yield.Meter
 }
 
 // Service is one node's part in keeping its cell's keys.
@@ -86,7 +89,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{Config: config, slots: slots, clients: yield.NewMeter(), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
+	s := &Service{Config: config, slots: slots, clients: cmp.Or(config.Clients, yield.NewMeter()), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
 	s.diskWipes = batch.New(wipeLimits, s.wipeSlots)
 	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))

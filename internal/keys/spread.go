@@ -59,7 +59,7 @@ func (s *Service) wrapHere(ctx context.Context, keys []namedKey) ([]*catalog.Wra
 		}
 	}
 
-	candidates := site.Placement(s.Peers)
+	candidates := site.Placement(s.Peers, nil)
 	if len(candidates) < vault.TotalShards {
 		return nil, errTooFewNodes
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/status"
 	"github.com/lockvault/lockvault/internal/twin"
+	"github.com/lockvault/lockvault/internal/yield"
 )
 
 // What the master secret's sub-keys are for. Stored data depends on these names.
@@ -117,9 +118,16 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.index.Close)
+	clients := yield.NewMeter()
+	// A node that only follows the log gets few calls, however many backups its cell takes.
+	n.cell.Watch(rsm.Catalog, func(event []byte) {
+		if catalog.IsNewBackup(event) {
+			clients.Served()
+		}
+	})
 	if n.packs, err = packs.New(packs.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
-		Index: n.index, Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore,
+		Index: n.index, Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: clients,
 	}); err != nil {
 		return err
 	}
@@ -127,7 +135,7 @@ func (n *node) openStorage() (err error) {
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("keys"), Logger: n.logger,
-		Master: n.config.Derive(KeyWrapping),
+		Master: n.config.Derive(KeyWrapping), Clients: clients,
 	}); err != nil {
 		return err
 	}

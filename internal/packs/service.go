@@ -6,6 +6,7 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -44,6 +45,8 @@ type Config struct {
 	Clock  *clock.Wall
 	Logger *slog.Logger
 	Index  Index
+	// Clients is the node's meter. Without one, the service has its own.
+	Clients *yield.Meter
 	// Capacity bounds the bytes of shards on this node. Zero leaves it to the disk.
 	Capacity int64
 	// Whole reports whether the directory is known to list every pack of the twin's. Nil means always.
@@ -83,7 +86,7 @@ type Service struct {
 // New opens the node's shards and registers its methods.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: yield.NewMeter(),
+		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: cmp.Or(config.Clients, yield.NewMeter()),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		pulling: semaphore.NewWeighted(maxPullBytes),
 		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(),
@@ -93,7 +96,7 @@ func New(config Config) (*Service, error) {
 	s.dead.load(config)
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
-		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.doubtDisk,
+		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.doubtDisk, Busy: s.clients.Busy,
 	})
 	if err != nil {
 		return nil, err

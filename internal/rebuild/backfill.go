@@ -134,7 +134,7 @@ func (s *Service) fetchPacks(ctx context.Context) error {
 		return err
 	}
 	s.lockedFirst(missing)
-	nodes := slices.DeleteFunc(site.Placement(s.Peers), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
+	nodes := slices.DeleteFunc(site.Placement(s.Peers, nil), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
 	if len(nodes) < vault.TotalShards {
 		return vault.Errorf(vault.Unavailable, "fewer than %d of its nodes can store shards", vault.TotalShards)
 	}

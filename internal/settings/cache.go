@@ -55,7 +55,7 @@ func saveCache(disk vfs.FS, dir string, m *site.Map) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
+	if err := folder.Make(disk, dir); err != nil {
 		return err
 	}
 	path, sum := disk.PathJoin(dir, cacheName), sha256.Sum256(body)
@@ -63,12 +63,5 @@ func saveCache(disk vfs.FS, dir string, m *site.Map) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(append(body, sum[:]...))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := disk.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(disk, dir), folder.Sync(disk, disk.PathDir(dir)))
+	return folder.Replace(disk, file, path+".new", path, append(body, sum[:]...))
 }

@@ -1,10 +1,8 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -63,56 +61,14 @@ func (c *Cell) Free() (free int64) {
 	return free
 }
 
-// candidates orders the nodes for a new pack: healthy ones first, then so as to spread over
-// racks, then at random in proportion to free space.
-func (c *Cell) candidates() []vault.NodeID {
-	type candidate struct {
-		node         *site.Node
-		doubt, crowd int
-		draw         float64
-	}
-	members := c.peers.Members()
-	all := make([]candidate, 0, len(members))
-	for _, node := range members {
-		if node.Leaving {
-			continue
-		}
-		one := candidate{node: node}
-		c.with(node.NodeID(), func(n *nodeState) {
-			if n.free > 0 {
-				one.draw = rand.ExpFloat64() / float64(n.free)
-			}
-			if time.Since(n.slowWrite) < suspicion {
-				one.doubt = 1
-			}
-		})
-		if !c.peers.Alive(node.NodeID()) {
-			one.doubt = 2
-		}
-		all = append(all, one)
-	}
-	order := func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.doubt, b.doubt), cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.draw, b.draw))
-	}
-	slices.SortFunc(all, order)
-	for i := range all {
-		for _, earlier := range all[:i] {
-			if rack := all[i].node.Rack; rack != "" && rack == earlier.node.Rack {
-				all[i].crowd++
-			}
-		}
-	}
-	slices.SortFunc(all, order)
-	ids := make([]vault.NodeID, len(all))
-	for i := range all {
-		ids[i] = all[i].node.NodeID()
-	}
-	return ids
+func (c *Cell) standing(node *site.Node) (known site.Standing) {
+	c.with(node.NodeID(), func(n *nodeState) { known = site.Standing{Slow: time.Since(n.slowWrite) < suspicion, Free: n.free} })
+	return known
 }
 
 type putOutcome struct {
 	index int
-	node  vault.NodeID
+	node  *site.Node
 	err   error
 }
 
@@ -121,7 +77,7 @@ type spread struct {
 	cell     *Cell
 	shards   *[vault.TotalShards][]byte
 	begun    uint64
-	spares   []vault.NodeID
+	spares   []*site.Node
 	outcomes chan putOutcome
 	latest   [vault.TotalShards]vault.NodeID
 	running  [vault.TotalShards]int
@@ -137,7 +93,7 @@ func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, c
 	if pack.Sum(0, chunks) != sum {
 		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
 	}
-	w := &spread{cell: c, shards: &shards, begun: begun, spares: c.candidates()}
+	w := &spread{cell: c, shards: &shards, begun: begun, spares: site.Placement(c.peers, c.standing)}
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
 	}
@@ -165,7 +121,7 @@ func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, c
 					w.spares = append(w.spares, o.node)
 				}
 			case o.err == nil:
-				holders[o.index] = uint32(o.node)
+				holders[o.index] = o.node.Id
 				// Lagging means slower than its fellows: when all are slow, spares only add load.
 				if done++; done == vault.DataShards {
 					hedge = time.After(writeHedge + time.Since(start))
@@ -206,7 +162,8 @@ func (w *spread) send(ctx context.Context, index int) bool {
 	if len(w.spares) == 0 {
 		return false
 	}
-	node := w.spares[0]
+	spare := w.spares[0]
+	node := spare.NodeID()
 	w.spares, w.latest[index] = w.spares[1:], node
 	w.running[index]++
 	w.sent++
@@ -219,7 +176,7 @@ func (w *spread) send(ctx context.Context, index int) bool {
 				n.slowWrite = time.Now()
 			}
 		})
-		w.outcomes <- putOutcome{index, node, err}
+		w.outcomes <- putOutcome{index, spare, err}
 	}()
 	return true
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/yield"
 )
 
 const (
@@ -108,8 +109,8 @@ func (s *Store) Rewrite(ctx context.Context, keep Cuts, thorough bool) (clean bo
 func (s *Store) awaitLull(ctx context.Context, thorough bool) bool {
 	// At random, or every node's rewriters would start together and hold up the logs' syncs.
 	patience := longestRest/4 + rand.N(longestRest*3/4)
-	for ; patience > 0 && s.traffic.busy() && s.Space().Free > 0 && (thorough || s.hurried.Load() == 0); patience -= lullTime {
-		if !retry.Sleep(ctx, lullTime) {
+	for ; patience > 0 && s.Busy != nil && s.Busy() && s.Space().Free > 0 && (thorough || s.hurried.Load() == 0); patience -= yield.Lull {
+		if !retry.Sleep(ctx, yield.Lull) {
 			break
 		}
 	}
@@ -166,8 +167,8 @@ func (s *Store) plan(keep Cuts, thorough bool) (plans []*plan, everyOne bool) {
 	return plans, everyOne
 }
 
-// copyOut yields, in groups, what stays of the plan's shards. A group is valid until the next.
-func (s *Store) copyOut(p *plan, keep Cuts, yield func([]put) error) error {
+// copyOut writes, in groups, what stays of the plan's shards. A group is valid until the next.
+func (s *Store) copyOut(p *plan, keep Cuts, write func([]put) error) error {
 	file, err := s.FS.Open(s.path(p.segment.number))
 	if errors.Is(err, fs.ErrNotExist) {
 		for _, one := range p.shards {
@@ -196,7 +197,7 @@ func (s *Store) copyOut(p *plan, keep Cuts, yield func([]put) error) error {
 				group = append(group, one)
 			}
 		}
-		if err := yield(group); err != nil {
+		if err := write(group); err != nil {
 			return err
 		}
 		rest = rest[count:]

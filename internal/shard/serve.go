@@ -25,7 +25,6 @@ func (r *PutRequest) Lend() (rest wire.Message, field int32, bytes []byte) {
 // Serve lets the cell's other nodes write and read the store.
 func (s *Store) Serve(on wire.Registrar) {
 	putMethod.Borrow(on, func(ctx context.Context, _ *vault.Identity, request *PutRequest) (*PutReply, error) {
-		s.traffic.note()
 		err := s.Put(ctx, request.Shard, request.Begun, false)
 		return &PutReply{FreeBytes: s.Space().Free}, err
 	})
@@ -34,9 +33,6 @@ func (s *Store) Serve(on wire.Registrar) {
 }
 
 func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*GetReply, error) {
-	if len(request.Gets) > 0 && !request.Gets[0].IdsOnly {
-		s.traffic.note()
-	}
 	reader := s.NewReader()
 	defer reader.Close()
 	reply, size := &GetReply{Shards: make([][]byte, 0, len(request.Gets))}, 0

@@ -33,6 +33,8 @@ type StoreConfig struct {
 	Capacity int64
 	// OnDamage is called, without blocking, when a stored shard is found to be damaged.
 	OnDamage func()
+	// Busy, if set, tells rewrites when to give way to clients.
+	Busy func() bool
 }
 
 // Store is one node's shards, in append-only segment files.
@@ -40,7 +42,6 @@ type Store struct {
 	StoreConfig
 	small, bulk, moved *lane
 	hurried            atomic.Int32 // thorough rewrites waiting for their turn
-	traffic            traffic
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
 	rewriting          sync.Mutex     // one rewrite at a time

@@ -16,6 +16,8 @@ const (
 	// A node is busy while it serves more than quietRate requests a second, and for busyEcho after.
 	quietRate = 20
 	busyEcho  = 500 * time.Millisecond
+	// Lull is the pause in such a load that Busy takes for its end.
+	Lull = 100 * time.Millisecond
 	// On a busy node a step is followed by a rest restFactor times as long, up to longestRest.
 	restFactor  = 16
 	longestRest = 5 * time.Second
@@ -38,6 +40,12 @@ func (m *Meter) Served() {
 	if !m.quiet.Allow() {
 		m.until.Store(int64(time.Since(m.began) + busyEcho))
 	}
+}
+
+// Busy reports whether clients keep the node busy right now. It suits work that someone waits for,
+// which should not sit out the echo.
+func (m *Meter) Busy() bool {
+	return time.Duration(m.until.Load())-time.Since(m.began) > busyEcho-Lull
 }
 
 // Rest follows a step of upkeep that took so long. It ends as soon as the node is not busy.

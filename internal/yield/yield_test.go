@@ -34,3 +34,17 @@ func TestUpkeepRestsOnlyOnABusyNodeAndNeverForGood(t *testing.T) {
 	assert.Equal(t, longestRest, rest(time.Millisecond, time.Hour, time.Minute))
 	assert.LessOrEqual(t, rest(time.Millisecond, time.Second, time.Minute), time.Second+busyEcho, "a load that ends")
 }
+
+func TestANodeIsBusyOnlyUntilTheFirstLull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMeter()
+		for range quietRate {
+			m.Served()
+		}
+		assert.False(t, m.Busy())
+		m.Served()
+		assert.True(t, m.Busy())
+		time.Sleep(Lull)
+		assert.False(t, m.Busy())
+	})
+}
