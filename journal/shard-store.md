@@ -171,3 +171,10 @@ Two faults were found by reading, and then shown by tests.
 Compaction judged a node busy by its shard calls, and repair by a meter in each service. A node now has one meter, fed by
 the calls that clients wait for and by each new backup in the log. Shard calls no longer count: repair makes them too,
 and would have given way to itself.
+
+## Lost, or only not here yet
+
+With three disks emptied, a read found under four pieces on nodes that all answered, and called the chunk lost. A
+restore with `--site` then left files out and said so, seconds before repair brought them back. A read now fails as
+unavailable unless repair has marked the pack lost, or the twin cannot be asked. Fetching from the twin instead would have
+broken `--site`, which drills rely on. Always answering "unavailable" would have kept a restore from saving the other files when the other site is gone for good.

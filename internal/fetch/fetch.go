@@ -222,7 +222,7 @@ func (b *Batch) open(ctx context.Context, dst []byte, p *vault.Pointer) (plain, 
 	if ctx.Err() != nil {
 		return dst, nil, context.Cause(ctx)
 	}
-	return dst, nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost or damaged", p.Ref.Slot, p.Ref.Pack)
+	return dst, nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost or damaged at every site within reach", p.Ref.Slot, p.Ref.Pack)
 }
 
 func (r *Reader) verify(dst []byte, p *vault.Pointer, sealed []byte) ([]byte, bool) {

@@ -3,10 +3,15 @@ package node_test
 import (
 	"log/slog"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -183,5 +188,53 @@ func TestAWrongParityShardIsFoundBeforeItIsNeeded(t *testing.T) {
 			c.restart(c.site(0)[i:i+1], func() { require.NoError(t, c.site(0)[i].disk.RemoveAll(shardDir)) })
 		}
 		c.restoresVictim("east", id)
+	})
+}
+
+func TestASiteUnderRepairNeverCallsItsChunksLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stalled atomic.Bool // repairs cannot be written
+		c := newClusterOf(t, shape{mount: func(disk vfs.FS) vfs.FS {
+			return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if stalled.Load() && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, shardDir) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		}})
+		defer c.close()
+		time.Sleep(settleTime)
+		id, dest := c.saveVictim("first").ID, t.TempDir()
+		stalled.Store(true)
+		c.restart(c.site(0), func() {
+			for _, m := range c.site(0)[:5] {
+				require.NoError(t, m.disk.RemoveAll(shardDir))
+			}
+		})
+		_, err := c.client("east").Restore(t.Context(), id, dest, client.RestoreOptions{})
+		require.ErrorIs(t, err, client.Unavailable)
+		require.NotErrorIs(t, err, client.Damaged)
+		c.restoresVictim("", id)
+
+		stalled.Store(false)
+		_, err = c.client("east").Restore(t.Context(), id, dest, client.RestoreOptions{})
+		require.NoError(t, err)
+		c.restoresVictim("east", id)
+	})
+}
+
+func TestWithTheOtherSiteGoneNoRestoreWaitsForARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newSettledCluster(t)
+		defer c.close()
+		id := c.saveVictim("first").ID
+		c.cutPower(c.site(1), 100, rand.New(rand.NewPCG(1, 1)))
+		c.restart(c.site(0), func() {
+			for _, m := range c.site(0)[:5] {
+				require.NoError(t, m.disk.RemoveAll(shardDir))
+			}
+		})
+		_, err := c.client("").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{})
+		require.ErrorIs(t, err, client.Damaged)
 	})
 }

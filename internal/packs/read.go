@@ -43,7 +43,7 @@ const (
 var readMethod = wire.NewMethod[ReadRequest, ReadReply]("packs.read", vault.RoleNode)
 
 // Read returns the sealed chunks in order, from this site alone. The caller must not change them.
-// A chunk that is lost or long reclaimed is nil; one that is only out of reach makes the read Unavailable.
+// A chunk that is lost or long reclaimed is nil; one that is only out of reach, or awaits repair, makes the read Unavailable.
 func (s *Service) Read(ctx context.Context, refs []vault.Ref, priority Priority) ([][]byte, error) {
 	chunks, err := s.readSite(ctx, refs, min(priority, Background))
 	if err != nil {
@@ -164,6 +164,11 @@ func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Prior
 	}
 	if err := s.gather(ctx, wants, shard.Enough); err != nil {
 		return nil, err
+	}
+	if priority < Background {
+		if err := s.awaitsRepair(ctx, wants); err != nil {
+			return nil, err
+		}
 	}
 	for i, w := range wants {
 		var kept map[uint16][]byte

@@ -17,8 +17,12 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// rebuilders bounds the packs of one batch that are being coded or written at once.
-const rebuilders = 64
+const (
+	// rebuilders bounds the packs of one batch that are being coded or written at once.
+	rebuilders = 64
+	// twinPatience is how long a read waits to hear whether the twin has a pack.
+	twinPatience = 3 * time.Second
+)
 
 var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.describe", vault.RoleNode)
 
@@ -144,6 +148,31 @@ func (s *Service) recoverChunks(ctx context.Context, w *shard.Want) (slots refse
 		}
 	}
 	return slots, chunks, nil
+}
+
+// awaitsRepair fails as Unavailable if a repair may yet bring back slots that the wants lack. Without
+// the twin none can, and the reader had better have the rest than nothing.
+func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) error {
+	for _, w := range wants {
+		if w.Complete() {
+			continue
+		}
+		if p := s.record(w.Pack); p == nil || p.Lost {
+			continue
+		}
+		twin := site.Twin(s.config.Peers)
+		if wire.Down(twin) {
+			return nil
+		}
+		asking, cancel := context.WithTimeout(ctx, twinPatience)
+		_, err := describeMethod.Call(asking, twin, &DescribeRequest{Pack: w.Pack[:]})
+		if cancel(); err == nil {
+			return vault.Errorf(vault.Unavailable, "pack %s is being repaired from the other site", w.Pack)
+		} else if vault.KindOf(err) != vault.NotFound {
+			return nil
+		}
+	}
+	return nil
 }
 
 // Pull copies from the twin one of this cell's packs that this site lacks, without its reclaimed
