@@ -20,6 +20,14 @@ A list of finished files is only true after an fsync, and a restore should not p
 Instead a resume hashes each staged chunk against its key, and fetches those that differ. That is right after a
 kill, a power cut or a stray edit, and a first try pays nothing for it. The resume pays one read of the staging.
 
+## A kill during the renames
+The destination was then not empty, so the same command was refused. Moving the placed entries back into the staging
+would have been simplest, but the resume would then overwrite whatever the user had changed in them since, with no
+`--overwrite`. Staging only the rest again would break hard links between the two parts. So a restore writes a small note
+into the staging before its first rename: its counts, and a digest of the top folder's names. A later try whose placed and
+staged names add up to that digest makes the last check and renames the rest. One gap is left, and is as short as a few system
+calls: a kill after the note's removal leaves every entry in place, and the top folder without its mode and time.
+
 ## Handles, not `os.Root`
 `os.Root` follows links that stay inside the root, and has no call for attributes or devices. The restore
 holds each folder open and uses the `*at` calls with `O_NOFOLLOW`, which also makes depth irrelevant

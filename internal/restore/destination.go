@@ -28,6 +28,7 @@ type destination struct {
 	name     string // of this one
 	staging  handle
 	resuming bool
+	whole    *note  // set if an earlier try has placed some of it
 	owner    status // new entries get its owner and group
 }
 
@@ -94,6 +95,10 @@ func (d *destination) inspect(overwrite bool) error {
 		return err
 	}
 	d.merging = slices.ContainsFunc(names, func(name string) bool { return !isStaging(name) })
+	if d.merging && !overwrite {
+		d.whole = d.findNote(names)
+		d.merging = d.whole == nil
+	}
 	for _, name := range names {
 		// Another restore's staging goes, unless that is running. Its backup may be erased by now.
 		if name != d.name && isStaging(name) && (overwrite || !d.merging) && removeStaging(d.root, name) != nil {
@@ -111,7 +116,10 @@ func (d *destination) openStaging() (err error) {
 	if err != nil {
 		return fmt.Errorf("make the staging folder: %w", err)
 	}
-	if d.owner, err = d.staging.stat("."); err != nil {
+	if d.owner, err = d.staging.stat("."); err == nil && d.resuming && d.whole == nil {
+		err = d.dropNote()
+	}
+	if err != nil {
 		_ = d.staging.close()
 	}
 	return err

@@ -9,6 +9,9 @@ import (
 	"github.com/lockvault/lockvault/internal/tree"
 )
 
+// afterRename is where tests take the image that a kill would leave.
+var afterRename = func() {}
+
 // place moves the staged entries into the destination, each under a running lease.
 func (j *job) place() error {
 	if j.created {
@@ -38,7 +41,10 @@ func (j *job) fill() error {
 		// Its own mode comes last, and may be all that keeps others from its files.
 		_ = target{in: j.root, name: ".", self: j.root}.chmod(ownerAll)
 	}
-	names, err := j.staging.names()
+	names, err := j.staged(j.staging)
+	if err == nil && j.whole == nil {
+		j.writeNote(names)
+	}
 	moved := 0
 	for err == nil {
 		if err = j.snapshot.Hold(); err != nil || moved == len(names) {
@@ -46,6 +52,7 @@ func (j *job) fill() error {
 		}
 		if err = move(j.staging, j.root, names[moved]); err == nil {
 			moved++
+			afterRename()
 		}
 	}
 	for i := 0; err != nil && i < moved; i++ {

@@ -98,6 +98,9 @@ func (n *node) failed() error {
 }
 
 func (j *job) stage() error {
+	if j.whole != nil {
+		return j.recall()
+	}
 	workers, ctx := errgroup.WithContext(j.snapshot.Context())
 	workers.SetLimit(1 + min(max(minWorkers, runtime.GOMAXPROCS(0)), maxWorkers))
 	s := &stager{job: j, ctx: ctx, inodes: map[inodeKey]*inode{}}
@@ -202,13 +205,13 @@ func (n *node) closePresent() {
 }
 
 // remember keeps a folder's entry apart from the leaf that it came in.
-func (s *stager) remember(e *tree.Entry) {
+func (j *job) remember(e *tree.Entry) {
 	kept := *e
 	kept.Path, kept.User, kept.Group, kept.Xattrs = strings.Clone(e.Path), "", "", nil
 	for _, xattr := range e.Xattrs {
 		kept.Xattrs = append(kept.Xattrs, tree.Xattr{Name: strings.Clone(xattr.Name), Value: strings.Clone(xattr.Value)})
 	}
-	s.folders[kept.Path] = &kept
+	j.folders[kept.Path] = &kept
 }
 
 // contentOf returns what must be written for n: nothing if it is a further name of an inode.
