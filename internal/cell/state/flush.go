@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	// ownFileKeys in a table give it a file of its own. Most large tables only grow at
-	// their end, so the file overlaps no other and is never compacted.
+	// ownFileKeys in a run give it a file of its own. Most large tables grow only at a few
+	// ends, so the file overlaps no other and is never compacted.
 	ownFileKeys = 1024
 	// keptLayers stay in memory after their flush: tonight's backups read last night's.
 	keptLayers = 3
@@ -68,9 +69,12 @@ func (s *Store) flush(v *Version) (liveBytes int, err error) {
 	if err := files.add([]byte(pointKey), encodePoint(v.base.half, v.Point)); err != nil {
 		return 0, err
 	}
+	runs, err := s.runs(v.flushing, v.base.half)
+	if err != nil {
+		return 0, err
+	}
 	l, key, wasLarge := v.flushing, []byte{v.base.half}, false
-	for _, t := range l.tables {
-		changes := l.sorted(t, l.last)
+	for _, changes := range runs {
 		large := len(changes) >= ownFileKeys
 		if large || wasLarge {
 			if err := files.finish(); err != nil {
@@ -91,6 +95,34 @@ func (s *Store) flush(v *Version) (liveBytes int, err error) {
 		return 0, err
 	}
 	return liveBytes, s.db.Ingest(context.Background(), files.paths)
+}
+
+// runs returns the layer's changes in order, cut wherever a table ends and wherever a file on disk does.
+func (s *Store) runs(l *layer, half byte) (runs [][]ref, _ error) {
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	var ends [][]byte
+	for _, file := range slices.Concat(levels...) {
+		if last := file.Largest.UserKey; len(last) > 0 && last[0] == half {
+			ends = append(ends, append(slices.Clone(last[1:]), 0))
+		}
+	}
+	slices.SortFunc(ends, bytes.Compare)
+	for _, t := range l.tables {
+		for changes := l.sorted(t, l.last); len(changes) > 0; {
+			first, cut := l.at(changes[0]).key(), len(changes)
+			for len(ends) > 0 && bytes.Compare(ends[0], first) <= 0 {
+				ends = ends[1:]
+			}
+			if len(ends) > 0 {
+				cut, _ = l.search(changes, ends[0])
+			}
+			runs, changes = append(runs, changes[:cut]), changes[cut:]
+		}
+	}
+	return runs, nil
 }
 
 // tableFiles writes keys, in order, to a series of files.
