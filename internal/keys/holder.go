@@ -90,7 +90,7 @@ func (s *Service) serveFetch(_ context.Context, _ *vault.Identity, request *Blob
 		var found bool
 		if reply.Items, found = s.slots.read(reply.Items, name); !found {
 			reply.Items = append(reply.Items, freeSlot[:]...)
-			if slices.Contains(s.slots.secrets(name.backup), name.secret) {
+			if s.slots.holds(name) {
 				s.examineAll.Ring() // the slot has rotted
 			}
 		}

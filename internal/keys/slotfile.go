@@ -257,6 +257,10 @@ func (f *slotFile) secrets(id vault.BackupID) (secrets []uint64) {
 	return secrets
 }
 
+func (f *slotFile) holds(name secretName) bool {
+	return slices.Contains(f.secrets(name.backup), name.secret)
+}
+
 func (f *slotFile) backups() []vault.BackupID {
 	f.mu.RLock()
 	defer f.mu.RUnlock()

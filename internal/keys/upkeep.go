@@ -21,9 +21,6 @@ const (
 	examineShare = 128
 	// maxNoticed bounds the notices; past it, everything is examined.
 	maxNoticed = 1 << 18
-	// firstScrub finds shards that this node lost between their writing and their backup's commit.
-	firstScrub = 30 * time.Second
-	scrubEvery = time.Hour
 )
 
 // idSet is a set of backups that wakes one worker when it gains a member.
@@ -60,7 +57,7 @@ func (s *idSet) take() []vault.BackupID {
 
 // notice takes a catalog event: the ID of a backup whose slots may no longer match the log.
 func (s *Service) notice(event []byte) {
-	if len(event) == nameSize {
+	if _, isNew := catalog.NewBackupIn(event); isNew {
 		s.excuse(event)
 	}
 	if event == nil || len(event) == idSize && s.noticed.add(vault.BackupID(event)) > maxNoticed {
@@ -85,8 +82,7 @@ func (s *Service) Run(ctx context.Context) {
 	var repairs sync.WaitGroup
 	defer repairs.Wait()
 	repairs.Go(func() { s.repairOwn(ctx) })
-	scrub := time.NewTimer(firstScrub)
-	defer scrub.Stop()
+	repairs.Go(func() { s.keepScrubbed(ctx) })
 	for {
 		var err error
 		select {
@@ -98,9 +94,6 @@ func (s *Service) Run(ctx context.Context) {
 			if err = s.examine(ctx, ids); err != nil {
 				s.noticed.add(ids...)
 			}
-		case <-scrub.C:
-			scrub.Reset(scrubEvery)
-			s.examineAll.Ring()
 		case <-s.examineAll:
 			if err = s.Reconcile(ctx); err != nil {
 				s.examineAll.Ring()
@@ -112,29 +105,12 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// Reconcile reads every slot, destroys those whose secret has closed (R16), and
-// queues for repair each key of which this node should hold a shard and does not.
-func (s *Service) Reconcile(ctx context.Context) error {
-	if err := s.slots.load(); err != nil {
-		return err
-	}
-	ids := s.slots.backups()
-	state, release := s.Log.Snapshot()
-	for b := range catalog.Backups(state) {
-		if s.lacks(b) {
-			ids = append(ids, b.ID())
-		}
-	}
-	release()
-	return s.examine(ctx, ids)
-}
-
 // examine compares the backups' slots with the log. This replica may lag behind
 // the opening of a secret, so one that looks closed is judged after a Barrier.
 func (s *Service) examine(ctx context.Context, ids []vault.BackupID) error {
 	var suspects []secretName
 	var lacking []vault.BackupID
-	slices.SortFunc(ids, func(a, b vault.BackupID) int { return slices.Compare(a[:], b[:]) })
+	slices.SortFunc(ids, compareIDs)
 	for some := range slices.Chunk(ids, examineShare) {
 		s.Log.View(func(state kv.Reader) {
 			for _, id := range some {
@@ -178,7 +154,7 @@ func (s *Service) wrapIn(b *catalog.Backup) *catalog.Wrap {
 // lacks reports whether this node should hold a shard of the backup's key, and does not.
 func (s *Service) lacks(b *catalog.Backup) bool {
 	wrap := s.wrapIn(b)
-	return slices.Contains(wrap.GetNodes(), s.Peers.Self().Id) && !slices.Contains(s.slots.secrets(b.ID()), wrap.Secret)
+	return slices.Contains(wrap.GetNodes(), s.Peers.Self().Id) && !s.slots.holds(secretName{b.ID(), wrap.Secret})
 }
 
 func (s *Service) backup(id vault.BackupID) (b *catalog.Backup) {
