@@ -24,7 +24,10 @@ const (
 	wideRenewal = time.Second
 )
 
-var refreshLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
+var (
+	refreshLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
+	probeLimits   = batch.Limits{InFlight: 16, BatchWeight: 1 << 20, QueueWeight: 1 << 20, Gap: 10 * time.Millisecond}
+)
 
 func (s *Service) serveClock(context.Context, *vault.Identity, *api.Empty) (*ClockReply, error) {
 	return &ClockReply{Date: s.config.Clock.Now().UnixMilli()}, nil
@@ -69,8 +72,40 @@ func (s *Service) readVoters(ctx context.Context) (dates []int64, majority int, 
 	return dates, majority, nil
 }
 
-// probe reads this cell's clocks.
+// probe reads this cell's clocks. Callers share a reading, but only one that starts after they ask.
 func (s *Service) probe(ctx context.Context, request *ProbeRequest) (*Reading, error) {
+	reading, err := s.probes[kindOf(request)].here.Do(ctx, request, 1)
+	return reading, unavailable(err)
+}
+
+// probers read the clocks of each site for one kind of request.
+type probers struct {
+	here, there *batch.Batcher[*ProbeRequest, *Reading]
+}
+
+// Requests differ in how much they ask of the log: nothing, a quorum or a tick.
+const probeKinds = 3
+
+func kindOf(request *ProbeRequest) int {
+	switch {
+	case request.Tick:
+		return 2
+	case request.Quorum:
+		return 1
+	}
+	return 0
+}
+
+func newProber(read func(context.Context, *ProbeRequest) (*Reading, error)) *batch.Batcher[*ProbeRequest, *Reading] {
+	return batch.New(probeLimits, func(alike []*ProbeRequest) ([]*Reading, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+		defer cancel()
+		reading, err := read(ctx, alike[0])
+		return slices.Repeat([]*Reading{reading}, len(alike)), err
+	})
+}
+
+func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading, error) {
 	var err error
 	switch {
 	case request.Tick:
@@ -94,11 +129,15 @@ func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *Pr
 }
 
 func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Reading, error) {
-	reading, err := probeCall.Call(ctx, s.twin(), request)
+	reading, err := s.probes[kindOf(request)].there.Do(ctx, request, 1)
 	if err != nil {
 		return nil, unavailable(twinFailed(err))
 	}
 	return reading, nil
+}
+
+func (s *Service) readThere(ctx context.Context, request *ProbeRequest) (*Reading, error) {
+	return probeCall.Call(ctx, s.twin(), request)
 }
 
 func (s *Service) probeBoth(ctx context.Context, request *ProbeRequest) (here, there *Reading, err error) {

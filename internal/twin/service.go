@@ -79,6 +79,7 @@ type Service struct {
 	relays    *batch.Batcher[*catalog.Command, *catalog.Result]
 	decisions *batch.Batcher[*catalog.Command, *catalog.Result]
 	behind    *batch.Batcher[[]byte, bool]
+	probes    [probeKinds]probers
 	calendar  calendar
 	denials   denials
 	leading   atomic.Pointer[leader]
@@ -91,6 +92,9 @@ func New(config Config) (*Service, error) {
 	s.relays = batch.New(relayLimits, s.relayBatch)
 	s.decisions = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)
+	for kind := range s.probes {
+		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}
+	}
 	s.calendar.refreshes = batch.New(refreshLimits, s.refreshCalendar)
 
 	on := config.Server
