@@ -119,8 +119,8 @@ type BeginReply struct {
 	// Call Renew this often, in nanoseconds.
 	RenewEvery int64  `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
 	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// The cell has too many small backups for its front node, so begin the next one elsewhere.
-	Crowded       bool `protobuf:"varint,6,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// The source's next small backup should begin at one of this many nodes, from the cell's first.
+	Fronts        uint32 `protobuf:"varint,16,opt,name=fronts,proto3" json:"fronts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,11 +190,11 @@ func (x *BeginReply) GetMapVersion() uint64 {
 	return 0
 }
 
-func (x *BeginReply) GetCrowded() bool {
+func (x *BeginReply) GetFronts() uint32 {
 	if x != nil {
-		return x.Crowded
+		return x.Fronts
 	}
-	return false
+	return 0
 }
 
 type QueryRequest struct {
@@ -787,7 +787,7 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\x04keep\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04keep\x12'\n" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xda\x01\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xde\x01\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -796,8 +796,8 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\vrenew_every\x18\x04 \x01(\x03R\n" +
 	"renewEvery\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
-	"mapVersion\x12\x18\n" +
-	"\acrowded\x18\x06 \x01(\bR\acrowded\"8\n" +
+	"mapVersion\x12\x16\n" +
+	"\x06fronts\x18\x10 \x01(\rR\x06frontsJ\x04\b\x06\x10\a\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +

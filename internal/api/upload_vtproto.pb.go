@@ -51,7 +51,7 @@ func (m *BeginReply) CloneVT() *BeginReply {
 	r.ParentManifest = m.ParentManifest.CloneVT()
 	r.RenewEvery = m.RenewEvery
 	r.MapVersion = m.MapVersion
-	r.Crowded = m.Crowded
+	r.Fronts = m.Fronts
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -441,15 +441,12 @@ func (m *BeginReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Crowded {
+	if m.Fronts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fronts))
 		i--
-		if m.Crowded {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x80
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -1092,8 +1089,8 @@ func (m *BeginReply) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
-	if m.Crowded {
-		n += 2
+	if m.Fronts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fronts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1675,11 +1672,11 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fronts", wireType)
 			}
-			var v int
+			m.Fronts = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1689,12 +1686,11 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Fronts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3410,11 +3406,11 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fronts", wireType)
 			}
-			var v int
+			m.Fronts = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3424,12 +3420,11 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Fronts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

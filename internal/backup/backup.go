@@ -31,6 +31,9 @@ const maxManifestBytes = 60 << 10
 // A root under this size is mostly keys, and too small to repay compressing.
 const smallRootBytes = 16 << 10
 
+// A backup that sends more than smallBackupBytes fills messages by itself.
+const smallBackupBytes = 512 << 10
+
 // Job is one backup to make.
 type Job struct {
 	Cluster *remote.Cluster
@@ -197,6 +200,8 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	err = r.upload.commit(ctx, request)
 	result.Counts, result.Retries = r.counts, r.upload.retries.Load()
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
+	// A first backup says nothing of the size of the next.
+	job.Cluster.NoteFronts(job.Source, begun.Fronts, result.SentBytes <= smallBackupBytes || len(begun.Parent) == 0)
 	return result, len(begun.Parent) > 0, err
 }
 

@@ -59,7 +59,7 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		request := &api.BeginRequest{
 			Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock, Nonce: rand.Uint64(), AskedAt: u.began.UnixMilli(),
 		}
-		route := job.Cluster.Anywhere(cell).Together()
+		route := job.Cluster.Anywhere(cell).Together(job.Source)
 		reply, err := u.ask(ctx, route, request)
 		// A repeat may find that its upload was opened, and has been ended since.
 		if vault.KindOf(err) == vault.NotFound && ended < maxEndedBegins {
@@ -73,7 +73,6 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 			return nil, nil, vault.Errorf(vault.Failed, "begin a backup: the answer is malformed: %v", err)
 		}
 		u.route = route.At(u.id.Home())
-		job.Cluster.NoteCrowding(reply.Crowded)
 		if reply.MapVersion > known.Version {
 			// Cells may have been added. The source's next backup would look for this one in its new cell.
 			if newer, _ := job.Cluster.Refresh(ctx); newer.CellFor(job.Source) != cell {

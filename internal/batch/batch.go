@@ -21,6 +21,8 @@ type Limits struct {
 	// Gap is the least time from the start of a batch that is shared or still running to the
 	// start of the next, unless that one is full. It trades latency under load for fewer, larger batches.
 	Gap time.Duration
+	// Enough requests need not wait for the gap: they already share a batch's cost widely. Zero means no such number.
+	Enough int
 	// Linger is the longest that a batch which is not full waits for company, if there has been any
 	// lately. It waits lingerRuns times as long as the last one ran, so only under load.
 	// It suits requests that come in bursts, further apart than Gap.
@@ -125,7 +127,7 @@ func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 func (b *Batcher[In, Out]) start() {
 	for len(b.queue) > 0 && b.running < b.limits.InFlight {
 		g := b.queue[0]
-		full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight
+		full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight || b.limits.Enough > 0 && len(g.ins) >= b.limits.Enough
 		if wait := b.limits.Gap - time.Since(b.lastStart); wait > 0 && (b.running > 0 || b.shared) && !full {
 			b.wakeAfter(wait)
 			return

@@ -25,6 +25,14 @@ var (
 // WakesLeader reports whether an event means work for the leader.
 func WakesLeader(event []byte) bool { return len(event) <= 1 }
 
+// NewBackupIn returns the ID of the backup that an event announces, if it does.
+func NewBackupIn(event []byte) (id vault.BackupID, ok bool) {
+	if len(event) != idSize+8 {
+		return id, false
+	}
+	return vault.BackupID(event), true
+}
+
 // StartsTimer reports whether an event means that a short countdown has begun, or that an expiry is near.
 func StartsTimer(event []byte) bool { return len(event) == 1 && event[0] == timerEvent[0] }
 

@@ -17,9 +17,8 @@ const (
 	// the beat, on average. It halves if that took under half of what led to it.
 	judgeEvery = 300 * time.Millisecond
 	slowLog    = 25 * time.Millisecond
-	// Convoys form only at a gateway with between these many Begins a second.
-	// With fewer there is nobody to wait for, and with more the cell's other nodes should help.
-	leastBegins, mostBegins = 3, 400
+	// With fewer Begins a second than this, there is nobody to wait for.
+	leastBegins = 3
 	// A small backup has a Query, a Put and a Commit. An upload with more calls, or a larger one, goes on alone.
 	convoySteps    = 3
 	smallCallBytes = 256 << 10
@@ -27,10 +26,10 @@ const (
 
 // traffic counts a gateway's Begins by the second, and forms its convoys.
 type traffic struct {
-	mu         sync.Mutex
-	since      time.Time
-	this, last int
-	forming    *convoy
+	begins tally
+
+	mu      sync.Mutex
+	forming *convoy
 
 	beat    time.Duration // or zero
 	judged  time.Time     // when beat was last looked at
@@ -57,35 +56,12 @@ func (t *traffic) observe(took time.Duration) {
 	t.judged, t.logTime, t.logged = time.Now(), 0, 0
 }
 
-// add counts Begins, and returns those of this second or of the last, whichever are more.
-func (t *traffic) add(begins int) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if age := time.Since(t.since); age >= 2*time.Second {
-		t.since, t.this, t.last = time.Now(), 0, 0
-	} else if age >= time.Second {
-		t.since, t.this, t.last = t.since.Add(time.Second), 0, t.this
+// admit counts a Begin and, if it is to travel in a convoy, holds it until that leaves.
+func (g *Gateway) admit(ctx context.Context) *seat {
+	if !g.Peers.Map().Wide() || g.traffic.begins.add(1) < leastBegins || g.fronts() > 1 {
+		return nil
 	}
-	t.this += begins
-	return max(t.this, t.last)
-}
-
-// admit counts a Begin and, if it is to travel in a convoy, holds it until that leaves. It also
-// reports whether the cell has too many Begins for its front alone.
-func (g *Gateway) admit(ctx context.Context) (_ *seat, crowded bool) {
-	if !g.Peers.Map().Wide() {
-		return nil, false
-	}
-	rate := g.traffic.add(1)
-	if members := g.Peers.Members(); len(members) > 0 && members[0].Id != g.Peers.Self().Id {
-		crowded = rate*len(members) > mostBegins // this node has an even share of them
-	} else {
-		crowded = rate > mostBegins
-	}
-	if crowded || rate < leastBegins {
-		return nil, crowded
-	}
-	return g.traffic.board(ctx), false
+	return g.traffic.board(ctx)
 }
 
 // board returns a seat in the next convoy, once it leaves, or nil if there are none.

@@ -10,45 +10,49 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
 )
 
 type cellOf struct {
 	site.Peers
 	siteMap *site.Map
-	self    int
 }
 
 func (c cellOf) Map() *site.Map        { return c.siteMap }
 func (c cellOf) Members() []*site.Node { return c.siteMap.Nodes }
-func (c cellOf) Self() *site.Node      { return c.siteMap.Nodes[c.self] }
+func (c cellOf) Self() *site.Node      { return c.siteMap.Nodes[0] }
 
-func gatewayAmong(cells, self int) *Gateway {
+func gatewayAmong(cells int) *Gateway {
 	m := &site.Map{Cells: make([]*site.Cell, cells), Nodes: []*site.Node{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}}
-	return &Gateway{Config: Config{Peers: cellOf{siteMap: m, self: self}}}
+	return &Gateway{Config: Config{Peers: cellOf{siteMap: m}}, threads: 2}
 }
 
-func TestBeginsWaitOnlyAtAMiddlingRateInAWideCluster(t *testing.T) {
+func TestFrontsFollowTheLoadAndBeginsWaitOnlyAtASoleFrontInAWideCluster(t *testing.T) {
 	for name, c := range map[string]struct {
-		cells, self, rate int
-		waits, crowded    bool
+		cells, rate, fronts int
+		waits               bool
 	}{
-		"one cell":            {cells: 1, rate: 100},
-		"a lone backup":       {cells: 50},
-		"a thin night":        {cells: 50, rate: 200, waits: true},
-		"a crowded front":     {cells: 50, rate: 500, crowded: true},
-		"a share of a crowd":  {cells: 50, self: 1, rate: 200, crowded: true},
-		"a stand-in as front": {cells: 50, self: 1, rate: 30, waits: true},
+		"one cell":        {cells: 1, rate: 100, fronts: 1},
+		"a lone backup":   {cells: 50, fronts: 1},
+		"a thin night":    {cells: 50, rate: 200, fronts: 1, waits: true},
+		"a crowded front": {cells: 50, rate: 1000, fronts: 2},
+		"a flood":         {cells: 1, rate: 100_000, fronts: 4},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			g, began := gatewayAmong(c.cells, c.self), time.Now()
+			g, began := gatewayAmong(c.cells), time.Now()
 			g.traffic.beat = longestBeat
-			g.traffic.add(c.rate)
-			seat, crowded := g.admit(t.Context())
-			require.Equal(t, c.waits, seat != nil, name)
+			g.traffic.begins.add(c.rate)
+			for home := range vault.Site(vault.Sites) {
+				id := vault.NewBackupID(0, home, 1, 1)
+				for range c.rate {
+					g.countCommit(append(id[:], "a secret"...))
+				}
+			}
+			require.Equal(t, c.fronts, g.fronts(), name)
+			require.Equal(t, c.waits, g.admit(t.Context()) != nil, name)
 			require.Equal(t, c.waits, time.Since(began) > 0, name)
-			require.Equal(t, c.crowded, crowded, name)
 			time.Sleep(2 * time.Second)
-			require.Zero(t, g.traffic.add(0), name)
+			require.Equal(t, 1, g.fronts(), name)
 		})
 	}
 }

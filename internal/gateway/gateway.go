@@ -7,6 +7,7 @@ package gateway
 
 import (
 	"log/slog"
+	"runtime"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -57,17 +58,21 @@ type Gateway struct {
 	sessions *lru.Cache[vault.BackupID, *session]
 	refsets  *lru.Cache[vault.BackupID, refset.Set]
 	traffic  traffic
+	commits  tally // of the backups that begin in this cell
+	threads  int
 }
 
 // New registers the gateway's calls.
 func New(config Config) (g *Gateway, err error) {
 	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: NewGrantSigner(config.GrantSecret)}
+	g.threads = runtime.GOMAXPROCS(0)
 	if g.sessions, err = lru.New[vault.BackupID, *session](maxSessions); err != nil {
 		return nil, err
 	}
 	if g.refsets, err = lru.New[vault.BackupID, refset.Set](maxRefsets); err != nil {
 		return nil, err
 	}
+	g.Log.Watch(rsm.Catalog, g.countCommit)
 	api.Begin.Handle(g.Server, g.begin)
 	api.Query.Handle(g.Server, g.query)
 	api.Put.Handle(g.Server, g.put)

@@ -22,7 +22,7 @@ const (
 )
 
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
-	seat, crowded := g.admit(ctx)
+	seat := g.admit(ctx)
 	// The parent's key is fetched while the log is written.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
@@ -43,7 +43,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		Upload:     record.Id,
 		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
 		MapVersion: current.Version,
-		Crowded:    crowded,
+		Fronts:     uint32(g.fronts()),
 	}
 	u.seat = seat
 	go g.prepare(u)

@@ -54,11 +54,13 @@ type lane struct {
 // limits has weights in rows. With few batches in flight, they grow when CPU is short.
 // A lookup is on a backup's path; a publish has the flush of its pack to hide behind.
 func (s *Service) limits(to hop) batch.Limits {
-	limits := batch.Limits{InFlight: 2, BatchWeight: maxRows / 4, QueueWeight: 1 << 20, Gap: 24 * time.Millisecond}
+	limits := batch.Limits{InFlight: 2, BatchWeight: maxRows / 4, QueueWeight: 1 << 20, Gap: 24 * time.Millisecond, Enough: 48}
 	if to.op == opLookup {
-		limits.Gap = 12 * time.Millisecond
+		limits.Gap, limits.Enough = limits.Gap/2, limits.Enough/3
 	}
 	switch {
+	case to.stage == atOwner && len(s.peers.Map().Cells) == 1: // the hub's rows come in batches already
+		limits.Gap /= 3
 	case to.site != s.peers.Self().SiteID():
 		limits.InFlight = 16
 	case to.stage != atRouter && s.peers.Map().Wide(): // there are thousands of such lanes

@@ -31,8 +31,8 @@ const callTimeout = 10 * time.Second
 
 // Writes and reads start early and run beside other steps, so their gaps cost a backup no time.
 var (
-	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 50 * time.Millisecond}
-	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 15 * time.Millisecond}
+	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 50 * time.Millisecond, Enough: 64}
+	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 15 * time.Millisecond, Enough: 24}
 	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 25 * time.Millisecond}
 	diskLimits    = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18}
 	// Wipes dirty scattered pages, and new shards wait for their syncs.

@@ -23,6 +23,8 @@ const (
 	chunkOverhead = 192
 	// sharedGap is how long a shared pack stays open, from the start of the last, while others are being flushed.
 	sharedGap = 35 * time.Millisecond
+	// A shared pack of enoughBytes does not wait for the gap.
+	enoughBytes = 384 << 10
 )
 
 // Class keeps chunks that will die at different times in different packs.
@@ -164,7 +166,9 @@ func (s *Service) appendShared(class Class, chunks []pack.Chunk, hold time.Durat
 			g.timer.Reset(0)
 		}
 	}
-	g.open.add(chunks, pending)
+	if g.open.add(chunks, pending); g.open.bytes >= enoughBytes && !g.held && g.timer.Stop() {
+		g.timer.Reset(0)
+	}
 }
 
 func (s *Service) flushShared(class Class, p *newPack) {

@@ -73,13 +73,13 @@ func (c *Cluster) rank(sites []vault.Site) []vault.Site {
 	return sites
 }
 
-// lineUp returns a cell's nodes at one site, the most promising first, and otherwise from start on.
-func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, start int) []*site.Node {
+// lineUp returns a cell's nodes at one site, the most promising first, and otherwise in turn from a start.
+func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmong func(nodes int) int) []*site.Node {
 	nodes := m.Members(s, cell)
 	if len(nodes) == 0 {
 		return nil
 	}
-	start %= len(nodes)
+	start := startAmong(len(nodes))
 	nodes = slices.Concat(nodes[start:], nodes[:start])
 	c.mu.Lock()
 	defer c.mu.Unlock()

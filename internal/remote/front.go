@@ -1,39 +1,44 @@
 package remote
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"math"
+)
 
-// Together returns a route whose lane 0 starts at the cell's front, its first node, so
-// that small backups share messages and disk writes there. It does so only in a wide
-// cluster, and not if the last backup heard that the cell is crowded.
-func (r Route) Together() Route {
-	c := r.cluster
-	r.front = c.Map().Wide() && string(c.cache.Get(c.crowdKey())) != crowded
+// A cell's fronts are its first few nodes. Small backups meet there, and so share messages and
+// disk writes. Each gateway says how many the cell's load calls for, and a source remembers
+// that for its next backup.
+
+// everyNode is a count of fronts that spreads backups over the whole cell.
+const everyNode = math.MaxUint8
+
+// Together returns a route whose lane 0 starts at one of the fronts that the source last heard of.
+// If it has heard of none, that is any node, or the first in a wide cluster.
+func (r Route) Together(source string) Route {
+	if kept := r.cluster.cache.Get(r.cluster.frontsKey(source)); len(kept) == 1 {
+		r.fronts = int(kept[0])
+	} else if r.cluster.Map().Wide() {
+		r.fronts = 1
+	}
 	return r
 }
 
 // start returns where in a cell's list of nodes the route begins.
-func (r Route) start() int {
-	if r.front && r.lane == 0 {
-		return 0
+func (r Route) start(nodes int) int {
+	if r.lane == 0 && r.fronts > 0 {
+		return r.cluster.spread % min(r.fronts, nodes)
 	}
-	return r.cluster.spread + r.lane
+	return (r.cluster.spread + r.lane) % nodes
 }
 
-// What the cache says of the cell. Anything else counts as roomy.
-const crowded, roomy = "crowded", "roomy"
-
-func (c *Cluster) crowdKey() [32]byte {
-	return sha256.Sum256(append([]byte("crowding v1 "), c.first.ClusterId...))
+func (c *Cluster) frontsKey(source string) [32]byte {
+	return sha256.Sum256(append(append([]byte("fronts v1 "), c.first.ClusterId...), source...))
 }
 
-// NoteCrowding remembers what a gateway said, for the next backup.
-func (c *Cluster) NoteCrowding(isCrowded bool) {
-	if !c.Map().Wide() {
-		return
+// NoteFronts remembers a gateway's count of fronts. A source whose backups are not small gains nothing from them.
+func (c *Cluster) NoteFronts(source string, fronts uint32, small bool) {
+	if !small {
+		fronts = everyNode
 	}
-	if key := c.crowdKey(); isCrowded {
-		c.cache.Put(key, []byte(crowded))
-	} else if c.cache.Get(key) != nil {
-		c.cache.Put(key, []byte(roomy))
-	}
+	c.cache.Put(c.frontsKey(source), []byte{byte(min(fronts, everyNode))})
 }

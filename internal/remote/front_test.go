@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/site"
 )
 
-func TestBackupsMeetAtTheFrontOfARoomyCellInAWideCluster(t *testing.T) {
+func TestBackupsMeetAtTheFrontsThatTheirSourceLastHeardOf(t *testing.T) {
 	m, kept := mapAt(1, 0), cache.Folder{Path: t.TempDir(), Bytes: cache.DefaultBytes}
 	m.Nodes = []*site.Node{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}
 	client := func() *Cluster {
@@ -18,18 +18,24 @@ func TestBackupsMeetAtTheFrontOfARoomyCellInAWideCluster(t *testing.T) {
 		c.spread = 2
 		return c
 	}
-	first := func(lane int) int { return int(client().Anywhere(0).Together().Lane(lane).candidates(m)[0].Id) }
+	first := func(lane int) int { return int(client().Anywhere(0).Together("a").Lane(lane).candidates(m)[0].Id) }
 	require.Equal(t, 3, first(0))
 
 	m.Cells = make([]*site.Cell, 50)
 	require.Equal(t, 1, first(0))
 	require.Equal(t, 4, first(1))
-	client().NoteCrowding(true)
+	client().NoteFronts("b", 4, true)
+	require.Equal(t, 1, first(0))
+	client().NoteFronts("a", 3, true)
 	require.Equal(t, 3, first(0))
-	client().NoteCrowding(false)
+	client().NoteFronts("a", 1, false)
+	require.Equal(t, 3, first(0))
+
+	m.Cells = m.Cells[:1]
+	client().NoteFronts("a", 2, true)
 	require.Equal(t, 1, first(0))
 
 	c := client()
 	c.shunNode(m.Nodes[0])
-	require.EqualValues(t, 2, c.Anywhere(0).Together().candidates(m)[0].Id, "all clients pick the same stand-in")
+	require.EqualValues(t, 2, c.Anywhere(0).Together("a").candidates(m)[0].Id, "all clients pick the same stand-in")
 }

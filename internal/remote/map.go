@@ -55,7 +55,7 @@ func (c *Cluster) sample() (nodes []*site.Node) {
 		}
 	}
 	if len(c.sites) == 1 { // if its one site has been replaced, only the other can say where it is now
-		members := c.lineUp(c.Map(), c.sites[0].Other(), 0, c.spread)
+		members := c.lineUp(c.Map(), c.sites[0].Other(), 0, Route{cluster: c}.start)
 		nodes = append(nodes, members[:min(len(members), maxAskedAround/4)]...)
 	}
 	return nodes

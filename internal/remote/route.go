@@ -41,7 +41,7 @@ type Route struct {
 	queuing  time.Duration // replaces a shorter patience once a node has been mute
 	harmless bool
 	ranked   bool // sites is in the order to try, whatever other calls have found
-	front    bool // lane 0 starts at the cell's first node
+	fronts   int  // if not 0, lane 0 starts at one of the cell's first so many nodes
 }
 
 // At returns a route to one site only.
@@ -178,9 +178,9 @@ func (r Route) candidates(m *site.Map) []*site.Node {
 	if !r.ranked {
 		sites = r.cluster.rank(sites)
 	}
-	nodes := r.cluster.lineUp(m, sites[0], r.cell, r.start())
+	nodes := r.cluster.lineUp(m, sites[0], r.cell, r.start)
 	if len(sites) == vault.Sites {
-		for i, other := range r.cluster.lineUp(m, sites[1], r.cell, r.start()) {
+		for i, other := range r.cluster.lineUp(m, sites[1], r.cell, r.start) {
 			nodes = slices.Insert(nodes, min(triesPerSite+2*i, len(nodes)), other)
 		}
 	}

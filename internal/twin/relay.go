@@ -13,7 +13,7 @@ import (
 )
 
 // relayLimits weighs commands in bytes. The gap spreads the batches in flight over the link's round trip.
-var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond}
+var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond, Enough: 24}
 
 // relay logs commands at the twin, in order, and returns the last one's result.
 // Sent through s.decisions, that one's result is also settled here.
