@@ -41,7 +41,31 @@ The cost is that expiry can come late, and that a leader must last a day for the
 Nodes must sign at enrolment and renewal. With the root key on every node, a stolen node could name new nodes, and a replaced site could
 name itself the newest incarnation (R8). So the root stays offline and signs only nodes, and a second authority signs only clients.
 Its key is derived from the master secret, which every node has anyway: there is one thing fewer to keep, and loading a config
-proves that its master secret is the right one. It follows that nodes cannot renew their own certificates, which therefore do not expire.
+proves that its master secret is the right one.
+
+## Renewing a node's certificate
+
+In 0.1.0 nodes' certificates had no end, since the key that signs them is in a safe. Renewal must work with a config that the node cannot
+write, with a disk that may be empty, and after any time away. These were weighed; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A node authority on every node | Any node could name the newest incarnation of a site, as above. |
+| An intermediate authority for each node, with name constraints | Existing configs have none and would never renew. A 0.1.0 client would refuse new nodes. |
+| Other nodes countersign | A cluster that starts cold has nobody to ask, so the config's certificate must open that door anyway. The map already shuts out removed nodes. |
+| Ends kept in the map | Each renewal is a new map for 52,000 clients, and no key changes. |
+| **The config's key signs a working certificate** | Chosen. It is the idea of delegated credentials (RFC 9345), which `crypto/tls` lacks. |
+
+The gain is modest. The key that signs handshakes changes and has an end. The config stays a credential for as long as its node is
+in the map, and no scheme could change that usefully while it holds the master secret.
+
+The hard case is a node that returns with an old date, and so signs a certificate that has already ended. Letting it make one call to fetch the map
+would need expiry on each call, and a way to drain live connections at every renewal. Its own clock would do, but is not trusted. In TLS 1.3 the server's
+certificate comes before the caller's, and its end reveals the date: the caller renews between the two. It uses that date only to sign, never to
+judge, so a peer with a wrong one locks nobody out. A resumed handshake checks no signature, as before; a full one checks one more.
+
+The first test of a refused certificate hung. The server now names no authorities, so the client sends its wrong certificate, and over `net.Pipe`
+the alert and the client's last message each waited for the other.
 
 ## Tokens
 

@@ -56,7 +56,9 @@ func (c *Client) save(path string, like fs.FileInfo) error {
 }
 
 // ClientTLS returns the settings for dialling nodes.
-func (c *Client) ClientTLS() *tls.Config { return c.Trust.ClientTLS(c.Credential) }
+func (c *Client) ClientTLS() *tls.Config {
+	return c.Trust.ClientTLSAt(c.Credential, c.Map.GetCredentials().GetDate())
+}
 
 // Identity returns what the credential says. It checks a signature: keep the result.
 func (c *Client) Identity() (*vault.Identity, error) { return c.Trust.Check(c.Credential) }

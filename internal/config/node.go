@@ -12,7 +12,10 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-const nodeKind = "node"
+const (
+	nodeKind      = "node"
+	ticketPurpose = "session tickets"
+)
 
 // Node is all that a node needs besides its disk.
 type Node struct {
@@ -74,13 +77,20 @@ func (n *Node) ListenAddress() string { return cmp.Or(n.Listen, n.Self().Address
 // Derive returns the master secret's sub-key for a purpose. It is the same on every node.
 func (n *Node) Derive(purpose string) [32]byte { return n.MasterSecret.Derive(purpose) }
 
-// ServerTLS returns the settings for accepting connections.
-func (n *Node) ServerTLS() *tls.Config {
-	return pki.IssueTickets(n.Trust.ServerTLS(n.Credential), n.Derive("session tickets"))
+// TLS returns the settings for accepting connections and for dialling other nodes.
+// They renew the node's working certificate as the cluster's date moves.
+func (n *Node) TLS(date func() int64) (server, client *tls.Config, err error) {
+	renewer, err := n.Trust.NewRenewer(n.Credential, date)
+	if err != nil {
+		return nil, nil, err
+	}
+	return pki.IssueTickets(renewer.ServerTLS(), n.Derive(ticketPurpose)), renewer.ClientTLS(), nil
 }
 
-// ClientTLS returns the settings for dialling other nodes.
-func (n *Node) ClientTLS() *tls.Config { return n.Trust.ClientTLS(n.Credential) }
+// ServerTLS returns settings for a stand-in node, whose certificate is never renewed.
+func (n *Node) ServerTLS() *tls.Config {
+	return pki.IssueTickets(n.Trust.ServerTLS(n.Credential), n.Derive(ticketPurpose))
+}
 
 // Identity returns what the node's certificate says. It checks a signature: keep the result.
 func (n *Node) Identity() (*vault.Identity, error) { return n.Trust.Check(n.Credential) }

@@ -81,8 +81,12 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 		host.FS = vfs.OnDiskFull(host.FS, reserve.release)
 	}
 	n := &node{host: host, config: cfg, logger: host.Logger.With("node", cfg.Self().Name)}
+	accepting, dialling, err := cfg.TLS(func() int64 { return n.roll.Load().siteMap.GetCredentials().GetDate() })
+	if err != nil {
+		return err
+	}
 	n.server = wire.NewServer(wire.ServerConfig{
-		TLS: cfg.ServerTLS(), Identify: pki.Identify, Admit: n.admit, Logger: n.logger, Reads: api.Restores, ClientBytes: host.ClientBytes,
+		TLS: accepting, Identify: pki.Identify, Admit: n.admit, Logger: n.logger, Reads: api.Restores, ClientBytes: host.ClientBytes,
 	})
 	known, err := settings.Cached(host.FS, n.dir(settingsDir), cfg.Map)
 	if err != nil {
@@ -94,7 +98,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 		return nil
 	}
 	n.peers = peers.New(peers.Config{
-		Network: host.Network, Identity: identity, Map: known, Server: n.server, TLS: cfg.ClientTLS(), Identify: pki.Identify,
+		Network: host.Network, Identity: identity, Map: known, Server: n.server, TLS: dialling, Identify: pki.Identify,
 	})
 	defer n.peers.Close()
 	stopObeying, err := devnode.Obey(cfg, devnode.Controls{

@@ -53,7 +53,7 @@ func Identify(cert *x509.Certificate) (*vault.Identity, error) {
 	if err != nil {
 		return nil, vault.Errorf(vault.Denied, "the certificate's identity is malformed")
 	}
-	if (id.Has(vault.RoleNode) || id.Node != 0) && cert.Issuer.CommonName != rootName {
+	if (id.Has(vault.RoleNode) || id.Node != 0) && cert.Issuer.CommonName == issuerName {
 		return nil, vault.Errorf(vault.Denied, "the certificate names a node, and the root authority did not sign it")
 	}
 	if cert.NotAfter.Before(never) {

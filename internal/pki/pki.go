@@ -1,8 +1,9 @@
-// Package pki makes and checks the cluster's certificates. Whether a handshake
-// succeeds depends on signatures alone: never on a host name, nor on any clock.
+// Package pki makes and checks the cluster's certificates. Whether a handshake succeeds
+// depends on signatures and the cluster's date: never on a host name, nor on any clock.
 //
 // A cluster has two authorities. The root, whose key is kept off the nodes, alone
 // can name a node. The issuer, whose key every node holds, can name only clients.
+// A node signs its own working certificates, which can name only itself.
 package pki
 
 import (
@@ -34,7 +35,7 @@ var (
 	never = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 )
 
-// Lifetime is how long a client's certificate lasts, by the cluster's date.
+// Lifetime is how long a client's certificate or a node's working one lasts, by the cluster's date.
 const Lifetime = 540 * 24 * time.Hour
 
 // Expiry returns the end of a certificate that is signed at a date. Both are in Unix seconds.

@@ -1,14 +1,16 @@
 package pki
 
 import (
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 type cluster struct {
@@ -37,21 +39,44 @@ func issue(t testing.TB, by *Authority, id vault.Identity) *Credential {
 
 // handshake returns who the server finds its caller to be.
 func handshake(server, client *tls.Config) (*vault.Identity, error) {
-	near, far := net.Pipe()
-	dialled := make(chan error)
-	go func() {
-		conn := tls.Client(near, client)
-		_, err := conn.Read(make([]byte, 1))
-		_ = near.Close()
-		dialled <- err
-	}()
-	conn := tls.Server(far, server)
-	_, err := conn.Write([]byte{1})
-	_ = far.Close()
-	if err = errors.Join(err, <-dialled); err != nil {
+	caller, _, err := meet(server, client)
+	if err != nil {
 		return nil, err
 	}
-	return Identify(conn.ConnectionState().PeerCertificates[0])
+	return Identify(caller)
+}
+
+// meet returns the certificate that each end showed.
+func meet(server, client *tls.Config) (caller, called *x509.Certificate, err error) {
+	var network wire.Memory // unlike net.Pipe, it lets an alert cross the other end's last message
+	listener, err := network.Listen("node:1")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer listener.Close()
+	dialled := make(chan error, 1)
+	go func() {
+		near, err := network.Dial(context.Background(), "node:1")
+		if err == nil {
+			conn := tls.Client(near, client)
+			if _, err = conn.Read(make([]byte, 1)); err == nil {
+				called = conn.ConnectionState().PeerCertificates[0]
+			}
+			_ = near.Close()
+		}
+		dialled <- err
+	}()
+	far, err := listener.Accept()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer far.Close()
+	conn := tls.Server(far, server)
+	_, err = conn.Write([]byte{1})
+	if err = errors.Join(err, <-dialled); err != nil {
+		return nil, nil, err
+	}
+	return conn.ConnectionState().PeerCertificates[0], called, nil
 }
 
 func TestIdentitySurvivesAHandshakeWhateverTheDate(t *testing.T) {

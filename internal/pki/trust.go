@@ -2,12 +2,10 @@ package pki
 
 import (
 	"crypto/ed25519"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -74,32 +72,6 @@ func (t *Trust) Check(c *Credential) (*vault.Identity, error) {
 		return nil, errors.New("this cluster's authorities did not sign the certificate")
 	}
 	return Identify(cert)
-}
-
-// ServerTLS returns a node's settings for the connections that it accepts.
-func (t *Trust) ServerTLS(own *Credential) *tls.Config {
-	config := baseTLS(own)
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, t.anyone
-	return config
-}
-
-// ClientTLS returns the settings for dialling any node of the cluster.
-func (t *Trust) ClientTLS(own *Credential) *tls.Config {
-	config := baseTLS(own)
-	config.ServerName, config.RootCAs = nodeHost, t.nodes
-	return config
-}
-
-func baseTLS(own *Credential) *tls.Config {
-	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		CurvePreferences:            []tls.CurveID{tls.CurveP256},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{own.Certificate}, PrivateKey: own.Key}},
-		// Expiry is judged on each call, by the cluster's date and not by one machine's clock.
-		Time: func() time.Time { return dawn },
-	}
 }
 
 const (

@@ -96,7 +96,7 @@ func (c *outbound) connect(ctx context.Context) error {
 	c.tls = tls.Client(&c.socket, config.TLS)
 	if err := c.handshake(); err != nil {
 		_ = c.socket.flush() // the alert is a courtesy
-		if isLinkError(err) {
+		if isLinkError(err) || errors.Is(err, vault.Unavailable) {
 			return c.unreachable(err)
 		}
 		return vault.Errorf(vault.Denied, "%s is not a node of the cluster that this configuration is for: %s", c.remote.address, err.Error())
