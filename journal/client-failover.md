@@ -24,3 +24,19 @@ first could report as missing a backup that is there. It also spreads a storm as
 
 On an overloaded machine, one restore of many failed at its opening call while nodes were being killed, with an error that named a
 dead node. The likely cause is an election that outlasted the 4 s. Opening now waits 15 s if any node can be reached, and still 4 s if none can.
+
+## A cell that is split
+
+On separate machines, with a cell split three against five, some restores exited 5 with "no leader". In simulated time,
+clients that could use both sites never failed (72 splits), but took up to 20 s. Those held to the split site by `--site`
+did fail so, even to list. Each of the three made a call wait 5 to 10 s for a leader, and two or three of them used its patience up.
+
+A node with no leader that cannot reach most of its voters now refuses reads and Begins at once. In 24 splits, once the
+nodes had noticed, every listing at that site took under 2 s and every restore under 4 s
+(`TestReadsPassTheCutOffNodesOfACellThatIsSplit`). The first version left out reads of chunks, which also wait for a
+leader before they fail. A shorter wait for a leader would have failed calls during slow elections.
+
+Reading the code showed a second way to that exit: two slow refusals ended a call before its turn to the other site. A call now
+tries each site before it gives up (`TestACallTriesTheOtherSiteHoweverSlowlyTheFirstRefuses`).
+
+A restore with `--site` still fails if three of its shards are across the split. That flag promises to read one site only.

@@ -46,3 +46,20 @@ With 32 clients racing locks, erasures and expiries while a leader was killed, a
 549 erasures done, 373 refused as locked or gone, 3 unavailable and 9 unknown; every answer agreed with both sites' final listings and restores.
 A 2 s lock with 2 s of skew ended 4.06 s after its backup began. In memory, among a million backups, listing one source takes 17 µs and
 resolving the start of an ID 86 ms: printed IDs begin with their random bytes, so that is a scan (`BenchmarkListing`, shared machine).
+
+## Why tombstones and the trail are not pruned
+
+`TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` ends 200 backups in each way, and fails if any other table grows. An
+expired backup leaves a tombstone of 23 bytes and an audit entry of 117. The comparison with the twin costs 1.75 µs an ID with all state
+in memory (`BenchmarkCompareTombstones`, shared machine). The [sizing page](../docs/sizing.md#what-stays-for-ever) multiplies these out.
+
+| Candidate | Why it stays |
+| --- | --- |
+| A removed backup's tombstone | A twin on old disks offers the backup as live, and only the tombstone outranks it. Disk images have no greatest age. |
+| A failed upload's tombstone | A late Join would open an upload at the twin that no home ever ends, and cleanup would wait for it. |
+| Either, below a date that refuses all older IDs | An ID's date is the client's, which may be decades out. And a rebuilt cell must adopt old IDs. |
+| A verdict, 36 bytes for each request by a person | A repeat of a request that was done would be told "no such backup". |
+| The audit trail | It is the record that an erasure took place, and how long to keep that is not the store's to decide. |
+| A note's nonce | It is 11 bytes beside an entry of 133. |
+
+Tombstones are a sixth of the total, so pruning them would risk promise 3 to save 41 MB a node at 75 cells.

@@ -3,6 +3,7 @@ package node
 import (
 	"strings"
 
+	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/rebuild"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -19,6 +20,8 @@ func (n *node) admit(from *vault.Identity, method string) error {
 		return vault.Rekind(vault.Unavailable, n.errRetired())
 	case roll.retires(from) && method != rebuild.EndedMethod:
 		return vault.Errorf(vault.Unavailable, "%s has been replaced or removed", from.Name)
+	case n.cutOff(method):
+		return vault.Errorf(vault.Unavailable, "%s has no leader, and cannot reach most of its cell", n.config.Self().Name)
 	case stage >= rebuild.Stage_OPEN || n.answeredEarly(method):
 		return nil
 	case stage < rebuild.Stage_READING:
@@ -34,4 +37,22 @@ func (n *node) answeredEarly(method string) bool {
 	family, _, _ := strings.Cut(method, ".")
 	return family == "cell" || family == "peers" || family == "status" || family == rebuild.HearsayFamily ||
 		family == "rebuild" && n.rebuild.Joined()
+}
+
+// cutOff reports whether a call would only wait for a leader that this node cannot come to have.
+// Refused at once, its client has its patience left for the nodes that can serve.
+func (n *node) cutOff(method string) bool {
+	if leader, _ := n.cell.Leader(); leader != 0 {
+		return false
+	}
+	if !api.Restores(method) && method != api.List.Name && method != api.Begin.Name {
+		return false
+	}
+	voters, silent := n.cell.Voters(), 0
+	for _, id := range voters {
+		if !n.peers.Alive(id) {
+			silent++
+		}
+	}
+	return silent > (len(voters)-1)/2
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,6 +53,7 @@ type process struct {
 	wire.Network
 	dead  atomic.Bool
 	muted atomic.Pointer[chan struct{}] // closed when it may speak and hear again
+	apart sync.Map                      // the addresses that it cannot reach
 	stop  context.CancelFunc
 	ended chan error
 }
@@ -148,7 +150,11 @@ func (c *cluster) close() {
 }
 
 func (p *process) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return p.mortal(p.Network.Dial(ctx, address))
+	inner, err := p.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return conn{inner, p, address}, nil
 }
 
 func (p *process) Listen(address string) (net.Listener, error) {
@@ -160,7 +166,7 @@ func (p *process) mortal(inner net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return conn{inner, p}, nil
+	return conn{inner, p, ""}, nil
 }
 
 type listener struct {
@@ -173,6 +179,17 @@ func (l listener) Accept() (net.Conn, error) { return l.of.mortal(l.Listener.Acc
 type conn struct {
 	net.Conn
 	of *process
+	to string // if it was dialled
+}
+
+// split loses all traffic between two groups from now on.
+func split(some, others []*machine) {
+	for _, a := range some {
+		for _, b := range others {
+			a.process.apart.Store(b.config.Self().Address, true)
+			b.process.apart.Store(a.config.Self().Address, true)
+		}
+	}
 }
 
 // mute holds all of the process's traffic, as a pause does, until resume is called.
@@ -188,8 +205,16 @@ func (p *process) waitWhileMuted() {
 	}
 }
 
+func (c conn) severed() bool {
+	_, apart := c.of.apart.Load(c.to)
+	return apart
+}
+
 func (c conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	for err == nil && c.severed() {
+		n, err = c.Conn.Read(p)
+	}
 	c.of.waitWhileMuted()
 	return n, err
 }
@@ -198,6 +223,9 @@ func (c conn) Write(p []byte) (int, error) {
 	c.of.waitWhileMuted()
 	if c.of.dead.Load() {
 		return 0, net.ErrClosed
+	}
+	if c.severed() {
+		return len(p), nil
 	}
 	return c.Conn.Write(p)
 }

@@ -100,7 +100,7 @@ func (r Route) Call(ctx context.Context, method string, request, reply wire.Mess
 }
 
 // Do calls try with one node after another, until it succeeds or fails for good, or
-// patience runs out. If any try's outcome was unknown, so is that of giving up.
+// patience runs out and each site has been tried. If any try's outcome was unknown, so is that of giving up.
 func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) error) error {
 	var failures int
 	var failingSince time.Time
@@ -132,7 +132,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		}
 		if failures++; failures == 1 {
 			failingSince = began
-		} else if time.Since(failingSince) >= r.patience {
+		} else if time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
 			givenUp = err
 			return nil
 		}
