@@ -134,7 +134,7 @@ func (r *reshaper) addNodes(ctx context.Context, m *site.Map, want *intention) (
 	} else {
 		nodes, err = r.hardware.Nodes(m, slices.DeleteFunc(slices.Clone(m.Nodes), func(n *site.Node) bool {
 			return want.change.Lost && slices.Contains(want.cells[n.Site], n.CellID())
-		}))
+		}), r.secrets.Installed)
 	}
 	if err == nil && len(nodes) == 0 {
 		err = vault.Errorf(vault.Invalid, "%s lists no disks", r.hardwarePath)

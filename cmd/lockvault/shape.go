@@ -2,15 +2,12 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/config"
-	"github.com/lockvault/lockvault/internal/install"
 	"github.com/lockvault/lockvault/internal/show"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -122,45 +119,4 @@ node stops, and never serves again. It is refused if a cell would have fewer tha
 		}
 		return want, nil
 	})
-}
-
-func (a *app) nodeConfigCommand() *cobra.Command {
-	var disk, secretsPath, out string
-	command := &cobra.Command{
-		Use: "config NODE --disk PATH --secrets FILE --out FOLDER", Short: "Make a node's config again", Args: cobra.ExactArgs(1),
-		Example: "  lockvault node config east-17 --disk /srv/lockvault/0 --secrets secrets.json --out new",
-	}
-	command.Flags().StringVar(&disk, "disk", "", "the absolute `PATH` of the node's folder on its host")
-	command.Flags().StringVar(&secretsPath, "secrets", "", "the cluster's secrets `FILE`")
-	command.Flags().StringVar(&out, "out", "", "the new `FOLDER` to write")
-	command.RunE = func(command *cobra.Command, args []string) error {
-		if !filepath.IsAbs(disk) || secretsPath == "" || out == "" {
-			return vault.Errorf(vault.Invalid, "give --secrets, --out, and an absolute path as --disk")
-		}
-		secrets, err := config.LoadCluster(secretsPath)
-		if err != nil {
-			return err
-		}
-		c, err := a.connect()
-		if err != nil {
-			return err
-		}
-		m, err := c.Shape(command.Context())
-		if err == nil {
-			err = checkSecrets(secrets, m)
-		} else if vault.Transient(err) {
-			a.note("the cluster does not answer, so its shape is taken from the secrets")
-			m, err = secrets.Map, nil
-		}
-		if err != nil {
-			return err
-		}
-		secrets.Map = m
-		nodes, err := install.Rewrite(out, secrets, args[0], disk)
-		if err != nil {
-			return err
-		}
-		return a.print(nodes, func(w io.Writer) { show.Printf(w, "Wrote %s.\n", show.Line(filepath.Join(out, nodes[0].Config))) })
-	}
-	return command
 }

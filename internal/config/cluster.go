@@ -24,6 +24,15 @@ type Cluster struct {
 	RootKey      Secret     `json:"root_key"`
 	MasterSecret Secret     `json:"master_secret"`
 	Map          *site.Map  `json:"map"`
+	// Installed has, by node name, what the map does not say. Release 0.1.0 did not note it.
+	Installed map[string]Installation `json:"installed,omitempty"`
+}
+
+// Installation is what a node's config says of its host.
+type Installation struct {
+	DataDir     string `json:"data_dir"`
+	MetricsPort int    `json:"metrics_port,omitempty"`
+	Capacity    uint64 `json:"capacity,omitempty"`
 }
 
 // NewCluster draws the secrets of a cluster with the given shape. It takes over

@@ -4,6 +4,7 @@
 package config
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,8 +34,12 @@ type checker interface{ check() error }
 
 func load(path, kind string, into checker) error {
 	raw, err := ReadFile(path)
+	var text string
 	if err == nil {
-		err = parse(raw, kind, into)
+		text, err = ReadText(bytes.NewReader(raw))
+	}
+	if err == nil {
+		err = parse([]byte(text), kind, into)
 	}
 	if err != nil {
 		return vault.Errorf(vault.Invalid, "read %s config %q: %v", kind, path, err)
@@ -54,6 +59,9 @@ func parse(raw []byte, kind string, into checker) error {
 	case head.Version != formatVersion:
 		return fmt.Errorf("it has format %d, and this program reads format %d", head.Version, formatVersion)
 	}
+	if err := checkKeys(raw, into); err != nil {
+		return err
+	}
 	err := json.Unmarshal(raw, into)
 	if err == nil {
 		err = into.check()
@@ -62,6 +70,23 @@ func parse(raw []byte, kind string, into checker) error {
 		return fmt.Errorf("it is damaged: %w", err)
 	}
 	return nil
+}
+
+// checkKeys refuses a mistyped setting in a node's config, the one that people edit. Keys
+// further in are left alone, since a newer release may add to the map.
+func checkKeys(raw []byte, into checker) error {
+	var fields map[string]json.RawMessage
+	if _, edited := into.(*Node); !edited || json.Unmarshal(raw, &fields) != nil {
+		return nil //nolint:nilerr // the caller reports it
+	}
+	fields["map"] = nil
+	outer, _ := json.Marshal(fields) // it was just parsed
+	decoder := json.NewDecoder(bytes.NewReader(outer))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&struct {
+		header
+		Node
+	}{})
 }
 
 // ReadFile reads a file of settings, whose size is bounded. Its errors leave out the path.

@@ -28,11 +28,21 @@ func ReadHardware(file string) (*Hardware, error) {
 }
 
 // Nodes returns a node for each disk, rack by rack, with only its site, address and rack.
-// Each takes the first port, from the plan's, that none of the staying nodes has on its host.
-func (h *Hardware) Nodes(m *site.Map, staying []*site.Node) (nodes []*site.Node, err error) {
-	taken := map[string]bool{}
-	for _, n := range staying {
-		taken[n.Address] = true
+// Each takes the first ports, from the plan's, that none of the staying nodes has on its host.
+// Without a metrics-port, it serves metrics as the cluster's newest node does.
+func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string]config.Installation) (nodes []*site.Node, err error) {
+	taken, metricsOffset := map[string]bool{}, 0
+	for _, n := range m.Nodes {
+		d, err := diskOf(n, installed[n.Name])
+		if err != nil {
+			return nil, err
+		}
+		if d.dir != "" {
+			metricsOffset = cmp.Or(d.metricsPort, d.port) - d.port
+		}
+		if slices.Contains(staying, n) {
+			d.take(taken)
+		}
 	}
 	for _, plan := range h.plan.sites {
 		at, err := m.SiteNamed(plan.name)
@@ -40,15 +50,19 @@ func (h *Hardware) Nodes(m *site.Map, staying []*site.Node) (nodes []*site.Node,
 			return nil, err
 		}
 		for _, d := range plan.disks {
-			for taken[d.address()] {
+			if d.metricsPort == 0 && metricsOffset != 0 {
+				d.metricsPort = d.port + metricsOffset
+			}
+			for taken[d.address()] || taken[d.metricsAddress()] {
 				if d.port++; d.metricsPort != 0 {
 					d.metricsPort++
 				}
 			}
-			if max(d.port, d.metricsPort) > maxPort {
+			if max(d.port, d.metricsPort) > maxPort || d.metricsPort < 0 {
 				return nil, vault.Errorf(vault.Invalid, "line %d: %s runs out of ports", d.line, d.host)
 			}
-			taken[d.address()], h.disks[d.address()] = true, d
+			d.take(taken)
+			h.disks[d.address()] = d
 			nodes = append(nodes, &site.Node{Site: uint32(at), Address: d.address(), Rack: cmp.Or(d.rack, d.host)})
 		}
 	}
@@ -60,10 +74,29 @@ func (h *Hardware) Nodes(m *site.Map, staying []*site.Node) (nodes []*site.Node,
 
 func (d disk) address() string { return net.JoinHostPort(d.host, strconv.Itoa(d.port)) }
 
-// Write puts the configs of nodes that Nodes returned into a folder that Claim has made. The cluster's map must list them.
+func (d disk) metricsAddress() string { return net.JoinHostPort(d.host, strconv.Itoa(d.metricsPort)) }
+
+func (d disk) take(addresses map[string]bool) {
+	if addresses[d.address()] = true; d.metricsPort != 0 {
+		addresses[d.metricsAddress()] = true
+	}
+}
+
+func diskOf(n *site.Node, as config.Installation) (disk, error) {
+	host, port, err := net.SplitHostPort(n.Address)
+	d := disk{host: host, dir: as.DataDir, metricsPort: as.MetricsPort, capacity: as.Capacity}
+	if err == nil {
+		d.port, err = strconv.Atoi(port)
+	}
+	return d, err
+}
+
+// Write puts the configs of nodes that Nodes returned into a folder that Claim has made, and
+// notes them in the cluster, whose map must list them.
 func (h *Hardware) Write(dir string, cluster *config.Cluster, nodes []*site.Node) (written []Node, err error) {
 	for _, n := range nodes {
 		d := h.disks[n.Address]
+		note(cluster, n, d)
 		if err := writeNode(cluster, n, d, filepath.Join(dir, nodeFile(n, d))); err != nil {
 			return nil, err
 		}
@@ -73,20 +106,15 @@ func (h *Hardware) Write(dir string, cluster *config.Cluster, nodes []*site.Node
 }
 
 // Rewrite puts the config of one node of the cluster's map into a new folder.
-func Rewrite(dir string, cluster *config.Cluster, name, dataDir string) ([]Node, error) {
-	n, err := cluster.Map.NodeNamed(name)
+func Rewrite(dir string, cluster *config.Cluster, n *site.Node, as config.Installation) ([]Node, error) {
+	d, err := diskOf(n, as)
 	if err != nil {
 		return nil, err
 	}
-	host, port, err := net.SplitHostPort(n.Address)
-	d := disk{host: host, dir: dataDir}
-	if err == nil {
-		d.port, err = strconv.Atoi(port)
+	if d.metricsPort != 0 && (d.metricsPort < firstPort || d.metricsPort > maxPort || d.metricsPort == d.port) {
+		return nil, vault.Errorf(vault.Invalid, "a metrics port is a number from %d to %d, other than the node's own %d", firstPort, maxPort, d.port)
 	}
-	if err == nil {
-		err = Claim(dir)
-	}
-	if err != nil {
+	if err := Claim(dir); err != nil {
 		return nil, err
 	}
 	return (&Hardware{disks: map[string]disk{n.Address: d}}).Write(dir, cluster, []*site.Node{n})

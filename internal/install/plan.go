@@ -26,6 +26,7 @@ import (
 
 const (
 	defaultPort = 7400
+	firstPort   = 1024 // that needs no root
 	maxPort     = 65535
 	// maxSiteNodes bounds a plan, in which YAML's aliases can multiply disks.
 	maxSiteNodes = 4096
@@ -46,6 +47,7 @@ type sitePlan struct {
 type disk struct {
 	host, rack, dir   string
 	port, metricsPort int
+	capacity          uint64
 	line              int
 }
 
@@ -225,10 +227,9 @@ func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) error {
 }
 
 func readPort(into *int) func(*yaml.Node) error {
-	const firstUnprivileged = 1024
 	return func(n *yaml.Node) (err error) {
-		if *into, err = strconv.Atoi(n.Value); err != nil || *into < firstUnprivileged || *into > maxPort {
-			return wrong(n, "a port is a number from %d to %d, not %q", firstUnprivileged, maxPort, n.Value)
+		if *into, err = strconv.Atoi(n.Value); err != nil || *into < firstPort || *into > maxPort {
+			return wrong(n, "a port is a number from %d to %d, not %q", firstPort, maxPort, n.Value)
 		}
 		return nil
 	}

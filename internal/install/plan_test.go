@@ -108,3 +108,22 @@ func FuzzPlan(f *testing.F) {
 		}
 	})
 }
+
+func TestNewHardwareServesMetricsAsTheClusterDoes(t *testing.T) {
+	plan, err := parsePlan([]byte("metrics-port: 9400\n" + examplePlan(t)))
+	require.NoError(t, err)
+	cluster, err := plan.NewCluster()
+	require.NoError(t, err)
+	admin, err := cluster.Client(vault.Identity{Name: "admin", Roles: vault.RoleAdmin})
+	require.NoError(t, err)
+	require.NoError(t, plan.Write(t.TempDir(), cluster, admin))
+	for ports, want := range map[string][2]int{"": {7402, 9402}, "metrics-port: 9500\n": {7402, 9502}, "port: 7500\nmetrics-port: 9400\n": {7502, 9402}} {
+		added, err := (&parser{partial: true}).parse([]byte(ports + "sites: {east: [{host: east-a.example.org, disks: [/srv/new]}]}"))
+		require.NoError(t, err)
+		hardware := &Hardware{plan: added, disks: map[string]disk{}}
+		nodes, err := hardware.Nodes(cluster.Map, cluster.Map.Nodes, cluster.Installed)
+		require.NoError(t, err)
+		got := hardware.disks[nodes[0].Address]
+		require.Equal(t, want, [2]int{got.port, got.metricsPort})
+	}
+}

@@ -56,8 +56,15 @@ func (p *Plan) Write(dir string, cluster *config.Cluster, admin *config.Client) 
 	if err := sameNodes(planned, cluster.Map); err != nil {
 		return err
 	}
+	if name := p.settings.Differs(cluster.Map.Settings); name != "" {
+		return vault.Errorf(vault.Invalid, "the plan's %s is not that of the secrets' cluster, and making configs again cannot change it", name)
+	}
 	if err := Claim(dir); err != nil {
 		return err
+	}
+	for i, n := range cluster.Map.Nodes {
+		disks[i].capacity = cluster.Installed[n.Name].Capacity
+		note(cluster, n, disks[i])
 	}
 	if err := cluster.Save(filepath.Join(dir, SecretsFile)); err != nil {
 		return err
@@ -84,6 +91,14 @@ func Claim(dir string) error {
 	return os.Mkdir(filepath.Join(dir, HostsDir), 0o700)
 }
 
+// note keeps in the secrets what it takes to make a node's config again.
+func note(cluster *config.Cluster, n *site.Node, d disk) {
+	if cluster.Installed == nil {
+		cluster.Installed = map[string]config.Installation{}
+	}
+	cluster.Installed[n.Name] = config.Installation{DataDir: d.dir, MetricsPort: d.metricsPort, Capacity: d.capacity}
+}
+
 func writeNode(cluster *config.Cluster, n *site.Node, d disk, file string) error {
 	node, err := cluster.Node(n.NodeID(), d.dir)
 	if err != nil {
@@ -94,7 +109,7 @@ func writeNode(cluster *config.Cluster, n *site.Node, d disk, file string) error
 	if net.ParseIP(d.host) != nil || d.host == "localhost" {
 		listenHost = d.host
 	}
-	node.Listen = net.JoinHostPort(listenHost, strconv.Itoa(d.port))
+	node.Listen, node.Capacity = net.JoinHostPort(listenHost, strconv.Itoa(d.port)), d.capacity
 	if d.metricsPort != 0 {
 		node.MetricsAddress = net.JoinHostPort(listenHost, strconv.Itoa(d.metricsPort))
 	}

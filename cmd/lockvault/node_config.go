@@ -1,0 +1,97 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/install"
+	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/units"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+func (a *app) nodeConfigCommand() *cobra.Command {
+	var disk, secretsPath, out string
+	var metricsPort int
+	var capacity units.Size
+	command := &cobra.Command{
+		Use: "config NODE --secrets FILE --out FOLDER", Short: "Make a node's config again", Args: cobra.ExactArgs(1),
+		Long: `Makes a node's config again, with a new key. Its folder, metrics port and capacity
+are those noted in the secrets. A flag changes one, and is noted there in turn.`,
+		Example: `  lockvault node config east-17 --secrets secrets.json --out new
+  lockvault node config east-17 --secrets secrets.json --out new --disk /srv/lockvault/0 --metrics-port 9400`,
+	}
+	flags := command.Flags()
+	flags.StringVar(&disk, "disk", "", "the absolute `PATH` of the node's folder on its host")
+	flags.IntVar(&metricsPort, "metrics-port", 0, "serve metrics on this `PORT`; 0 for none")
+	flags.Var(&capacity, "capacity", "store at most this much; 0 for all that the disk holds")
+	flags.StringVar(&secretsPath, "secrets", "", "the cluster's secrets `FILE`")
+	flags.StringVar(&out, "out", "", "the new `FOLDER` to write")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if secretsPath == "" || out == "" {
+			return vault.Errorf(vault.Invalid, "give --secrets and --out")
+		}
+		secrets, err := a.currentSecrets(command.Context(), secretsPath)
+		if err != nil {
+			return err
+		}
+		n, err := secrets.Map.NodeNamed(args[0])
+		if err != nil {
+			return err
+		}
+		noted, known := secrets.Installed[n.Name]
+		as := noted
+		if as.DataDir = cmp.Or(disk, as.DataDir); !filepath.IsAbs(as.DataDir) {
+			return vault.Errorf(vault.Invalid, "give the absolute path of %s's folder as --disk", n.Name)
+		}
+		if flags.Changed("metrics-port") {
+			as.MetricsPort = metricsPort
+		}
+		if flags.Changed("capacity") {
+			as.Capacity = uint64(capacity)
+		}
+		nodes, err := install.Rewrite(out, secrets, n, as)
+		if err != nil {
+			return err
+		}
+		if !known && !flags.Changed("metrics-port") {
+			a.note("%s will serve no metrics: these secrets do not say where it did, so give --metrics-port if it should", n.Name)
+		} else if as != noted {
+			if err := secrets.Save(secretsPath); err != nil {
+				a.note("the secrets do not have the change, so give the same flags next time: %v", err)
+			}
+		}
+		return a.print(nodes, func(w io.Writer) { show.Printf(w, "Wrote %s.\n", show.Line(filepath.Join(out, nodes[0].Config))) })
+	}
+	return command
+}
+
+// currentSecrets reads a cluster's secrets, and takes its shape from the cluster if that can be asked.
+func (a *app) currentSecrets(ctx context.Context, path string) (*config.Cluster, error) {
+	secrets, err := config.LoadCluster(path)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := a.configFile(); err != nil {
+		a.note("there is no config to ask the cluster with, so its shape is taken from the secrets")
+		return secrets, nil //nolint:nilerr // the secrets are all that it needs
+	}
+	c, err := a.connect()
+	if err != nil {
+		return nil, err
+	}
+	m, err := c.Shape(ctx)
+	if vault.Transient(err) {
+		a.note("the cluster does not answer, so its shape is taken from the secrets")
+		return secrets, nil
+	} else if err == nil {
+		err = checkSecrets(secrets, m)
+	}
+	secrets.Map = m
+	return secrets, err
+}
