@@ -178,3 +178,26 @@ With three disks emptied, a read found under four pieces on nodes that all answe
 restore with `--site` then left files out and said so, seconds before repair brought them back. A read now fails as
 unavailable unless repair has marked the pack lost, or the twin cannot be asked. Fetching from the twin instead would have
 broken `--site`, which drills rely on. Always answering "unavailable" would have kept a restore from saving the other files when the other site is gone for good.
+
+`check` had the same fault, and a worse result: it marked the backups damaged, and the mark outlasted the repair. It now waits
+up to 30 s for the repair, and otherwise says that it could not finish.
+
+## Small packs stay as they are
+
+`bench storm` after 30 nights, on a shared machine at a load of about 60. Two runs at each size; the disks were read after the second.
+
+| | 200 servers, 22 MiB | 100 servers, 547 MiB |
+| --- | --- | --- |
+| Packs at a site, and their median size | 2,175; 8.8 KB | 3,689; 86 KB |
+| Bytes in packs under 256 KiB | 98% | 52% |
+| Disk spent on each shard's fixed 119 bytes | 2.3% | 0.3% |
+| Pack reads for each MiB, fresh | 26 and 28 | 3.2 and 5.0 |
+| The same, aged | 108 and 137 | 9.1 and 9.3 |
+| Nodes' processor seconds, fresh | 0.9 and 1.0 | 2.4 and 2.6 |
+| The same, aged | 1.2 and 1.3 | 4.1 and 4.1 |
+| Aged time over fresh | 0.88 and 1.22 | 1.01 and 0.83 |
+
+Merging could win back at most that disk, and the aged storm's extra processor time. It would get less: a backup's chunks
+would still lie apart, among other sources'. Wall time shows no cost above the noise. Refs never change, so each pack
+would keep its record in the directory, which is the limit at scale. And a merge moves shards between nodes under a log entry, where compaction today
+asks nobody. So it was not built.

@@ -43,6 +43,12 @@ that is repeated on another node just makes a fresh key.
 young pack is repeated for a while. Giving up costs a duplicate, never data. Under heavy overload it does give up:
 the baseline kept 57 duplicates among 4,456,300 chunks after cleanup.
 
+Removing those afterwards was considered and not built. The index knows them, but each copy's ref is written into a
+committed tree, and changing a tree makes a new backup. The other way is a record that forwards one slot to another. Marking
+would have to follow it across cells, a claim would have to rescue both ends, and both sites would have to agree on it
+before either dropped the bytes. That is a new rule in cleanup's safety argument, for 13 chunks in a million.
+They go when the last backup that uses them does.
+
 **Refs ahead of the flush** (094e2de). Timers in the gateway showed a small backup waiting about 80 ms for its Put
 and then about 75 ms for its root's pack, of about 260 ms in all. Two designs would join them:
 

@@ -112,7 +112,7 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 		refs, _ := catalog.Union(b.EncodedRefs(state)) // an unreadable refset is reported below
 		all.Merge(refs)
 	}
-	lost, doubted, err := s.Packs.Verify(ctx, all, readData)
+	lost, doubted, err := s.verify(ctx, all, readData)
 	if err != nil {
 		return nil, err
 	}

@@ -215,11 +215,16 @@ func TestASiteUnderRepairNeverCallsItsChunksLost(t *testing.T) {
 		require.ErrorIs(t, err, client.Unavailable)
 		require.NotErrorIs(t, err, client.Damaged)
 		c.restoresVictim("", id)
+		checks, err := c.client("east").Check(t.Context(), false)
+		require.NoError(t, err)
+		require.Zero(t, checks[0].Damaged)
+		require.ErrorIs(t, checks[0].Err, client.Unavailable)
 
 		stalled.Store(false)
 		_, err = c.client("east").Restore(t.Context(), id, dest, client.RestoreOptions{})
 		require.NoError(t, err)
 		c.restoresVictim("east", id)
+		require.Zero(t, c.damaged(false))
 	})
 }
 
