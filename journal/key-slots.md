@@ -19,6 +19,9 @@ that cheap enough for 10,000 backups a second: twelve shard writes and four read
   still give the key (`TestR15_DestroyCountsTheShardsOfEverySecret`). Logging every secret's nodes would be exact,
   but a repeated commit's first secret is in no record, and a log entry for it would be on every backup's path. The price: with
   three nodes of a cell down, all of its erasures wait, and not only those with three shards there.
+- **A repair looks again before it logs its wrap.** An erasure could overtake it, and the fresh shards then lay beside a
+  logged wrap until each node next examined them (`TestR14_ARepairThatAnErasureOvertakesLogsNoKey`). A repeat of a commit
+  that is overtaken by both the first try and an erasure still has that window of about half a second. Closing it would cost every backup a barrier.
 
 The first version made all 16 nodes read each new backup's record, to see whether they held a stray shard: 4.3 of
 317 CPU-seconds in the baseline's profile. The commit's event now carries the secret that stays open, so a node that

@@ -34,6 +34,19 @@ type world struct {
 	services []*keys.Service
 	id       vault.BackupID
 	key      vault.BackupKey
+	proposed func() // if set, follows each command that a service logs
+}
+
+type watchedLog struct {
+	rsm.Log
+	world *world
+}
+
+func (l watchedLog) Propose(ctx context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
+	if l.world.proposed != nil {
+		defer l.world.proposed()
+	}
+	return l.Log.Propose(ctx, machine, command)
 }
 
 // withUpload runs test on two sites that both have one open upload.
@@ -48,7 +61,7 @@ func withUpload(t *testing.T, test func(w *world)) {
 		for _, node := range w.net.Nodes {
 			disk := vfs.NewCrashableMem()
 			service, err := keys.New(keys.Config{
-				Peers: node, Server: node, Log: node.Log, FS: disk, Dir: "/keys", Logger: slog.New(slog.DiscardHandler), Master: master,
+				Peers: node, Server: node, Log: watchedLog{node.Log, w}, FS: disk, Dir: "/keys", Logger: slog.New(slog.DiscardHandler), Master: master,
 			})
 			require.NoError(t, err)
 			running.Go(func() { service.Run(ctx) })
@@ -277,5 +290,21 @@ func TestR15_DestroyCountsTheShardsOfEverySecret(t *testing.T) {
 		require.ErrorIs(w, w.services[0].Destroy(w.Context(), w.id, wrap), vault.Unavailable)
 		w.net.Nodes[away[1]].Down.Store(false)
 		require.NoError(w, w.services[0].Destroy(w.Context(), w.id, wrap))
+	})
+}
+
+func TestR14_ARepairThatAnErasureOvertakesLogsNoKey(t *testing.T) {
+	withUpload(t, func(w *world) {
+		w.commit()
+		b, commands := w.backup(), 0
+		w.proposed = func() {
+			if commands++; commands == 1 { // the fresh secret is open, and its shards are yet to be written
+				gone := &catalog.Backup{Sequence: catalog.FirstSequence + 1, Gone: &catalog.Tombstone{}}
+				w.log(0, &catalog.Command{Id: b.Id, Op: &catalog.Command_Adopt{Adopt: &catalog.Adopt{Backup: gone}}})
+				require.NoError(w, w.services[0].Destroy(w.Context(), w.id, b.Wraps[0]))
+			}
+		}
+		require.ErrorIs(w, w.services[0].Rewrite(w.Context(), b), vault.NotFound)
+		require.Equal(w, 1, commands, "the log holds the key, wrapped under six shards that outlived the erasure")
 	})
 }

@@ -186,6 +186,13 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	if err != nil {
 		return err
 	}
+	// An erasure that came before these shards has not destroyed them. They are useless unless the wrap is logged.
+	if err := s.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	if s.backup(b.ID()) == nil {
+		return catalog.NoSuchBackup(b.ID())
+	}
 	_, err = s.Log.Propose(ctx, rsm.Catalog, catalog.SwitchSecretCommand(b.ID(), wrap))
 	return err
 }
