@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/config"
 	"github.com/lockvault/lockvault/internal/enrol"
+	"github.com/lockvault/lockvault/internal/install"
 	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/show"
 	"github.com/lockvault/lockvault/internal/units"
@@ -65,35 +65,20 @@ func (g *grantFlags) grant(name string) (client.Grant, error) {
 
 // grants covers the names given, and those in a file of one name a line.
 func (g *grantFlags) grants(names []string, listPath string) (grants []client.Grant, err error) {
-	for _, name := range names {
+	add := func(name string) error {
 		grant, err := g.grant(name)
-		if err != nil {
+		grants = append(grants, grant)
+		return err
+	}
+	for _, name := range names {
+		if err := add(name); err != nil {
 			return nil, err
 		}
-		grants = append(grants, grant)
 	}
-	if listPath == "" {
-		return grants, nil
+	if listPath != "" {
+		err = install.ReadNames(listPath, add)
 	}
-	raw, err := config.ReadFile(listPath)
-	if err != nil {
-		return nil, vault.Errorf(vault.Invalid, "read %q: %v", listPath, err)
-	}
-	text, err := config.ReadText(bytes.NewReader(raw))
-	if err != nil {
-		return nil, vault.Errorf(vault.Invalid, "read %q: %v", listPath, err)
-	}
-	for i, line := range strings.Split(text, "\n") {
-		if line = strings.TrimSpace(line); line == "" {
-			continue
-		}
-		grant, err := g.grant(line)
-		if err != nil {
-			return nil, vault.Errorf(vault.Invalid, "%s:%d: %v", listPath, i+1, err)
-		}
-		grants = append(grants, grant)
-	}
-	return grants, nil
+	return grants, err
 }
 
 func (a *app) inviteCommand() *cobra.Command {

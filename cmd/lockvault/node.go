@@ -27,12 +27,15 @@ func (a *app) nodeCommand() *cobra.Command {
 
 FILE is the node's own config, which "lockvault init" makes. Logs go to standard error.`,
 		Args:    cobra.NoArgs,
-		Example: "  lockvault node --config /etc/lockvault/nodes/east-a-0.json",
+		Example: "  lockvault node --config /etc/lockvault/nodes/east-0.json",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if a.configPath == "" {
 				return vault.Errorf(vault.Invalid, "name the node's config with --config")
 			}
 			settings, err := config.LoadNode(a.configPath)
+			if err == nil {
+				err = settings.CheckOwner()
+			}
 			if err != nil {
 				return err
 			}

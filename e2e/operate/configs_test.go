@@ -59,3 +59,20 @@ func TestAConfigMadeAgainDiffersOnlyInItsKey(t *testing.T) {
 	e2e.WriteFile(t, edited, []byte(strings.Replace(string(raw), "metrics_address", "metrics-address", 1)))
 	require.Contains(t, u.Fails(2, "node", "--config", edited), `"metrics-address"`)
 }
+
+func TestRootMayNotRunANodeInAnotherUsersFolder(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can")
+	}
+	work, u := t.TempDir(), e2e.NewUser(t, "")
+	e2e.WriteFile(t, work+"/plan.yaml", []byte(e2e.LoopbackPlan(e2e.FreePorts(16), work)))
+	var nodes []install.Node
+	u.JSON(&nodes, "init", work+"/plan.yaml", "--out", work+"/vault")
+	require.NoError(t, os.MkdirAll(nodes[0].DataDir, 0o700))
+	require.NoError(t, os.Chown(nodes[0].DataDir, 1, 1))
+	require.Contains(t, u.Fails(2, "node", "--config", filepath.Join(work, "vault", nodes[0].Config)), "the folder's owner")
+	left, err := os.ReadDir(nodes[0].DataDir)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}

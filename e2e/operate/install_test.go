@@ -150,8 +150,12 @@ func TestDebianPackage(t *testing.T) {
 	root := t.TempDir()
 	run("dpkg-deb", "--extract", run("../../packaging/build-deb", t.TempDir()), root)
 	require.Contains(t, run(filepath.Join(root, "usr/bin/lockvault"), "init", "../../packaging/cluster.yaml"), "The plan can work")
+	require.Contains(t, run(filepath.Join(root, "usr/bin/lockvault"), "--version"), "0.0test")
 	unit, err := os.ReadFile(filepath.Join(root, "lib/systemd/system/lockvault-node@.service"))
 	require.NoError(t, err)
 	require.Contains(t, string(unit), "\nUser=lockvault\n")
+	unit, err = os.ReadFile(filepath.Join(root, "lib/systemd/system/lockvault-backup.service"))
+	require.NoError(t, err)
+	require.Regexp(t, `\nExecStart=.* --exclude /etc/lockvault `, string(unit))
 	require.FileExists(t, filepath.Join(root, "lib/systemd/system/lockvault-backup.timer"))
 }

@@ -49,7 +49,10 @@ func load(path, kind string, into checker) error {
 
 func parse(raw []byte, kind string, into checker) error {
 	var head header
+	var syntax *json.SyntaxError
 	switch err := json.Unmarshal(raw, &head); {
+	case errors.As(err, &syntax):
+		return fmt.Errorf("it is damaged, or is not a Lockvault config: line %d: %w", LineAt(raw, int(syntax.Offset)), err)
 	case err != nil:
 		return fmt.Errorf("it is damaged, or is not a Lockvault config: %w", err)
 	case head.Kind == "":

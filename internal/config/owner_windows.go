@@ -7,3 +7,6 @@ import (
 
 // ownLike leaves the file the access that it inherits from its folder.
 func ownLike(*os.File, fs.FileInfo) error { return nil }
+
+// CheckOwner has nothing to check: Windows has no root.
+func (*Node) CheckOwner() error { return nil }

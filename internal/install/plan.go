@@ -86,12 +86,12 @@ func (p *parser) parse(raw []byte) (*Plan, error) {
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("line 1: the file is empty")
 	} else if err != nil {
-		return nil, err
+		return nil, locate(err, raw)
 	}
 	if err := decoder.Decode(&extra); err == nil {
 		return nil, wrong(&extra, "a second document starts here")
 	} else if !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, locate(err, raw)
 	}
 	p.port, p.disksOn = defaultPort, map[string][]disk{}
 	var sites *yaml.Node
@@ -115,6 +115,18 @@ func (p *parser) parse(raw []byte) (*Plan, error) {
 		return nil, wrong(document.Content[0], `"sites" is missing`)
 	}
 	return &p.Plan, p.readSites(sites)
+}
+
+// locate mends two of the YAML library's messages: it leaves out the line if that is
+// the first, and blames a later line for a space that was pasted from a web page.
+func locate(err error, raw []byte) error {
+	if at := bytes.Index(raw, []byte(":\u00a0")); at >= 0 {
+		return fmt.Errorf("line %d: the space after the colon is a non-breaking one: type it again", config.LineAt(raw, at))
+	}
+	if text := strings.TrimPrefix(err.Error(), "yaml: "); strings.HasPrefix(text, "found ") {
+		return errors.New("line 1: " + text)
+	}
+	return err
 }
 
 func (p *parser) readSites(sites *yaml.Node) error {

@@ -127,3 +127,10 @@ func TestNewHardwareServesMetricsAsTheClusterDoes(t *testing.T) {
 		require.Equal(t, want, [2]int{got.port, got.metricsPort})
 	}
 }
+
+func TestPastedTextIsNamedByItsLine(t *testing.T) {
+	_, err := parsePlan([]byte("```yaml\n" + examplePlan(t)))
+	require.ErrorContains(t, err, "line 1: found character")
+	_, err = parsePlan([]byte("# ours\nport:\u00a07400\n" + examplePlan(t)))
+	require.ErrorContains(t, err, "line 2: the space after the colon")
+}
