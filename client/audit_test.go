@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/audit"
+	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/pki"
+	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// trailOf returns a sound trail with an event for each action.
+func trailOf(t *testing.T, actions ...string) *api.TrailReply {
+	trail := new(api.TrailReply)
+	for _, action := range actions {
+		trail.Length++
+		entry, err := (&audit.Event{Number: trail.Length, Previous: trail.Hash, Action: action}).MarshalVT()
+		require.NoError(t, err)
+		hash := sha256.Sum256(entry)
+		trail.Entries, trail.Hash = append(trail.Entries, entry), hash[:]
+	}
+	return trail
+}
+
+// auditorOf returns a client of two stand-in sites, which hold these copies of the first site's trail.
+func auditorOf(t *testing.T, copies ...*api.TrailReply) *client.Client {
+	m := &site.Map{Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}, Cells: []*site.Cell{{}}, Settings: site.DefaultSettings()}
+	for s := range uint32(vault.Sites) {
+		m.Nodes = append(m.Nodes, &site.Node{Id: s + 1, Site: s, Address: fmt.Sprintf("node-%d:1", s)})
+	}
+	secrets, err := config.NewCluster(m)
+	require.NoError(t, err)
+	network := new(wire.Memory)
+	for s, trail := range copies {
+		own, err := secrets.Node(m.Nodes[s].NodeID(), "unused")
+		require.NoError(t, err)
+		server := wire.NewServer(wire.ServerConfig{TLS: own.ServerTLS(), Identify: pki.Identify})
+		t.Cleanup(server.Close)
+		api.GetMap.Handle(server, func(context.Context, *vault.Identity, *api.GetMapRequest) (*api.GetMapReply, error) {
+			return &api.GetMapReply{Map: m}, nil
+		})
+		api.ReadTrail.Handle(server, func(_ context.Context, _ *vault.Identity, request *api.TrailRequest) (*api.TrailReply, error) {
+			if request.Origin != 0 {
+				return new(api.TrailReply), nil
+			}
+			return &api.TrailReply{Entries: trail.Entries[min(int(request.After), len(trail.Entries)):], Length: trail.Length, Hash: trail.Hash}, nil
+		})
+		listener, err := network.Listen(m.Nodes[s].Address)
+		require.NoError(t, err)
+		go func() { _ = server.Serve(listener) }()
+	}
+	credential, err := secrets.Client(vault.Identity{Name: "auditor", Roles: vault.RoleAuditor})
+	require.NoError(t, err)
+	c, err := client.New(credential, client.Options{Network: network, Cache: client.NoCache{}})
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestVerifyAuditFindsAnEditOrAGapInEitherCopy(t *testing.T) {
+	sound, rewritten, short := trailOf(t, "lock", "erase", "hold"), trailOf(t, "lock", "restore", "hold"), trailOf(t, "lock", "erase")
+	earlier, err := auditorOf(t, sound, sound).VerifyAudit(t.Context(), nil)
+	require.NoError(t, err)
+	with := func(entries ...[]byte) *api.TrailReply {
+		return &api.TrailReply{Entries: entries, Length: sound.Length, Hash: sound.Hash}
+	}
+	e := sound.Entries
+	for name, spoilt := range map[string]*api.TrailReply{
+		"an edit":                with(e[0], rewritten.Entries[1], e[2]),
+		"an edit of the last":    with(e[0], e[1], trailOf(t, "lock", "erase", "release").Entries[2]),
+		"a gap":                  with(e[0], e[2]),
+		"a gap at the start":     with(e[1], e[2]),
+		"a gap at the end":       with(e[0], e[1]),
+		"two entries swapped":    with(e[1], e[0], e[2]),
+		"a rewrite, hashed anew": rewritten,
+	} {
+		copies := []*api.TrailReply{spoilt, sound}
+		for range 2 {
+			_, err := auditorOf(t, copies...).VerifyAudit(t.Context(), nil)
+			require.ErrorIs(t, err, client.Damaged, name)
+			copies = slices.Clone(copies)
+			slices.Reverse(copies)
+		}
+	}
+	_, err = auditorOf(t, short, sound).VerifyAudit(t.Context(), nil)
+	require.ErrorIs(t, err, client.Damaged, "the original is cut short")
+	ends, err := auditorOf(t, sound, short).VerifyAudit(t.Context(), earlier)
+	require.NoError(t, err, "the copy is behind")
+	require.EqualValues(t, 1, ends[0].Uncopied)
+	for _, both := range []*api.TrailReply{rewritten, short} {
+		_, err = auditorOf(t, both, both).VerifyAudit(t.Context(), earlier)
+		require.ErrorIs(t, err, client.Damaged, "both sites agree, and an earlier check does not")
+	}
+}
