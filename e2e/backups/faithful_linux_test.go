@@ -191,6 +191,15 @@ func TestRestoreBringsBackExactlyWhatWasThere(t *testing.T) {
 		if version, _ := exec.Command("tar", "--version").Output(); !strings.Contains(string(version), "GNU tar") {
 			t.Skip("GNU tar is not installed")
 		}
+		id, want := id, want
+		if os.Geteuid() != 0 { // tar 1.34 then fails on a read-only file with an attribute, so a writable one gets it
+			source := makeAwkwardTree(t)
+			allowed(t, unix.Setxattr(source+"/big", "user.odd=%", []byte("\x00\xff"), 0))
+			require.NoError(t, unix.Chmod(source+"/readonly/file", 0o644))
+			_ = unix.Removexattr(source+"/readonly/file", "user.odd=%") // the file system may have none
+			require.NoError(t, unix.Chmod(source+"/readonly/file", 0o444))
+			id, want = c.In(t).Backup(source, "for-tar").ID, describeExactly(t, source)
+		}
 		dest := newDestination(t)
 		require.NoError(t, os.Mkdir(dest, 0o700))
 		tar := exec.Command("tar", "-xpf", "-", "--acls", "--xattrs", "--xattrs-include=user.*", "--xattrs-include=trusted.*", "--numeric-owner", "-C", dest)
