@@ -5,12 +5,14 @@ import (
 	"context"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/internal/config"
 	"github.com/lockvault/lockvault/internal/install"
 	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/units"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -20,8 +22,8 @@ func (a *app) nodeConfigCommand() *cobra.Command {
 	var metricsPort int
 	var capacity units.Size
 	command := &cobra.Command{
-		Use: "config NODE --secrets FILE --out FOLDER", Short: "Make a node's config again", Args: cobra.ExactArgs(1),
-		Long: `Makes a node's config again, with a new key. Its folder, metrics port and capacity
+		Use: "config NODE|SITE --secrets FILE --out FOLDER", Short: "Make a node's config again", Args: cobra.ExactArgs(1),
+		Long: `Makes a node's config again, or those of a whole site. Folder, metrics port and capacity
 are those noted in the secrets. A flag changes one, and is noted there in turn.`,
 		Example: `  lockvault node config east-17 --secrets secrets.json --out new
   lockvault node config east-17 --secrets secrets.json --out new --disk /srv/lockvault/0 --metrics-port 9400`,
@@ -40,35 +42,51 @@ are those noted in the secrets. A flag changes one, and is noted there in turn.`
 		if err != nil {
 			return err
 		}
-		n, err := secrets.Map.NodeNamed(args[0])
+		chosen, err := nodesNamed(secrets.Map, args[0])
 		if err != nil {
 			return err
 		}
-		noted, known := secrets.Installed[n.Name]
+		name := chosen[0].Name
+		noted, known := secrets.Installed[name]
 		as := noted
-		if as.DataDir = cmp.Or(disk, as.DataDir); !filepath.IsAbs(as.DataDir) {
-			return vault.Errorf(vault.Invalid, "give the absolute path of %s's folder as --disk", n.Name)
-		}
-		if flags.Changed("metrics-port") {
+		if as.DataDir = cmp.Or(disk, as.DataDir); flags.Changed("metrics-port") {
 			as.MetricsPort = metricsPort
 		}
 		if flags.Changed("capacity") {
 			as.Capacity = uint64(capacity)
 		}
-		nodes, err := install.Rewrite(out, secrets, n, as)
+		if len(chosen) > 1 && slices.ContainsFunc([]string{"disk", "metrics-port", "capacity"}, flags.Changed) {
+			return vault.Errorf(vault.Invalid, "--disk, --metrics-port and --capacity go with one node, not a site")
+		}
+		secrets.Note(name, as)
+		nodes, err := install.Rewrite(out, secrets, chosen)
 		if err != nil {
 			return err
 		}
 		if !known && !flags.Changed("metrics-port") {
-			a.note("%s will serve no metrics: these secrets do not say where it did, so give --metrics-port if it should", n.Name)
+			a.note("%s will serve no metrics: these secrets do not say where it did, so give --metrics-port if it should", name)
 		} else if as != noted {
 			if err := secrets.Save(secretsPath); err != nil {
 				a.note("the secrets do not have the change, so give the same flags next time: %v", err)
 			}
 		}
-		return a.print(nodes, func(w io.Writer) { show.Printf(w, "Wrote %s.\n", show.Line(filepath.Join(out, nodes[0].Config))) })
+		return a.print(nodes, func(w io.Writer) {
+			for _, n := range nodes {
+				show.Printf(w, "Wrote %s.\n", show.Line(filepath.Join(out, n.Config)))
+			}
+		})
 	}
 	return command
+}
+
+// nodesNamed returns one node, or all of a site's.
+func nodesNamed(m *site.Map, name string) ([]*site.Node, error) {
+	nodes := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *site.Node) bool { return m.Sites[n.Site].Name != name })
+	if len(nodes) > 0 {
+		return nodes, nil
+	}
+	n, err := m.NodeNamed(name)
+	return []*site.Node{n}, err
 }
 
 // currentSecrets reads a cluster's secrets, and takes its shape from the cluster if that can be asked.

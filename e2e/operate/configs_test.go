@@ -33,6 +33,7 @@ func TestAConfigMadeAgainDiffersOnlyInItsKey(t *testing.T) {
 	want := made("vault", "init", plan)
 	require.Equal(t, "127.0.0.1:9415", want.MetricsAddress)
 	require.Equal(t, want, made("same", again...))
+	require.Equal(t, want, made("site", "node", "config", "south", "--secrets", secrets))
 
 	want.MetricsAddress, want.Capacity = "127.0.0.1:9999", 1<<40
 	require.Equal(t, want, made("changed", append(again, "--metrics-port", "9999", "--capacity", "1TiB")...))

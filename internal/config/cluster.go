@@ -35,6 +35,14 @@ type Installation struct {
 	Capacity    uint64 `json:"capacity,omitempty"`
 }
 
+// Note keeps what it takes to make a node's config again.
+func (c *Cluster) Note(node string, as Installation) {
+	if c.Installed == nil {
+		c.Installed = map[string]Installation{}
+	}
+	c.Installed[node] = as
+}
+
 // NewCluster draws the secrets of a cluster with the given shape. It takes over
 // the map, and fills in its date, and its cluster ID if that is empty.
 func NewCluster(m *site.Map) (*Cluster, error) {

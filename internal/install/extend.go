@@ -96,7 +96,7 @@ func diskOf(n *site.Node, as config.Installation) (disk, error) {
 func (h *Hardware) Write(dir string, cluster *config.Cluster, nodes []*site.Node) (written []Node, err error) {
 	for _, n := range nodes {
 		d := h.disks[n.Address]
-		note(cluster, n, d)
+		cluster.Note(n.Name, d.installation())
 		if err := writeNode(cluster, n, d, filepath.Join(dir, nodeFile(n, d))); err != nil {
 			return nil, err
 		}
@@ -105,17 +105,23 @@ func (h *Hardware) Write(dir string, cluster *config.Cluster, nodes []*site.Node
 	return written, nil
 }
 
-// Rewrite puts the config of one node of the cluster's map into a new folder.
-func Rewrite(dir string, cluster *config.Cluster, n *site.Node, as config.Installation) ([]Node, error) {
-	d, err := diskOf(n, as)
-	if err != nil {
-		return nil, err
-	}
-	if d.metricsPort != 0 && (d.metricsPort < firstPort || d.metricsPort > maxPort || d.metricsPort == d.port) {
-		return nil, vault.Errorf(vault.Invalid, "a metrics port is a number from %d to %d, other than the node's own %d", firstPort, maxPort, d.port)
+// Rewrite puts the configs of nodes of the cluster's map into a new folder, as the cluster's notes describe them.
+func Rewrite(dir string, cluster *config.Cluster, nodes []*site.Node) ([]Node, error) {
+	hardware := &Hardware{disks: map[string]disk{}}
+	for _, n := range nodes {
+		d, err := diskOf(n, cluster.Installed[n.Name])
+		switch {
+		case err != nil:
+			return nil, err
+		case !filepath.IsAbs(d.dir):
+			return nil, vault.Errorf(vault.Invalid, "name %s alone, and give the absolute path of its folder as --disk", n.Name)
+		case d.metricsPort != 0 && (d.metricsPort < firstPort || d.metricsPort > maxPort || d.metricsPort == d.port):
+			return nil, vault.Errorf(vault.Invalid, "a metrics port is a number from %d to %d, other than the node's own %d", firstPort, maxPort, d.port)
+		}
+		hardware.disks[n.Address] = d
 	}
 	if err := Claim(dir); err != nil {
 		return nil, err
 	}
-	return (&Hardware{disks: map[string]disk{n.Address: d}}).Write(dir, cluster, []*site.Node{n})
+	return hardware.Write(dir, cluster, nodes)
 }

@@ -54,7 +54,7 @@ func (p *Plan) NewCluster() (*config.Cluster, error) {
 func (p *Plan) Write(dir string, cluster *config.Cluster, admin *config.Client) error {
 	planned, disks := p.layOut()
 	if err := sameNodes(planned, cluster.Map); err != nil {
-		return err
+		return vault.Errorf(vault.Invalid, `%v: if it has changed shape, use "lockvault node config SITE"`, err)
 	}
 	if name := p.settings.Differs(cluster.Map.Settings); name != "" {
 		return vault.Errorf(vault.Invalid, "the plan's %s is not that of the secrets' cluster, and making configs again cannot change it", name)
@@ -64,7 +64,7 @@ func (p *Plan) Write(dir string, cluster *config.Cluster, admin *config.Client) 
 	}
 	for i, n := range cluster.Map.Nodes {
 		disks[i].capacity = cluster.Installed[n.Name].Capacity
-		note(cluster, n, disks[i])
+		cluster.Note(n.Name, disks[i].installation())
 	}
 	if err := cluster.Save(filepath.Join(dir, SecretsFile)); err != nil {
 		return err
@@ -91,12 +91,8 @@ func Claim(dir string) error {
 	return os.Mkdir(filepath.Join(dir, HostsDir), 0o700)
 }
 
-// note keeps in the secrets what it takes to make a node's config again.
-func note(cluster *config.Cluster, n *site.Node, d disk) {
-	if cluster.Installed == nil {
-		cluster.Installed = map[string]config.Installation{}
-	}
-	cluster.Installed[n.Name] = config.Installation{DataDir: d.dir, MetricsPort: d.metricsPort, Capacity: d.capacity}
+func (d disk) installation() config.Installation {
+	return config.Installation{DataDir: d.dir, MetricsPort: d.metricsPort, Capacity: d.capacity}
 }
 
 func writeNode(cluster *config.Cluster, n *site.Node, d disk, file string) error {

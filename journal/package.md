@@ -1,0 +1,31 @@
+# Running the package as a hospital would
+
+Release 0.1.0 built a Debian package, and a test unpacked it. Nobody had installed it or run its units.
+
+## Method
+
+A minimal Debian 12 from `debootstrap`, booted with `systemd-nspawn` and no network, on a shared 32-core machine. Sixteen nodes ran as
+`lockvault-node@` units on eight loopback addresses. The manual's commands were typed in its order: install, enrol, set policies,
+back up, lose a node, answer an erasure request, restore, read the audit trail, replace a node, and recover from one site.
+
+| Check | Result |
+| --- | --- |
+| `systemd-analyze verify`, and `security` | Silent; exposure 1.5. The node runs as its user, with no capability and a seccomp filter. |
+| Upgrade from 0.1.0, one host at a time | Healthy after each of 8 hosts. All 32 backups between them succeeded, by old and new clients at both sites. |
+| 52,000 machines from a script | `invite` took 17 s. Sixteen loops of `enrol` took 349 s with no failure, at a load average over 100. |
+
+## What it found
+
+| Fault | Why tests missed it | Change |
+| --- | --- | --- |
+| The nightly unit saved `/etc`, which on a node's host holds the master secret. Any restore operator could then make any credential. | No test ran a client and a node on one host. | The unit leaves out `/etc/lockvault`. It is in the unit, since an edited `/etc/default` file survives upgrades. |
+| The runbook's forced start could only be run as root, which would leave root's files in the node's folder. | Tests run nodes as one user. | The unit takes flags, and root is refused. |
+| A removed node would be restarted every two seconds for ever. | No test has a service manager. | `Restart=on-failure`. |
+| `node config` lost the metrics port, and so did new hardware. After a change of shape, recovery took one command a node, and each folder's path from memory. | They checked only that the node served. | The secrets note them. The map was the other place, but 52,000 clients fetch it, and it is out of reach on the day of a recovery. |
+| A spreadsheet's `"laptop-17"` or `laptop-17,` was enrolled under just that name. | The test's list was clean. | It is read as CSV with one column. A heading cannot be told from a name; the report shows it as a missed source. |
+| One test failed without root, on a fault of GNU tar 1.34. | They had run as root. | The test avoids it, and the manual names it. |
+
+## The end-to-end tests on two cores
+
+They took 470 s of the 600 that `go test` gives a package. Sharing clusters would have let one test's faults reach another, and a longer
+limit cannot be set from inside a package. So they are five packages round one harness, each running one cluster at a time on a small machine.
