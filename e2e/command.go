@@ -40,6 +40,10 @@ func Main(m *testing.M) {
 }
 
 func runSuite(m *testing.M) (err error) {
+	// The tests use the base system's sh, cp and the like, even if PATH has only Go.
+	if err := os.Setenv("PATH", os.Getenv("PATH")+":/usr/bin:/bin"); err != nil {
+		return err
+	}
 	if scratch, err = os.MkdirTemp("", "lockvault-e2e-"); err != nil {
 		return err
 	}

@@ -229,10 +229,10 @@ func TestR17_OneOfSeveralPathsThatHasTurnedEmptyIsRefused(t *testing.T) {
 
 func TestR17_OnlyACommandThatSucceedsIsCommitted(t *testing.T) {
 	for script, want := range map[string]string{
-		"echo half; exit 1": "exit status 1", "echo half; kill -9 $$": "killed", "echo half; exec >&-; sleep 0.1; exit 3": "exit status 3", "echo all": "",
+		"echo half; exit 1": "exit status 1", "echo half; kill -9 $$": "killed", "echo half; exec >&-; /bin/sleep 0.1; exit 3": "exit status 3", "echo all": "",
 	} {
 		g := newGateway(t, 1024)
-		command, err := source.StartCommand(exec.CommandContext(t.Context(), "sh", "-c", script))
+		command, err := source.StartCommand(exec.CommandContext(t.Context(), "/bin/sh", "-c", script))
 		require.NoError(t, err)
 		_, err = g.stream(t.Context(), command)
 		if command.Close(); want == "" {

@@ -29,7 +29,7 @@ import (
 // that guard nothing else. It never changes: every later release must open it.
 func TestTheFirstReleasesStoreOpensWhole(t *testing.T) {
 	dir, network := t.TempDir(), &wire.Memory{}
-	out, err := exec.Command("tar", "-xzf", "testdata/store-v1.tar.gz", "-C", dir).CombinedOutput()
+	out, err := exec.Command("/bin/sh", "-c", `PATH="$PATH:/usr/bin:/bin" tar -xzf testdata/store-v1.tar.gz -C "$0"`, dir).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))
 	require.NoError(t, err)

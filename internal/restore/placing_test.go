@@ -27,7 +27,7 @@ func TestARestoreKilledDuringItsRenamesIsFinishedByTheSameCall(t *testing.T) {
 	dest := filepath.Join(t.TempDir(), "dest")
 	image := func(of string) string {
 		path := filepath.Join(t.TempDir(), "image")
-		require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", of, path).Run())
+		require.NoError(t, exec.CommandContext(t.Context(), "/bin/cp", "-a", of, path).Run())
 		return path
 	}
 	*restore.AfterRename = func() { images = append(images, image(dest)) }
