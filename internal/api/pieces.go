@@ -11,12 +11,19 @@ import (
 var ServeRead = wire.NewMethod[ReadRequest, Chunks](Read.Name, Read.Roles)
 
 // Chunks encodes as a ReadReply. It saves joining the chunks before they are copied to the connection.
-type Chunks [][]byte
+type Chunks struct {
+	Sealed [][]byte
+	// Release gives up their memory.
+	Release func()
+}
+
+// Spent implements wire.Spender.
+func (c *Chunks) Spent() { c.Release() }
 
 func (c *Chunks) head() (head []byte, sealedBytes int) {
 	const sealedField = 2
-	reply := ReadReply{Lengths: make([]uint32, len(*c))}
-	for i, sealed := range *c {
+	reply := ReadReply{Lengths: make([]uint32, len(c.Sealed))}
+	for i, sealed := range c.Sealed {
 		reply.Lengths[i], sealedBytes = uint32(len(sealed)), sealedBytes+len(sealed)
 	}
 	head, _ = reply.MarshalVT() // it cannot fail
@@ -33,7 +40,7 @@ func (c *Chunks) SizeVT() int {
 func (c *Chunks) MarshalToSizedBufferVT(dst []byte) (int, error) {
 	head, _ := c.head()
 	at := copy(dst, head)
-	for _, sealed := range *c {
+	for _, sealed := range c.Sealed {
 		at += copy(dst[at:], sealed)
 	}
 	return at, nil

@@ -199,6 +199,22 @@ func TestEqualChunksAreSentOnce(t *testing.T) {
 	require.Less(t, g.put, 3+20)
 }
 
+func TestStoredChunksAmongNewOnesAreNotSentAgain(t *testing.T) {
+	g, stored := newGateway(t, 8<<10), randomText(2, 3<<20)
+	_, err := g.stream(t.Context(), strings.NewReader(stored))
+	require.NoError(t, err)
+	// There is more than the buffers hold, so that answers steer the later batches.
+	before, parts := len(g.index), []string{}
+	for i := range 30 {
+		parts = append(parts, randomText(byte(3+i), 7<<20), stored[i*100<<10:][:100<<10])
+	}
+	f := newFolder(0, 0)
+	f.write("mixed", strings.Join(parts, ""))
+	g.backUp(f)
+	require.Equal(t, len(g.index)-before, g.put)
+	require.Greater(t, g.queried, g.put+30)
+}
+
 func TestOneMoreFileInALargeFolderAddsAFewChunks(t *testing.T) {
 	g, f := newGateway(t, 1024), newFolder(50_000, 10)
 	g.backUp(f)

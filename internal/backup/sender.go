@@ -22,6 +22,8 @@ const (
 	// Once an upload has had this much to ask about, it takes the cell's nodes in turn.
 	stripeAfterBytes = 4 << 20
 	maxLanes         = 16
+	// With hits this rare, sealing them in vain costs less than waiting to hear of them.
+	fewHitsOneIn = 8
 	// The tree's chunks are sent in parcels of about this size, this many at once.
 	treeParcelBytes, maxTreeParcels = 1 << 20, 4
 )
@@ -98,6 +100,8 @@ type sender struct {
 	limit               *rate.Limiter
 	pacing              *semaphore.Weighted // held while waiting for limit
 	newBytes, sentBytes atomic.Uint64
+	// allNew is set while the cluster lacks nearly all that it is asked about.
+	allNew atomic.Bool
 
 	mu            sync.Mutex // guards the rest
 	recent, older map[vault.ChunkKey]*piece
@@ -121,11 +125,50 @@ func (s *sender) count(plain, sealed int) {
 func (s *sender) send(p *parcel) {
 	defer p.finish(s.run.ctx)
 	wanted, lane := s.adopt(p)
-	wanted, err := s.query(wanted, lane)
+	request, wanted, err := s.prepare(p, wanted, lane)
 	if err == nil && len(wanted) > 0 {
-		err = s.put(s.seal(p, wanted), wanted, lane)
+		plainBytes := 0
+		for _, one := range wanted {
+			plainBytes += int(one.Size)
+		}
+		s.count(plainBytes, len(request.Sealed))
+		request.Sealed = p.shrink(request.Sealed)
+		err = s.put(request, wanted, lane)
 	}
 	s.run.check(err)
+}
+
+// prepare returns the pieces that the cluster lacks, and their Put. A long run of new
+// data is sealed while the query is out, since a buffer that waits limits the speed.
+func (s *sender) prepare(p *parcel, pieces []*piece, lane int) (request *api.PutRequest, lacking []*piece, err error) {
+	if lane == 0 || !s.allNew.Load() {
+		if lacking, err = s.query(pieces, lane); err == nil && len(lacking) > 0 {
+			request = s.seal(p, lacking)
+		}
+		return request, lacking, err
+	}
+	var asking sync.WaitGroup
+	asking.Go(func() { lacking, err = s.query(slices.Clone(pieces), lane) })
+	if len(pieces) > 0 {
+		request = s.seal(p, pieces)
+	}
+	if asking.Wait(); len(lacking) > 0 && len(lacking) < len(pieces) {
+		dropFound(request, pieces)
+	}
+	return request, lacking, err
+}
+
+// dropFound takes out of the pieces' request those that have a ref by now.
+func dropFound(r *api.PutRequest, pieces []*piece) {
+	sealed, lengths := r.Sealed, r.Lengths
+	r.Sealed, r.Keys, r.Lengths = sealed[:0], r.Keys[:0], lengths[:0]
+	for i, one := range pieces {
+		length := lengths[i]
+		if one.Ref.IsZero() {
+			r.Sealed, r.Keys, r.Lengths = append(r.Sealed, sealed[:length]...), append(r.Keys, one.Key[:]...), append(r.Lengths, length)
+		}
+		sealed = sealed[length:]
+	}
 }
 
 // adopt returns the pieces that no other of this upload will get a ref for.
@@ -172,6 +215,7 @@ func (s *sender) query(pieces []*piece, lane int) ([]*piece, error) {
 	}
 	refs, err := obtain(u, lane, api.Query, request)
 	if err != nil || len(refs) == 0 {
+		s.allNew.Store(true)
 		return pieces, err
 	}
 	if len(refs) != len(pieces) {
@@ -180,7 +224,9 @@ func (s *sender) query(pieces []*piece, lane int) ([]*piece, error) {
 	for i, one := range pieces {
 		one.Ref = refs[i]
 	}
-	return slices.DeleteFunc(pieces, func(one *piece) bool { return !one.Ref.IsZero() }), nil
+	pieces = slices.DeleteFunc(pieces, func(one *piece) bool { return !one.Ref.IsZero() })
+	s.allNew.Store(len(refs)-len(pieces) <= len(refs)/fewHitsOneIn)
+	return pieces, nil
 }
 
 func (s *sender) seal(p *parcel, pieces []*piece) *api.PutRequest {
@@ -188,17 +234,14 @@ func (s *sender) seal(p *parcel, pieces []*piece) *api.PutRequest {
 		Upload: s.run.upload.id[:], Sealed: p.buffer.bytes[:0], Ahead: p.ahead,
 		Keys: make([]byte, 0, len(pieces)*len(vault.ChunkKey{})), Lengths: make([]uint32, len(pieces)),
 	}
-	plainBytes := 0
 	for i, one := range pieces {
 		start := len(request.Sealed)
 		request.Sealed = s.run.Codec.Seal(request.Sealed, &one.Key, p.buffer.bytes[one.at:][:one.Size])
 		request.Keys, request.Lengths[i] = append(request.Keys, one.Key[:]...), uint32(len(request.Sealed)-start)
-		if plainBytes += int(one.Size); p.cached {
+		if p.cached {
 			s.run.Cache.Put(one.Key.ID(), slices.Clone(request.Sealed[start:]))
 		}
 	}
-	s.count(plainBytes, len(request.Sealed))
-	request.Sealed = p.shrink(request.Sealed)
 	return request
 }
 

@@ -49,6 +49,11 @@ func (c *Cluster) Profile(ctx context.Context, target string, on bool) error {
 	return c.orderEach(ctx, target, func(o *devnode.Orders, id vault.NodeID) { o.Profile[id] = on })
 }
 
+// DropCaches makes the nodes forget the chunks and refsets that they have read.
+func (c *Cluster) DropCaches(ctx context.Context) error {
+	return c.orderAll(ctx, func(o *devnode.Orders) { o.Chills++ })
+}
+
 // Orders returns the faults that the cluster is under.
 func (c *Cluster) Orders() (*devnode.Orders, error) { return devnode.ReadOrders(c.Dir) }
 

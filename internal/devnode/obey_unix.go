@@ -29,6 +29,7 @@ type follower struct {
 	controls Controls
 	presence int // a descriptor
 	profiler profiler
+	chills   uint64
 }
 
 // Obey puts a development cluster's orders in force, now and whenever they change,
@@ -94,6 +95,10 @@ func (f *follower) follow() error {
 	f.controls.SetCut(orders.CutFrom[here], orders.CutFrom[here.Other()])
 	f.controls.SetLinkRTT(orders.LinkRTT)
 	f.controls.SetOffset(orders.Skew[f.self.NodeID()])
+	if orders.Chills != f.chills {
+		f.chills = orders.Chills
+		f.controls.DropCaches()
+	}
 	if err := f.profiler.set(orders.Profile[f.self.NodeID()]); err != nil {
 		return err
 	}

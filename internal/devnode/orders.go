@@ -32,6 +32,8 @@ type Orders struct {
 	Skew    map[vault.NodeID]time.Duration `json:"skew"`
 	// Profile names the nodes that are recording profiles.
 	Profile map[vault.NodeID]bool `json:"profile"`
+	// Chills grows each time that the nodes are to empty their caches.
+	Chills uint64 `json:"chills"`
 }
 
 // ReadOrders reads the orders of the cluster in a folder.
@@ -60,6 +62,7 @@ type Controls struct {
 	SetCut     func(outbound, inbound bool)
 	SetLinkRTT func(time.Duration)
 	SetOffset  func(time.Duration)
+	DropCaches func()
 }
 
 // Presence is what a node's presence file says.

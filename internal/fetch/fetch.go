@@ -48,6 +48,15 @@ type Batch struct {
 	refs   []vault.Ref // sorted, each once
 	sealed [][]byte    // empty where lost
 	from   []vault.Site
+	loans  []wire.Loan // hold sealed; a clone has only its own
+}
+
+// Release lets the chunks' memory be used again. Neither the batch nor a clone may be used after it.
+func (b *Batch) Release() {
+	for _, loan := range b.loans {
+		loan.Return()
+	}
+	b.sealed, b.loans = nil, nil
 }
 
 // Clone returns a batch of the same chunks for another goroutine.
@@ -67,6 +76,7 @@ func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
 	slices.SortFunc(wants, func(a, b Want) int { return a.Ref.Compare(b.Ref) })
 	wants = slices.CompactFunc(wants, func(a, b Want) bool { return a.Ref == b.Ref })
 	b := r.newBatch(make([]vault.Ref, len(wants)))
+	var parts []*Batch
 	calls, callCtx := errgroup.WithContext(ctx)
 	for start, end := 0, 0; start < len(wants); start = end {
 		var size uint64
@@ -75,10 +85,14 @@ func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
 			size += uint64(wants[end].Size)
 		}
 		part := &Batch{refs: b.refs[start:end], sealed: b.sealed[start:end], from: b.from[start:end]}
+		parts = append(parts, part)
 		calls.Go(func() error { return r.readStriped(callCtx, part, size) })
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err
+	}
+	for _, part := range parts {
+		b.loans = append(b.loans, part.loans...)
 	}
 	var lost [vault.Sites][]int
 	for i, sealed := range b.sealed {
@@ -117,7 +131,7 @@ func (r *Reader) read(ctx context.Context, route remote.Route, into *Batch) erro
 		var reply *api.ReadReply
 		var from vault.Site
 		err := r.Throttle.do(ctx, func() (bytes int, err error) {
-			reply, from, err = r.call(ctx, route, rest)
+			reply, from, err = r.call(ctx, route, rest, into)
 			return len(reply.GetSealed()), err
 		})
 		if err != nil {
@@ -132,7 +146,7 @@ func (r *Reader) read(ctx context.Context, route remote.Route, into *Batch) erro
 	return nil
 }
 
-func (r *Reader) call(ctx context.Context, route remote.Route, refs []vault.Ref) (reply *api.ReadReply, from vault.Site, err error) {
+func (r *Reader) call(ctx context.Context, route remote.Route, refs []vault.Ref, holder *Batch) (reply *api.ReadReply, from vault.Site, err error) {
 	err = route.Harmless().Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
 		if from = s; r.Enter != nil {
 			if err := r.Enter(ctx, s, node); err != nil {
@@ -140,12 +154,14 @@ func (r *Reader) call(ctx context.Context, route remote.Route, refs []vault.Ref)
 			}
 		}
 		request := &api.ReadRequest{Backup: r.ID[:], Refs: vault.AppendRefs(nil, refs), Critical: r.Critical}
-		if reply, err = api.Read.Call(ctx, node, request); err != nil {
+		var loan wire.Loan
+		if reply, loan, err = api.Read.CallOnLoan(ctx, node, request); err != nil {
 			if vault.KindOf(err) == vault.Unavailable {
 				refs = fewerPacks(refs)
 			}
 			return err
 		}
+		holder.loans = append(holder.loans, loan)
 		return checkReply(reply, len(refs))
 	})
 	return reply, from, err
@@ -251,6 +267,7 @@ func (r *Reader) Tree(ctx context.Context, pointers []vault.Pointer) ([][]byte, 
 	if err != nil {
 		return nil, err
 	}
+	defer b.Release()
 	for i := range pointers {
 		if plains[i] == nil {
 			var sealed []byte

@@ -8,9 +8,10 @@ import (
 const (
 	// stripeBytes is the least that counts as a large read. A smaller job never pays for a second connection.
 	stripeBytes = 256 << 10
-	maxLanes    = 8
-	firstWindow = 2
-	maxWindow   = 32
+	// Each lane costs handshakes, which a job has to earn with its first answers.
+	readsPerLane = 4
+	firstWindow  = 2
+	maxWindow    = 32
 )
 
 // window spreads large reads over gateways. It allows one more at once for each that
@@ -48,6 +49,6 @@ func (w *window) leave(lane int) {
 }
 
 func (w *window) grow() {
-	w.lanes <- w.size % maxLanes
+	w.lanes <- w.size / readsPerLane
 	w.size++
 }

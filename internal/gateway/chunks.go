@@ -12,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 // The index names a chunk while its pack is still being flushed, so a claim that
@@ -25,6 +26,9 @@ const (
 	// raceRounds is how many winners a chunk's writer tries before it keeps its own copy.
 	raceRounds = 2
 )
+
+// borrowedPutBytes is the size from which a put's memory is used again once it is answered.
+const borrowedPutBytes = 256 << 10
 
 const idSize = len(vault.ChunkID{})
 
@@ -90,6 +94,9 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	}
 	if err := g.Quotas.Admit(u.Upload, len(request.Sealed)); err != nil {
 		return nil, err
+	}
+	if request.Ahead && wire.Borrowed(ctx) {
+		request.Sealed = slices.Clone(request.Sealed) // its chunks outlive the call
 	}
 	chunks, err := g.verifyAll(request)
 	if err != nil {

@@ -75,7 +75,7 @@ func New(config Config) (g *Gateway, err error) {
 	g.Log.Watch(rsm.Catalog, g.countCommit)
 	api.Begin.Handle(g.Server, g.begin)
 	api.Query.Handle(g.Server, g.query)
-	api.Put.Handle(g.Server, g.put)
+	api.Put.BorrowFrom(borrowedPutBytes, g.Server, g.put)
 	api.Renew.Handle(g.Server, g.renew)
 	api.Commit.Handle(g.Server, g.commit)
 	api.Abort.Handle(g.Server, g.abort)

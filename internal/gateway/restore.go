@@ -6,6 +6,7 @@ import (
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -79,7 +80,8 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 	}
 	// Chunks of the average size would fill the reply twice over.
 	refs = refs[:min(len(refs), 2*api.MaxBatchBytes/int(g.Peers.Map().Settings.ChunkSize))]
-	chunks, err := g.Packs.Read(ctx, refs, priority)
+	buffer := pack.NewBuffer()
+	chunks, err := g.Packs.ReadInto(ctx, buffer, refs, priority)
 	if err != nil {
 		return nil, harmless(err)
 	}
@@ -87,7 +89,7 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 	for total := 0; count < len(chunks) && (total == 0 || total+len(chunks[count]) <= api.MaxBatchBytes); count++ {
 		total += len(chunks[count])
 	}
-	return new(api.Chunks(chunks[:count])), nil
+	return &api.Chunks{Sealed: chunks[:count], Release: buffer.Release}, nil
 }
 
 // readRights returns the only slots that a read may name (R15): those of a
@@ -143,6 +145,12 @@ func (g *Gateway) parentRefs(ctx context.Context, from *vault.Identity, id vault
 		parent, _, err := g.Twin.Pinned(id)
 		return parent, err
 	})
+}
+
+// DropCaches forgets what restores have read, so that a benchmark's next one is cold.
+func (g *Gateway) DropCaches() {
+	g.refsets.Purge()
+	g.Packs.DropCache()
 }
 
 // refset returns a backup's refs, which never change. Callers must not change them either.

@@ -210,6 +210,7 @@ func (n *node) openGateway() error {
 	if err != nil {
 		return err
 	}
+	n.gateway.Store(door)
 	cases.Register(cases.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),

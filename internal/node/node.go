@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/clock"
 	"github.com/lockvault/lockvault/internal/config"
 	"github.com/lockvault/lockvault/internal/devnode"
+	"github.com/lockvault/lockvault/internal/gateway"
 	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/peers"
 	"github.com/lockvault/lockvault/internal/pki"
@@ -57,6 +58,7 @@ type node struct {
 	roll     atomic.Pointer[roll]
 	retired  chan struct{} // closed once a map leaves this node out
 	retiring sync.Once
+	gateway  atomic.Pointer[gateway.Gateway] // once it is built
 
 	jobs      []func(context.Context) error // run once the node is ready
 	reporters []func(*api.NodeReport)
@@ -103,6 +105,11 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	defer n.peers.Close()
 	stopObeying, err := devnode.Obey(cfg, devnode.Controls{
 		SetCut: n.peers.SetOneWayCut, SetLinkRTT: n.peers.SetLinkRTT, SetOffset: n.clock.SetOffset,
+		DropCaches: func() {
+			if g := n.gateway.Load(); g != nil {
+				g.DropCaches()
+			}
+		},
 	}, n.logger)
 	if err != nil {
 		return err

@@ -3,37 +3,43 @@ package pack
 import "sync"
 
 // Buffer is memory for shards that is used again, which saves clearing it and collecting it.
-// A nil Buffer allocates.
+// It holds none until the first Take. A nil Buffer allocates.
 type Buffer struct {
-	block []byte
+	block *[]byte
 	used  int // goes past the block's end when it is too small
 }
 
-var buffers = sync.Pool{New: func() any { return new(Buffer) }}
+var blocks = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewBuffer returns an empty Buffer. One that is never released is only garbage.
-func NewBuffer() *Buffer { return buffers.Get().(*Buffer) }
+func NewBuffer() *Buffer { return new(Buffer) }
 
 // Reset ends the life of all that was put into the Buffer.
 func (b *Buffer) Reset() {
-	if b.used > len(b.block) {
-		b.block = make([]byte, b.used+b.used/4)
+	if b.block != nil && b.used > len(*b.block) {
+		*b.block = make([]byte, b.used+b.used/4)
 	}
 	b.used = 0
 }
 
-// Release resets the Buffer and gives it up.
+// Release resets the Buffer and gives its memory up.
 func (b *Buffer) Release() {
-	b.Reset()
-	buffers.Put(b)
+	if b.Reset(); b.block != nil {
+		blocks.Put(b.block)
+		b.block = nil
+	}
 }
 
 // Take returns bytes that hold anything.
 func (b *Buffer) Take(size int) []byte {
-	if b != nil {
-		if b.used += size; b.used <= len(b.block) {
-			return b.block[b.used-size : b.used : b.used]
-		}
+	if b == nil {
+		return make([]byte, size)
 	}
-	return make([]byte, size)
+	if b.block == nil {
+		b.block = blocks.Get().(*[]byte)
+	}
+	if b.used += size; b.used > len(*b.block) {
+		return make([]byte, size)
+	}
+	return (*b.block)[b.used-size : b.used : b.used]
 }

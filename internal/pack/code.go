@@ -86,18 +86,21 @@ func (s *Shards) Holding(slot uint16) (count int) {
 }
 
 // Join yields, in order, each slot that at least four of the shards have. They come from Parse.
-func (s *Shards) Join(yield func(slot uint16, chunk Chunk)) {
+func (s *Shards) Join(yield func(slot uint16, chunk Chunk)) { s.JoinInto(nil, yield) }
+
+// JoinInto is Join with the chunks in a buffer. They share no memory with the shards.
+func (s *Shards) JoinInto(into *Buffer, yield func(slot uint16, chunk Chunk)) {
 	largest := 0
 	for _, shard := range s {
 		if shard != nil {
 			largest = max(largest, len(shard.pieces))
 		}
 	}
-	out, pieces := make([]byte, 0, largest*vault.DataShards), make([][]byte, vault.TotalShards)
+	out, pieces := into.Take(largest * vault.DataShards)[:0], make([][]byte, vault.TotalShards)
 	s.walk(pieces, func(slot uint16, id vault.ChunkID, length int) {
 		size := pieceBytes(length)
 		if cap(out) < size*vault.DataShards {
-			out = make([]byte, 0, size*vault.DataShards)
+			out = into.Take(size * vault.DataShards)[:0]
 		}
 		out = assemble(out, pieces, size)
 		yield(slot, Chunk{ID: id, Sealed: out[:length:length]})

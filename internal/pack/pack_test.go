@@ -193,7 +193,7 @@ func BenchmarkCoding(b *testing.B) {
 
 func TestUsedBufferLeavesNoTraceInShards(t *testing.T) {
 	chunks, want := split(1, 2, 3, 4, 5, 1001)
-	dirty := &Buffer{block: bytes.Repeat([]byte{0xee}, 1<<16)}
+	dirty := &Buffer{block: new(bytes.Repeat([]byte{0xee}, 1<<16))}
 	require.Equal(t, want, Split(dirty, testPack, firstSlots(len(chunks)), chunks))
 	got, _, err := Select(dirty, section(want[5]), firstSlots(len(chunks)), false)
 	require.NoError(t, err)

@@ -29,7 +29,11 @@ type cache struct {
 	mu    sync.Mutex
 	packs *simplelru.LRU[vault.PackID, *cachedPack] // nil while unused
 	bytes int64
+	end   *time.Timer // of packs
 }
+
+// DropCache forgets all chunks that restores have read.
+func (s *Service) DropCache() { s.cache.empty() }
 
 type cachedPack struct {
 	seen    refset.Slots
@@ -41,6 +45,9 @@ type cachedPack struct {
 func (c *cache) empty() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.packs != nil {
+		c.end.Stop()
+	}
 	c.packs, c.bytes = nil, 0
 }
 
@@ -70,7 +77,7 @@ func (c *cache) note(id vault.PackID, slots refset.Slots) (second, repeat bool) 
 	if c.packs == nil {
 		// It fails only for a size below one.
 		c.packs, _ = simplelru.NewLRU(math.MaxInt32, func(_ vault.PackID, p *cachedPack) { c.bytes -= p.bytes })
-		time.AfterFunc(cacheLife, c.empty)
+		c.end = time.AfterFunc(cacheLife, c.empty)
 	}
 	p, known := c.packs.Get(id)
 	if !known {

@@ -45,7 +45,12 @@ var readMethod = wire.NewMethod[ReadRequest, ReadReply]("packs.read", vault.Role
 // Read returns the sealed chunks in order, from this site alone. The caller must not change them.
 // A chunk that is lost or long reclaimed is nil; one that is only out of reach, or awaits repair, makes the read Unavailable.
 func (s *Service) Read(ctx context.Context, refs []vault.Ref, priority Priority) ([][]byte, error) {
-	chunks, err := s.readSite(ctx, refs, min(priority, Background))
+	return s.ReadInto(ctx, nil, refs, priority)
+}
+
+// ReadInto is Read with chunks that may lie in the buffer.
+func (s *Service) ReadInto(ctx context.Context, into *pack.Buffer, refs []vault.Ref, priority Priority) ([][]byte, error) {
+	chunks, err := s.readSite(ctx, into, refs, min(priority, Background))
 	if err != nil {
 		return nil, err
 	}
@@ -56,10 +61,10 @@ func (s *Service) Read(ctx context.Context, refs []vault.Ref, priority Priority)
 	return sealed, nil
 }
 
-func (s *Service) readSite(ctx context.Context, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+func (s *Service) readSite(ctx context.Context, into *pack.Buffer, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
 	own := s.self.CellID()
 	if !slices.ContainsFunc(refs, func(ref vault.Ref) bool { return ref.Pack.Cell() != own }) {
-		return s.readHere(ctx, refs, priority)
+		return s.readHere(ctx, into, refs, priority)
 	}
 	byCell := map[vault.CellID][]int{}
 	for i, ref := range refs {
@@ -88,7 +93,7 @@ func (s *Service) readSite(ctx context.Context, refs []vault.Ref, priority Prior
 // readCell reads refs of one cell at one site.
 func (s *Service) readCell(ctx context.Context, at vault.Site, cell vault.CellID, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
 	if at == s.self.SiteID() && cell == s.self.CellID() {
-		return s.readHere(ctx, refs, priority)
+		return s.readHere(ctx, nil, refs, priority)
 	}
 	chunks := make([]pack.Chunk, 0, len(refs))
 	for step := maxRemoteRefs; len(chunks) < len(refs); {
@@ -115,7 +120,7 @@ func (s *Service) serveRead(ctx context.Context, _ *vault.Identity, request *Rea
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := s.readHere(ctx, refs[:min(len(refs), maxRemoteRefs)], Priority(min(request.Priority, uint32(Background))))
+	chunks, err := s.readHere(ctx, nil, refs[:min(len(refs), maxRemoteRefs)], Priority(min(request.Priority, uint32(Background))))
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +135,7 @@ func (s *Service) serveRead(ctx context.Context, _ *vault.Identity, request *Rea
 }
 
 // readHere reads refs of this node's cell. Restores go through the cache, and may get no IDs.
-func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+func (s *Service) readHere(ctx context.Context, into *pack.Buffer, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
 	chunks, places, cached := make([]pack.Chunk, len(refs)), make([]int32, len(refs)), priority <= Restore
 	for i := range places {
 		places[i] = int32(i)
@@ -170,12 +175,14 @@ func (s *Service) readHere(ctx context.Context, refs []vault.Ref, priority Prior
 			return nil, err
 		}
 	}
+	defer shard.Release(wants)
 	for i, w := range wants {
 		var kept map[uint16][]byte
+		room := into
 		if worthKeeping[i] {
-			kept = make(map[uint16][]byte, w.Slots.Len())
+			kept, room = make(map[uint16][]byte, w.Slots.Len()), nil
 		}
-		w.Shards.Join(func(slot uint16, chunk pack.Chunk) {
+		w.Shards.JoinInto(room, func(slot uint16, chunk pack.Chunk) {
 			if kept != nil {
 				kept[slot] = chunk.Sealed
 			}

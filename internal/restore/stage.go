@@ -53,6 +53,7 @@ type node struct {
 	waiting atomic.Int32
 	making  sync.Once
 	handle  handle
+	direct  *direct // for a large file
 	failure atomic.Pointer[error]
 	// changing is held to write to a file or add to a folder. The kernel allows one at a
 	// time too, but those who wait for its lock spin, and waste a core each.
@@ -121,6 +122,7 @@ func (j *job) stage() error {
 	workers.Go(func() error { return s.walk(root, batcher) })
 	err := cmp.Or(workers.Wait(), j.syncs.Wait())
 	for n := range s.open.Range {
+		n.(*node).direct.close()
 		_ = n.(*node).handle.close()
 	}
 	for _, v := range j.volumes {
@@ -176,7 +178,9 @@ func (s *stager) add(e *tree.Entry, batcher *snapshot.Batcher[*node]) error {
 	}
 	n := newNode(e, s.folder, name)
 	if s.folder.waiting.Add(1); e.Kind != tree.Dir {
-		return batcher.Add(s.ctx, n, s.contentOf(n))
+		content := s.contentOf(n)
+		n.direct = s.planDirect(content, e.Size)
+		return batcher.Add(s.ctx, n, content)
 	}
 	if s.folder = n; !s.merging {
 		return nil
@@ -251,7 +255,9 @@ func (s *stager) create(n *node) (err error) {
 	case n.entry.Kind == tree.Dir:
 		n.handle, err = s.createFolder(in, n.name)
 	case n.entry.Kind == tree.File && !n.later:
-		n.handle, err = in.createFile(n.name, s.resuming)
+		if n.handle, err = in.createFile(n.name, s.resuming); err == nil && n.direct != nil {
+			n.direct.open(in, n.name)
+		}
 	default:
 		if s.resuming {
 			_ = in.unlink(n.name)
@@ -331,7 +337,10 @@ func (s *stager) finish(n *node) error {
 	if s.ctx.Err() != nil {
 		return context.Cause(s.ctx) // n may have failed only for that, and stays for a resume
 	}
-	if s.make(n) == nil && !n.later && !n.entry.Implied && n.volume == n.parent.volume {
+	if s.make(n) == nil && n.direct.inUse() {
+		n.fail(n.direct.finish(n.handle, n.entry.Size))
+	}
+	if n.direct.close(); n.failed() == nil && !n.later && !n.entry.Implied && n.volume == n.parent.volume {
 		n.fail(s.setMetadata(target{in: n.parent.handle, name: n.name, self: n.handle}, n.entry, !s.resuming && n.volume.staging == s.staging))
 	}
 	if _, isOpen := s.open.LoadAndDelete(n); isOpen {

@@ -31,6 +31,7 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 	if err != nil {
 		return err
 	}
+	defer batch.Done()
 	for i := range parts {
 		p := &parts[i]
 		if err := s.snapshot.Hold(); err != nil {
@@ -57,6 +58,9 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 }
 
 func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err error) {
+	if p.Item.direct.inUse() {
+		return p.Item.direct.writePart(s, p, chunks, buffer)
+	}
 	file, offset, pending := p.Item.handle, p.Offset, (*buffer)[:0]
 	defer func() { *buffer = pending }()
 	for i := range p.Extents {

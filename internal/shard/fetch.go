@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 const (
@@ -41,6 +42,18 @@ type Want struct {
 	slots          []byte
 	asked          [vault.TotalShards]bool
 	waiting, whole int
+	loans          []wire.Loan // they hold other wants' shards too
+}
+
+// Release ends the life of the wants' shards, and lets their memory be used again. It
+// takes all the wants of a Fetch or none. Calling it is optional.
+func Release(wants []*Want) {
+	for _, w := range wants {
+		for _, loan := range w.loans {
+			loan.Return()
+		}
+		w.Shards, w.loans = pack.Shards{}, nil
+	}
 }
 
 // Complete reports whether every slot can be rebuilt.
@@ -69,6 +82,7 @@ type answer struct {
 	node      vault.NodeID
 	questions []question
 	shards    []*pack.Shard
+	loan      wire.Loan
 	err       error
 }
 
@@ -177,6 +191,8 @@ func (f *fetch) take(a answer) (settled int) {
 	if a.err != nil {
 		f.suspect(a.node)
 	}
+	first := a.questions[0].want
+	first.loans = append(first.loans, a.loan)
 	for i, q := range a.questions {
 		w := q.want
 		if f.settled(w) {
@@ -225,7 +241,7 @@ func (f *fetch) call(ctx context.Context, node vault.NodeID, questions []questio
 		get.Pack, get.Index, get.Slots, get.IdsOnly = q.want.Pack[:], uint32(q.index), q.want.slots, f.depth == IDsOnly
 		request.Gets[i] = get
 	}
-	reply, err := getMethod.Call(ctx, f.cell.peers.Node(node), request)
+	reply, loan, err := getMethod.CallOnLoan(ctx, f.cell.peers.Node(node), request)
 	if err == nil && (len(reply.Shards) == 0 || len(reply.Shards) > len(questions)) {
 		err = vault.Errorf(vault.Failed, "node %d gave %d answers to %d questions", node, len(reply.Shards), len(questions))
 	}
@@ -236,7 +252,7 @@ func (f *fetch) call(ctx context.Context, node vault.NodeID, questions []questio
 	if f.depth == IDsOnly {
 		parse = pack.ParseTable
 	}
-	a := answer{node: node, questions: questions[:len(reply.Shards)], shards: make([]*pack.Shard, len(reply.Shards))}
+	a := answer{node: node, questions: questions[:len(reply.Shards)], shards: make([]*pack.Shard, len(reply.Shards)), loan: loan}
 	for i, q := range a.questions {
 		if shard, err := parse(reply.Shards[i]); (Key{q.want.Pack, uint8(q.index)}).matches(shard, err) {
 			a.shards[i] = shard

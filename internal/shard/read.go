@@ -21,6 +21,7 @@ var everySlot = refset.Slots(nil).WithRange(0, vault.MaxSlots)
 type Reader struct {
 	store *Store
 	files map[*segment]vfs.File
+	into  *pack.Buffer // of what is read; may be nil
 }
 
 // NewReader returns a Reader, which the caller closes soon.
@@ -66,7 +67,7 @@ func (r *Reader) readAt(key Key, p place, want refset.Slots, idsOnly bool) (raw 
 		r.files[p.segment] = file
 	}
 	r.store.reads.Add(1)
-	raw, rotten, err := pack.Select(nil, io.NewSectionReader(countedFile{file, r.store}, int64(p.offset), int64(p.length)), want, idsOnly)
+	raw, rotten, err := pack.Select(r.into, io.NewSectionReader(countedFile{file, r.store}, int64(p.offset), int64(p.length)), want, idsOnly)
 	if err != nil && vault.KindOf(err) != vault.Damaged {
 		return nil, false, err
 	}

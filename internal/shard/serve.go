@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 
+	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
@@ -14,7 +15,18 @@ const replyBytes = 4 << 20
 var (
 	putMethod = wire.NewMethod[PutRequest, PutReply]("shard.put", vault.RoleNode)
 	getMethod = wire.NewMethod[GetRequest, GetReply]("shard.get", vault.RoleNode)
+
+	serveGetMethod = wire.NewMethod[GetRequest, bufferedReply](getMethod.Name, getMethod.Roles)
 )
+
+// bufferedReply is a GetReply with its shards in a buffer.
+type bufferedReply struct {
+	GetReply
+	buffer pack.Buffer
+}
+
+// Spent implements wire.Spender.
+func (r *bufferedReply) Spent() { r.buffer.Release() }
 
 // Lend implements wire.Lender.
 func (r *PutRequest) Lend() (rest wire.Message, field int32, bytes []byte) {
@@ -28,14 +40,15 @@ func (s *Store) Serve(on wire.Registrar) {
 		err := s.Put(ctx, request.Shard, request.Begun, false)
 		return &PutReply{FreeBytes: s.Space().Free}, err
 	})
-	getMethod.Handle(on, s.serveGet)
+	serveGetMethod.Handle(on, s.serveGet)
 	patchMethod.Handle(on, s.servePatch)
 }
 
-func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*GetReply, error) {
+func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*bufferedReply, error) {
 	reader := s.NewReader()
 	defer reader.Close()
-	reply, size := &GetReply{Shards: make([][]byte, 0, len(request.Gets))}, 0
+	reply, size := &bufferedReply{}, 0
+	reply.Shards, reader.into = make([][]byte, 0, len(request.Gets)), &reply.buffer
 	var want refset.Slots
 	for _, get := range request.Gets {
 		id, err := vault.ID16[vault.PackID](get.Pack)

@@ -2,7 +2,9 @@ package snapshot
 
 import (
 	"context"
+	"iter"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/fetch"
@@ -44,6 +46,7 @@ type group[T any] struct {
 	fetching sync.Once
 	chunks   *fetch.Batch
 	err      error
+	users    atomic.Int32 // batches that are not done
 }
 
 // Batcher gathers the contents of small files, and cuts those of large ones, into batches.
@@ -66,10 +69,15 @@ func NewBatcher[T any](s *Snapshot, handle func(*Batch[T]) error) *Batcher[T] {
 	return &Batcher[T]{snapshot: s, handle: handle, limit: int64(min(batchBytes, s.chunks.Throttle.Step()))}
 }
 
+// Extents yields a content's chunks and holes in order, or stops with an error.
+func (s *Snapshot) Extents(ctx context.Context, content tree.Content) iter.Seq2[tree.Extent, error] {
+	return content.All(ctx, s.chunks.Tree)
+}
+
 // Add appends an item.
 func (b *Batcher[T]) Add(ctx context.Context, item T, content tree.Content) error {
 	part, end := Part[T]{Item: item}, int64(0)
-	for extent, err := range content.All(ctx, b.snapshot.chunks.Tree) {
+	for extent, err := range b.snapshot.Extents(ctx, content) {
 		if vault.KindOf(err) == vault.Damaged {
 			part.Lost = err
 			break
@@ -110,6 +118,7 @@ func (b *Batcher[T]) endBatch(last bool) error {
 	}
 	ended, g := b.ended, &group[T]{snapshot: b.snapshot, batches: b.ended}
 	b.ended = nil
+	g.users.Store(int32(len(ended)))
 	for _, batch := range ended {
 		batch.group = g
 		if err := b.handle(batch); err != nil {
@@ -140,6 +149,13 @@ func (b *Batch[T]) Fetch(ctx context.Context) (*fetch.Batch, error) {
 		return nil, g.err
 	}
 	return g.chunks.Clone(), nil
+}
+
+// Done follows the last use of what Fetch returned. It may be called once, and saves garbage.
+func (b *Batch[T]) Done() {
+	if b.group.users.Add(-1) == 0 {
+		b.group.chunks.Release()
+	}
 }
 
 // Matches reports whether plain is the chunk that p points to.

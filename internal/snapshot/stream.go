@@ -84,6 +84,7 @@ func openAll(ctx context.Context, asked *Batch[*tree.Entry], batch *opened) {
 		batch.parts, batch.err = nil, err
 		return
 	}
+	defer asked.Done()
 	batch.buffer = plainBuffers.Get().(*[]byte)
 	*batch.buffer = slices.Grow((*batch.buffer)[:0], int(asked.Bytes))
 	batch.plain = *batch.buffer

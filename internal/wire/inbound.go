@@ -177,8 +177,8 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 	return ctx, nil
 }
 
-func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h header, body requestBody) {
-	reply, err := c.server.invoke(ctx, route, c.from, body.bytes)
+func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h header, body body) {
+	reply, err := c.server.invoke(body.mark(ctx), route, c.from, body.bytes)
 	c.server.noteDenial(c.from, route.Name, err)
 	// A small request may have a large reply, and many were let in before the first was answered.
 	if err == nil && shared == &c.server.reads && (shared.overdrawn() || c.own.overdrawn()) && reply.SizeVT() >= sheddableBytes {
@@ -189,6 +189,7 @@ func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h he
 		if f, err = messageFrame(frameReply, h.call, "", reply); err != nil {
 			err = unsendable(route.Name, err)
 		}
+		spend(reply)
 		body.served()
 	} else if ctx.Err() != nil && vault.KindOf(err) == vault.Failed {
 		err = vault.Rekind(vault.Unknown, err) // cut short, at who knows what point

@@ -50,23 +50,35 @@ func callFrame(method string, request Message) (f *frame, settle func(context.Co
 // borrowBytes is the size from which a request's memory is worth using again.
 const borrowBytes = 4 << 10
 
-// requestBody is a received request's memory.
-type requestBody struct {
+// body is a received message's memory.
+type body struct {
 	bytes  []byte
-	pooled *frame // nil unless the handler only borrows it
+	pooled *frame // nil unless its reader only borrows it
 }
 
-func (r *Route) newBody(size int) requestBody {
-	if !r.Borrows || size < borrowBytes {
-		return requestBody{bytes: make([]byte, size)}
+func newBody(size int, borrowed bool) body {
+	if !borrowed {
+		return body{bytes: make([]byte, size)}
 	}
 	f := allocate(size)
-	return requestBody{f.bytes[:size:size], f}
+	return body{f.bytes[:size:size], f}
+}
+
+func (r *Route) newBody(size int) body {
+	return newBody(size, r.BorrowsFrom > 0 && size >= r.BorrowsFrom)
+}
+
+type borrowedKey struct{}
+
+// Borrowed tells a handler whether its request's memory is used again once it has succeeded.
+func Borrowed(ctx context.Context) bool { return ctx.Value(borrowedKey{}) != nil }
+
+func (b body) mark(ctx context.Context) context.Context {
+	if b.pooled == nil {
+		return ctx
+	}
+	return context.WithValue(ctx, borrowedKey{}, true)
 }
 
 // served follows a handler's success, once its reply is encoded.
-func (b requestBody) served() {
-	if b.pooled != nil {
-		b.pooled.release()
-	}
-}
+func (b body) served() { Loan{b.pooled}.Return() }

@@ -14,7 +14,7 @@ import (
 const MaxMessageBytes = 16 << 20
 
 // Message is a protocol buffer with generated codecs. A received message's byte
-// fields borrow a buffer that is its alone and, except under Method.Borrow, never reused.
+// fields borrow a buffer that is its alone and, except under Borrow and CallOnLoan, never reused.
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(dst []byte) (int, error)
@@ -33,11 +33,11 @@ type Caller interface {
 
 // Route is one method as a server sees it.
 type Route struct {
-	Name       string
-	Roles      vault.Roles // the caller needs one of these
-	Borrows    bool        // see Method.Borrow
-	NewRequest func() Message
-	Serve      func(ctx context.Context, from *vault.Identity, request Message) (Message, error)
+	Name        string
+	Roles       vault.Roles // the caller needs one of these
+	BorrowsFrom int         // the least size of a request that Serve only borrows, or 0; see Method.Borrow
+	NewRequest  func() Message
+	Serve       func(ctx context.Context, from *vault.Identity, request Message) (Message, error)
 }
 
 // Registrar takes routes. A server is one.
@@ -70,7 +70,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, to Caller, request *Re
 func (m Method[Request, Reply]) Handle(
 	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
 ) {
-	on.Register(m.route(serve, false))
+	on.Register(m.route(serve, 0))
 }
 
 // Borrow is Handle for a serve that, once it has succeeded, keeps none of the request's
@@ -78,15 +78,22 @@ func (m Method[Request, Reply]) Handle(
 func (m Method[Request, Reply]) Borrow(
 	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
 ) {
-	on.Register(m.route(serve, true))
+	m.BorrowFrom(borrowBytes, on, serve)
 }
 
-func (m Method[Request, Reply]) route(serve func(context.Context, *vault.Identity, *Request) (*Reply, error), borrows bool) Route {
+// BorrowFrom is Borrow for a serve that may keep the bytes of requests below a size.
+func (m Method[Request, Reply]) BorrowFrom(
+	size int, on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
+) {
+	on.Register(m.route(serve, size))
+}
+
+func (m Method[Request, Reply]) route(serve func(context.Context, *vault.Identity, *Request) (*Reply, error), borrowsFrom int) Route {
 	return Route{
-		Borrows:    borrows,
-		Name:       m.Name,
-		Roles:      m.Roles,
-		NewRequest: func() Message { return any(new(Request)).(Message) },
+		BorrowsFrom: borrowsFrom,
+		Name:        m.Name,
+		Roles:       m.Roles,
+		NewRequest:  func() Message { return any(new(Request)).(Message) },
 		Serve: func(ctx context.Context, from *vault.Identity, request Message) (Message, error) {
 			reply, err := serve(ctx, from, any(request).(*Request))
 			return any(reply).(Message), err

@@ -35,11 +35,12 @@ type outbound struct {
 
 // pending is a call that waits for its answer.
 type pending struct {
-	frame *frame // ours only while round is the stream's
-	round uint64
-	done  chan struct{}
-	body  []byte
-	err   error
+	frame   *frame // ours only while round is the stream's
+	round   uint64
+	done    chan struct{}
+	body    body
+	borrows bool // see CallOnLoan
+	err     error
 }
 
 // errStale says that a connection had been closed in good order, so another will do.
@@ -142,25 +143,26 @@ func (c *outbound) unreachable(cause error) error {
 func (c *outbound) receive() ending {
 	for first := true; ; first = false {
 		h, err := c.readHeader()
-		var body []byte
+		var got body
 		if err == nil {
-			body, err = c.readBody(h.size)
+			got = c.replyBody(h)
+			err = c.fillBody(got.bytes)
 		}
 		if err != nil {
 			return c.broken(err, first)
 		}
 		switch h.typ {
 		case frameReply:
-			c.settle(h.call, body, nil)
+			c.settle(h.call, got, nil)
 		case frameError:
-			c.settle(h.call, nil, parseError(h, body))
+			c.settle(h.call, body{}, parseError(h, got.bytes))
 		case frameRefusal:
-			c.settle(h.call, nil, unanswered{parseError(h, body)})
+			c.settle(h.call, body{}, unanswered{parseError(h, got.bytes)})
 		case frameGoodbye:
 			if vault.Kind(h.detail) == vault.Unavailable {
 				return ending{cause: errStale, nothingRan: true}
 			}
-			return ending{cause: parseError(h, body), nothingRan: true}
+			return ending{cause: parseError(h, got.bytes), nothingRan: true}
 		case framePong:
 			c.remote.heard()
 		default:
@@ -178,7 +180,7 @@ func (c *outbound) broken(err error, first bool) ending {
 	return ending{cause: c.unreachable(err), state: refusing}
 }
 
-func (c *outbound) settle(call uint32, body []byte, err error) {
+func (c *outbound) settle(call uint32, got body, err error) {
 	c.remote.heard()
 	c.mu.Lock()
 	p := c.waiting[call]
@@ -186,27 +188,27 @@ func (c *outbound) settle(call uint32, body []byte, err error) {
 	c.load.Store(int32(len(c.waiting)))
 	c.mu.Unlock()
 	if p != nil {
-		p.body, p.err = body, err
+		p.body, p.err = got, err
 		close(p.done)
 	}
 }
 
 // call sends f, which it takes over, and waits for the answer.
-func (c *outbound) call(ctx context.Context, f *frame) ([]byte, error) {
+func (c *outbound) call(ctx context.Context, f *frame, borrows bool) (body, error) {
 	c.mu.Lock()
 	if c.closed || !c.hasRoom() {
 		closed := c.closed
 		c.mu.Unlock()
 		f.release()
 		if closed {
-			return nil, errStale
+			return body{}, errStale
 		}
-		return nil, unanswered{vault.Errorf(vault.Busy, "too much is waiting to be sent to %s", c.remote.address)}
+		return body{}, unanswered{vault.Errorf(vault.Busy, "too much is waiting to be sent to %s", c.remote.address)}
 	}
 	for c.lastCall++; c.waiting[c.lastCall] != nil; {
 		c.lastCall++
 	}
-	call, p := c.lastCall, &pending{frame: f, round: c.round, done: make(chan struct{})}
+	call, p := c.lastCall, &pending{frame: f, round: c.round, done: make(chan struct{}), borrows: borrows}
 	c.waiting[call] = p
 	c.load.Store(int32(len(c.waiting)))
 	f.setCall(call)
@@ -220,7 +222,7 @@ func (c *outbound) call(ctx context.Context, f *frame) ([]byte, error) {
 	}
 }
 
-func (c *outbound) abandon(call uint32, p *pending, cause error) ([]byte, error) {
+func (c *outbound) abandon(call uint32, p *pending, cause error) (body, error) {
 	c.mu.Lock()
 	if c.waiting[call] != p {
 		c.mu.Unlock()
@@ -232,11 +234,11 @@ func (c *outbound) abandon(call uint32, p *pending, cause error) ([]byte, error)
 	if p.round == c.round {
 		c.withdraw(p.frame)
 		c.mu.Unlock()
-		return nil, gaveUp(vault.Unavailable, c.remote.address, cause)
+		return body{}, gaveUp(vault.Unavailable, c.remote.address, cause)
 	}
 	c.watch.doubt = true
 	c.push(newFrame(header{typ: frameCancel, call: call}, ""), false)
-	return nil, gaveUp(vault.Unknown, c.remote.address, cause)
+	return body{}, gaveUp(vault.Unknown, c.remote.address, cause)
 }
 
 // dropDial gives up a connection that is not made yet, unless a call waits for it.

@@ -15,6 +15,8 @@ const (
 	// lanes is the most connections to one remote. The first is for small calls;
 	// the others carry bulk, and each can keep a core busy with TLS.
 	lanes = 4
+	// A bulk lane is dialled only once the open ones have more calls than this.
+	dialLoad = 3
 	// A remote that is down is dialled again after pauses that grow between these,
 	firstProbePause   = 25 * time.Millisecond
 	longestProbePause = time.Second
@@ -55,38 +57,38 @@ type Remote struct {
 
 // Call implements Caller.
 func (r *Remote) Call(ctx context.Context, method string, request, reply Message) error {
-	body, err := r.send(ctx, method, request)
+	got, err := r.send(ctx, method, request, borrows(reply))
 	if errors.Is(err, errStale) {
-		body, err = r.send(ctx, method, request)
+		got, err = r.send(ctx, method, request, borrows(reply))
 	}
 	if err != nil {
 		return err
 	}
-	if len(body) >= bulkBytes {
+	if len(got.bytes) >= bulkBytes {
 		r.pool.noteBulk(method)
 	}
-	if err := reply.UnmarshalVTUnsafe(body); err != nil {
+	if err := got.decode(reply); err != nil {
 		return vault.Errorf(vault.Unknown, "%s: malformed reply from %s: %w", method, r.address, err)
 	}
 	return nil
 }
 
-func (r *Remote) send(ctx context.Context, method string, request Message) ([]byte, error) {
+func (r *Remote) send(ctx context.Context, method string, request Message, borrows bool) (body, error) {
 	if ctx.Err() != nil {
-		return nil, gaveUp(vault.Unavailable, r.address, context.Cause(ctx))
+		return body{}, gaveUp(vault.Unavailable, r.address, context.Cause(ctx))
 	}
 	f, settle, err := callFrame(method, request)
 	if err != nil {
-		return nil, err
+		return body{}, err
 	}
 	defer settle(ctx)
 	bulk := slices.Contains(r.pool.bulkMethods(), method)
 	c, err := r.connection(f.size(), bulk)
 	if err != nil {
 		f.release()
-		return nil, unanswered{err}
+		return body{}, unanswered{err}
 	}
-	return c.call(ctx, f)
+	return c.call(ctx, f, borrows)
 }
 
 // connection picks the lane for a request of a size, whose reply may be large.
@@ -116,7 +118,7 @@ func (r *Remote) connection(size int, bulkReply bool) (*outbound, error) {
 
 func (r *Remote) loadOf(lane int) int32 {
 	if r.lanes[lane] == nil {
-		return 0
+		return dialLoad
 	}
 	return r.lanes[lane].load.Load()
 }

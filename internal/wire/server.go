@@ -225,26 +225,21 @@ func (l local) Call(ctx context.Context, method string, request, reply Message) 
 	if err := marshal(request, body.bytes); err != nil {
 		return err
 	}
-	answer, err := l.server.invoke(ctx, route, l.from, body.bytes)
+	answer, err := l.server.invoke(body.mark(ctx), route, l.from, body.bytes)
 	if err != nil {
 		return err
 	}
 	defer body.served()
-	encoded, err := encode(method, answer)
-	if err != nil {
+	defer spend(answer)
+	size = answer.SizeVT()
+	if err := checkSize(method, size); err != nil {
 		return unsendable(method, err)
 	}
-	return reply.UnmarshalVTUnsafe(encoded)
-}
-
-func encode(method string, message Message) ([]byte, error) {
-	size := message.SizeVT()
-	if err := checkSize(method, size); err != nil {
-		return nil, err
+	encoded := newBody(size, size >= loanBytes && borrows(reply))
+	if err := marshal(answer, encoded.bytes); err != nil {
+		return unsendable(method, err)
 	}
-	body := make([]byte, size)
-	_, err := message.MarshalToSizedBufferVT(body)
-	return body, err
+	return encoded.decode(reply)
 }
 
 func unsendable(method string, err error) error {

@@ -49,12 +49,6 @@ func (s *stream) readHeader() (header, error) {
 	return parseHeader(&s.head)
 }
 
-// readBody returns a buffer that is the caller's alone.
-func (s *stream) readBody(size int) ([]byte, error) {
-	body := make([]byte, size)
-	return body, s.fillBody(body)
-}
-
 func (s *stream) fillBody(body []byte) error {
 	s.socket.expected = len(body)
 	_, err := io.ReadFull(s.tls, body)

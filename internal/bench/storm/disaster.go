@@ -144,7 +144,7 @@ func (r *run) round(ctx context.Context, saved []stage.Saved, around func(contex
 	}
 	runtime.GC()
 	if r.Dev != nil {
-		if err := r.forgetFiles(); err != nil {
+		if err := cmp.Or(r.Dev.DropCaches(ctx), r.forgetFiles()); err != nil {
 			return nil, err
 		}
 	}
