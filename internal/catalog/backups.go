@@ -195,6 +195,3 @@ func (m *machine) shredded(id vault.BackupID) {
 		m.putBackup(id, b)
 	}
 }
-
-// IsNewBackup reports whether an event is a new backup's: its ID, then the name of its secret.
-func IsNewBackup(event []byte) bool { return len(event) == len(vault.BackupID{})+8 }

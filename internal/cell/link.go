@@ -20,11 +20,14 @@ const (
 	// An outbox drops what is past these. Raft and the proposers send it again.
 	maxOutboxMessages = 4096
 	maxOutboxBytes    = 10 << 20
-	// In a wide cluster, appends that nobody waits for are kept back for lazyDelay, up to
-	// lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
-	lazyDelay = 200 * time.Millisecond
-	lazyBytes = 64 << 10
-	askerLife = time.Second
+	// Appends that nobody waits for are kept back for lazyDelay, or in a wide cluster wideLazyDelay,
+	// up to lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
+	lazyDelay     = 4 * roundGap
+	wideLazyDelay = 200 * time.Millisecond
+	lazyBytes     = 64 << 10
+	askerLife     = time.Second
+	// While no more than fewAskers have asked within lazyDelay, a commit is worth a call to each.
+	fewAskers = 3
 )
 
 // link is the way to one other node. One call is in flight on it, which keeps appends in
@@ -124,15 +127,23 @@ func (r *replica) take(l *link) *Envelope {
 }
 
 // flushLinks starts a call wherever there is something to say. News of a commit waits
-// for a round that is about to start, and then shares its call.
+// for a round that is about to start, and then shares its call, unless it is for one of only
+// a few nodes that wait for it.
 func (r *replica) flushLinks() {
+	askers := 0
+	for _, l := range r.links {
+		if l.asking() {
+			askers++
+		}
+	}
 	for _, l := range r.links {
 		switch {
-		case l.outbox == nil || l.calling || l.held != nil || r.roundTimerSet && !l.urgent():
+		case l.outbox == nil || l.calling || l.held != nil:
+		case r.roundTimerSet && !l.urgent() && (askers > fewAskers || !l.asking()):
 		case !r.lazyDue && r.canWait(l):
 			if !r.lazyTimerSet {
 				r.lazyTimerSet = true
-				r.lazyTimer.Reset(lazyDelay)
+				r.lazyTimer.Reset(r.lazyDelay())
 			}
 		default:
 			l.calling = true
@@ -150,9 +161,17 @@ func (r *replica) canWait(l *link) bool {
 		return false
 	}
 	m := out.Messages[0]
-	return m.kind() == raftpb.MsgApp && (len(m.Entries) == 0 || !r.roster.votes(m.To)) &&
-		r.config.Peers.Map().Wide() && time.Since(l.asked) > askerLife
+	return m.kind() == raftpb.MsgApp && (len(m.Entries) == 0 || !r.roster.votes(m.To)) && time.Since(l.asked) > askerLife
 }
+
+func (r *replica) lazyDelay() time.Duration {
+	if r.config.Peers.Map().Wide() {
+		return wideLazyDelay
+	}
+	return lazyDelay
+}
+
+func (l *link) asking() bool { return time.Since(l.asked) < lazyDelay }
 
 func (l *link) urgent() bool {
 	messages := l.outbox.Messages

@@ -121,7 +121,7 @@ func (n *node) openStorage() (err error) {
 	clients := yield.NewMeter()
 	// A node that only follows the log gets few calls, however many backups its cell takes.
 	n.cell.Watch(rsm.Catalog, func(event []byte) {
-		if catalog.IsNewBackup(event) {
+		if _, isNew := catalog.NewBackupIn(event); isNew {
 			clients.Served()
 		}
 	})
