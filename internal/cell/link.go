@@ -20,13 +20,13 @@ const (
 	// An outbox drops what is past these. Raft and the proposers send it again.
 	maxOutboxMessages = 4096
 	maxOutboxBytes    = 10 << 20
-	// Appends that nobody waits for are kept back for lazyDelay, or in a wide cluster wideLazyDelay,
+	// Appends that nobody waits for are kept back for shortLazyDelay, or in a wide cluster lazyDelay,
 	// up to lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
-	lazyDelay     = 4 * roundGap
-	wideLazyDelay = 200 * time.Millisecond
-	lazyBytes     = 64 << 10
-	askerLife     = time.Second
-	// While no more than fewAskers have asked within lazyDelay, a commit is worth a call to each.
+	shortLazyDelay = 4 * roundGap
+	lazyDelay      = 200 * time.Millisecond
+	lazyBytes      = 64 << 10
+	askerLife      = time.Second
+	// While no more than fewAskers have asked within shortLazyDelay, a commit is worth a call to each.
 	fewAskers = 3
 )
 
@@ -166,12 +166,12 @@ func (r *replica) canWait(l *link) bool {
 
 func (r *replica) lazyDelay() time.Duration {
 	if r.config.Peers.Map().Wide() {
-		return wideLazyDelay
+		return lazyDelay
 	}
-	return lazyDelay
+	return shortLazyDelay
 }
 
-func (l *link) asking() bool { return time.Since(l.asked) < lazyDelay }
+func (l *link) asking() bool { return time.Since(l.asked) < shortLazyDelay }
 
 func (l *link) urgent() bool {
 	messages := l.outbox.Messages
