@@ -25,6 +25,9 @@ const (
 	maxWorkers = 4 * snapshot.GroupBatches
 )
 
+// maxSiblings is how many files a worker creates in a turn that it had to wait for.
+const maxSiblings = 32
+
 // stager builds the backup in the staging. One goroutine walks the tree; workers
 // make the entries, and whoever finishes a folder's last one finishes the folder.
 type stager struct {
@@ -242,7 +245,32 @@ func (s *stager) make(n *node) error {
 	return n.failed()
 }
 
-func (s *stager) create(n *node) (err error) {
+// makeSiblings creates the first parts' files, as far as they share a folder, in one turn
+// at it: a wait for each file costs more than creating it. It returns how many it took.
+func (s *stager) makeSiblings(parts []part) (count int) {
+	folder := parts[0].Item.parent
+	if s.make(folder) != nil {
+		return 1
+	}
+	most := 1
+	if !folder.changing.TryLock() {
+		folder.changing.Lock()
+		most = maxSiblings
+	}
+	defer folder.changing.Unlock()
+	for _, p := range parts[:min(len(parts), most)] {
+		// Another worker may be making a file that has several parts, and waiting for the folder.
+		n := p.Item
+		if n.parent != folder || n.later || p.Offset > 0 || !p.Last {
+			break
+		}
+		n.making.Do(func() { n.fail(s.createLocked(n)) })
+		count++
+	}
+	return max(count, 1)
+}
+
+func (s *stager) create(n *node) error {
 	if n.later {
 		if err := s.await(n.inode); err != nil {
 			return err
@@ -250,6 +278,10 @@ func (s *stager) create(n *node) (err error) {
 	}
 	n.parent.changing.Lock()
 	defer n.parent.changing.Unlock()
+	return s.createLocked(n)
+}
+
+func (s *stager) createLocked(n *node) (err error) {
 	in := n.parent.handle
 	switch {
 	case n.entry.Kind == tree.Dir:

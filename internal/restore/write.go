@@ -32,10 +32,14 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 		return err
 	}
 	defer batch.Done()
+	made := 0
 	for i := range parts {
 		p := &parts[i]
 		if err := s.snapshot.Hold(); err != nil {
 			return err
+		}
+		if i == made {
+			made += s.makeSiblings(parts[i:])
 		}
 		if s.make(p.Item) == nil && len(p.Extents) > 0 {
 			p.Item.fail(s.writePart(p, chunks, buffer))
