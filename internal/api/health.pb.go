@@ -233,7 +233,9 @@ type NodeStatus struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Absent if it did not answer. Each hop moves its clock on by the time that the
 	// report waited there, so that all the clocks in a reply are of one moment.
-	Report        *NodeReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	Report *NodeReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// A cellmate says that it has been set aside as slow.
+	Slow          bool `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *NodeStatus) GetReport() *NodeReport {
 	return nil
 }
 
+func (x *NodeStatus) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 var File_internal_api_health_proto protoreflect.FileDescriptor
 
 const file_internal_api_health_proto_rawDesc = "" +
@@ -299,11 +308,13 @@ const file_internal_api_health_proto_rawDesc = "" +
 	"\n" +
 	"CellStatus\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.lockvault.api.NodeStatusR\x05nodes\x12!\n" +
-	"\ftwin_answers\x18\x02 \x01(\bR\vtwinAnswers\"S\n" +
+	"\ftwin_answers\x18\x02 \x01(\bR\vtwinAnswers\"g\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x06report\x18\x02 \x01(\v2\x19.lockvault.api.NodeReportR\x06reportB-Z+github.com/lockvault/lockvault/internal/apib\x06proto3"
+	"\x06report\x18\x02 \x01(\v2\x19.lockvault.api.NodeReportR\x06report\x12\x12\n" +
+	"\x04slow\x18\n" +
+	" \x01(\bR\x04slowB-Z+github.com/lockvault/lockvault/internal/apib\x06proto3"
 
 var (
 	file_internal_api_health_proto_rawDescOnce sync.Once

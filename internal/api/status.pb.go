@@ -48,8 +48,10 @@ type NodeReport struct {
 	// Reads of shards since it started, and the bytes that they took from its disk.
 	ShardReads     uint64 `protobuf:"varint,50,opt,name=shard_reads,json=shardReads,proto3" json:"shard_reads,omitempty"`
 	ShardBytesRead uint64 `protobuf:"varint,51,opt,name=shard_bytes_read,json=shardBytesRead,proto3" json:"shard_bytes_read,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The nodes of its cell that it knows to have been set aside as slow.
+	SlowNodes     []uint32 `protobuf:"varint,60,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -213,6 +215,13 @@ func (x *NodeReport) GetShardBytesRead() uint64 {
 		return x.ShardBytesRead
 	}
 	return 0
+}
+
+func (x *NodeReport) GetSlowNodes() []uint32 {
+	if x != nil {
+		return x.SlowNodes
+	}
+	return nil
 }
 
 // CellReport is a leader's account of its cell.
@@ -399,7 +408,7 @@ var File_internal_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/api/status.proto\x12\rlockvault.api\"\xf7\x04\n" +
+	"\x19internal/api/status.proto\x12\rlockvault.api\"\x96\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -425,7 +434,9 @@ const file_internal_api_status_proto_rawDesc = "" +
 	"mapVersion\x12\x1f\n" +
 	"\vshard_reads\x182 \x01(\x04R\n" +
 	"shardReads\x12(\n" +
-	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\"\xd9\x04\n" +
+	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18< \x03(\rR\tslowNodes\"\xd9\x04\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -45,6 +45,7 @@ type planner struct {
 	self   uint64
 	nodes  []*site.Node
 	health map[uint64]health
+	slow   map[uint64]bool
 	// latest holds the Raft ID that each node was last heard to use.
 	latest map[vault.NodeID]uint64
 }
@@ -96,9 +97,9 @@ func (p *planner) viable(roster *Roster) bool {
 // unfitness ranks the reasons not to have a member vote.
 func (p *planner) unfitness(id uint64) int {
 	node := p.node(id)
-	for rank, unfit := range []bool{p.health[id] == dead, node == nil, node.GetLeaving()} {
+	for rank, unfit := range []bool{p.health[id] == dead, node == nil, node.GetLeaving(), p.slow[id]} {
 		if unfit {
-			return 3 - rank
+			return 4 - rank
 		}
 	}
 	return 0

@@ -58,7 +58,8 @@ type replica struct {
 	pacer
 	watch
 	steward
-	tail tail
+	ousting ousting
+	tail    tail
 }
 
 func newReplica(c *Cell, floor *Position) (*replica, error) {
@@ -205,6 +206,8 @@ func (r *replica) screen(from uint64, m *Message) bool {
 	switch kind := m.kind(); {
 	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
 		return r.screenCandidate(m)
+	case r.ousting.silences(m):
+		return false
 	case m.Term < r.term:
 	case kind == raftpb.MsgApp:
 		r.leaderCommit = max(r.leaderCommit, m.Commit)

@@ -27,7 +27,7 @@ type steward struct {
 	unwrittenTicks, commitTicks int
 }
 
-// watchDisk hands the leadership on if this node's disk is far behind the majority's.
+// watchDisk hands the leadership on if this node's disk is far behind the majority's, or the node has been set aside.
 // The log would go on, but a leader that cannot apply it does none of a leader's jobs.
 func (r *replica) watchDisk() {
 	if r.unwrittenTicks++; r.unwritten <= r.disk.lastIndex() {
@@ -36,7 +36,7 @@ func (r *replica) watchDisk() {
 	if r.commit < r.unwritten {
 		r.commitTicks++
 	}
-	if r.unwrittenTicks > giveUpTicks+slowDiskFactor*r.commitTicks {
+	if r.unwrittenTicks > giveUpTicks+slowDiskFactor*r.commitTicks || r.slow(r.id) {
 		r.abdicate()
 	}
 }
@@ -45,7 +45,7 @@ func (r *replica) watchDisk() {
 func (r *replica) abdicate() {
 	var heir, longest uint64
 	for id, p := range r.progress() {
-		if id != r.id && !p.IsLearner && p.Match > longest && r.healthOf(id, p) == current && r.member(nodeOf(id)) != nil {
+		if id != r.id && !p.IsLearner && p.Match > longest && r.healthOf(id, p) == current && r.member(nodeOf(id)) != nil && !r.slow(id) {
 			heir, longest = id, p.Match
 		}
 	}
@@ -88,10 +88,10 @@ func (r *replica) tend() {
 	}
 	plan := planner{
 		self: r.id, nodes: r.config.Peers.Members(),
-		health: map[uint64]health{}, latest: map[vault.NodeID]uint64{},
+		health: map[uint64]health{}, slow: map[uint64]bool{}, latest: map[vault.NodeID]uint64{},
 	}
 	for id, p := range r.progress() {
-		plan.health[id] = r.healthOf(id, p)
+		plan.health[id], plan.slow[id] = r.healthOf(id, p), r.slow(id)
 	}
 	for node, l := range r.links {
 		plan.latest[node] = l.raftID

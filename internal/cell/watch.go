@@ -156,7 +156,8 @@ func (r *replica) shareDoubt() {
 func (r *replica) campaign() {
 	r.campaigns++
 	r.campaignTicks = 1 + rand.N(min(r.campaigns+1, maxCampaignTicks))
-	if r.floor == nil && r.roster.votes(r.id) {
+	// A slow node stands only when no other has won for long: its log may be the best.
+	if r.floor == nil && r.roster.votes(r.id) && (!r.slow(r.id) || r.silentTicks > maxCampaignTicks) {
 		_ = r.raft.Campaign() // it cannot fail on a follower or a candidate
 	}
 }

@@ -34,6 +34,7 @@ type Site struct {
 
 	NodesDown          []string     `json:"nodes_down"`
 	NodesCatchingUp    []string     `json:"nodes_catching_up"`
+	NodesSlow          []string     `json:"nodes_slow"`
 	Leaders            []string     `json:"leaders"`
 	CellsWithoutLeader []int        `json:"cells_without_leader"`
 	WrongClocks        []WrongClock `json:"wrong_clocks"`

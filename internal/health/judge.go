@@ -55,7 +55,8 @@ func (j *judge) ahead(unixMilli int64) Seconds {
 func (j *judge) site(status *api.SiteStatus) Site {
 	s := Site{
 		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.ParityShards,
-		NodesDown: []string{}, NodesCatchingUp: []string{}, Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
+		NodesDown: []string{}, NodesCatchingUp: []string{}, NodesSlow: []string{},
+		Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
 	}
 	var cycles []uint64
 	for id, cell := range status.Cells {
@@ -90,6 +91,9 @@ func (j *judge) site(status *api.SiteStatus) Site {
 
 func (j *judge) node(s *Site, node *api.NodeStatus) {
 	s.Nodes++
+	if node.Slow {
+		s.NodesSlow = append(s.NodesSlow, node.Name)
+	}
 	r := node.Report
 	if r == nil {
 		s.NodesDown = append(s.NodesDown, node.Name)
@@ -184,6 +188,9 @@ func (j *judge) explainSite(s *Site) {
 	}
 	if len(j.Problems) == before && s.FailuresTolerated < vault.ParityShards {
 		j.problem("%s has a cell that is short of voters or shards", s.Name)
+	}
+	if len(s.NodesSlow) > 0 {
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s set aside for a slow disk or link: %s", s.Name, show.Count(len(s.NodesSlow), "node"), list(s.NodesSlow)))
 	}
 	if len(s.WrongClocks) > 0 {
 		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s: %s", s.Name, show.Count(len(s.WrongClocks), "wrong clock"), list(s.WrongClocks)))

@@ -81,7 +81,7 @@ func (s *Service) lane(to hop) *lane {
 	l := &lane{}
 	l.Batcher = batch.New(s.limits(to), func(parts [][]byte) ([]answers, error) {
 		each := make([]answers, len(parts))
-		if l.shunned.Load() {
+		if l.shunned.Load() || to.stage == atOwner && to.op != opDrop && wire.Slow(s.peers.Node(to.node)) {
 			return each, nil
 		}
 		ctx, cancel := context.WithTimeout(s.life, time.Duration(to.stage+1)*stageTimeout)

@@ -28,9 +28,10 @@ var freeSlot [SlotSize]byte
 // slotFile is a node's key shards, in fixed slots that are overwritten in place
 // (R14). The file is never copied, shrunk or renamed: that could leave old bytes behind.
 type slotFile struct {
-	file    vfs.File
-	writing sync.Mutex // held from choosing slots until they are synced
-	closed  bool       // guarded by writing
+	file vfs.File
+	// writing holds a token from choosing slots until they are synced. Unlike a mutex, it lets simulated time pass.
+	writing chan struct{}
+	closed  bool // guarded by writing
 
 	mu    sync.RWMutex
 	first map[vault.BackupID]uint32 // heads a list of the backup's slots
@@ -57,7 +58,7 @@ func openSlotFile(fs vfs.FS, dir string) (*slotFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &slotFile{file: file}
+	f := &slotFile{writing: make(chan struct{}, 1), file: file}
 	if err := errors.Join(folder.Sync(fs, dir), folder.Sync(fs, fs.PathDir(dir)), f.load()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open key slots in %s: %w", dir, err), file.Close())
 	}
@@ -66,8 +67,8 @@ func openSlotFile(fs vfs.FS, dir string) (*slotFile, error) {
 
 // load reads every slot anew. It wipes rotted ones, which may still hold most of a shard.
 func (f *slotFile) load() error {
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.writing <- struct{}{}
+	defer func() { <-f.writing }()
 	loaded := slotFile{first: map[vault.BackupID]uint32{}}
 	reader := bufio.NewReaderSize(io.NewSectionReader(f.file, 0, math.MaxInt64), growSlots*SlotSize)
 	for at := uint32(0); ; at++ {
@@ -142,8 +143,8 @@ func (f *slotFile) unlink(name secretName) {
 
 // close waits for the write under way. A batch may outlive its callers, and is then refused.
 func (f *slotFile) close() error {
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.writing <- struct{}{}
+	defer func() { <-f.writing }()
 	f.closed = true
 	return f.file.Close()
 }
@@ -158,8 +159,8 @@ func (f *slotFile) writeAt(raw []byte, at uint32) error {
 
 // destroy wipes the named secrets' slots, durably. It needs no free space.
 func (f *slotFile) destroy(names []secretName) error {
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.writing <- struct{}{}
+	defer func() { <-f.writing }()
 	wiped := false
 	for _, name := range names {
 		for _, at := range f.find(name) {
@@ -185,8 +186,8 @@ func (f *slotFile) destroy(names []secretName) error {
 
 // store writes the shards, durably.
 func (f *slotFile) store(slots []Slot) error {
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.writing <- struct{}{}
+	defer func() { <-f.writing }()
 	if err := f.reserve(len(slots)); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 func (s *Service) wrapAtBothSites(ctx context.Context, keys []namedKey) ([][vault.Sites]*catalog.Wrap, error) {
@@ -148,7 +149,7 @@ func (s *Service) askingOrder() []vault.NodeID {
 	for _, i := range rand.Perm(len(members)) {
 		switch id := members[i].NodeID(); {
 		case id == self:
-		case s.Peers.Alive(id):
+		case s.Peers.Alive(id) && !wire.Slow(s.Peers.Node(id)):
 			live = append(live, id)
 		default:
 			rest = append(rest, id)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -51,11 +52,12 @@ type machine struct {
 // process is one run of a node, and its view of the network. Once it is dead it says nothing more.
 type process struct {
 	wire.Network
-	dead  atomic.Bool
-	muted atomic.Pointer[chan struct{}] // closed when it may speak and hear again
-	apart sync.Map                      // the addresses that it cannot reach
-	stop  context.CancelFunc
-	ended chan error
+	dead   atomic.Bool
+	muted  atomic.Pointer[chan struct{}] // closed when it may speak and hear again
+	apart  sync.Map                      // the addresses that it cannot reach
+	ailing atomic.Pointer[ailment]
+	stop   context.CancelFunc
+	ended  chan error
 }
 
 // shape is how a cluster differs from the smallest.
@@ -116,7 +118,7 @@ func (c *cluster) start(machines []*machine) {
 	for _, m := range machines {
 		ctx, stop := context.WithCancel(context.Background())
 		p := &process{Network: &c.network, stop: stop, ended: make(chan error, 1)}
-		host := node.Host{FS: c.mount(m.disk), Network: p, Logger: logger, ClientBytes: c.clientBytes}
+		host := node.Host{FS: errorfs.Wrap(c.mount(m.disk), p.diskDelay()), Network: p, Logger: logger, ClientBytes: c.clientBytes}
 		m.process = p
 		go func() { p.ended <- node.RunOn(ctx, m.config, host) }()
 	}
@@ -166,7 +168,7 @@ func (p *process) mortal(inner net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return conn{inner, p, ""}, nil
+	return conn{&ailingConn{Conn: inner, of: p}, p, ""}, nil
 }
 
 type listener struct {

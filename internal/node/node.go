@@ -101,6 +101,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	}
 	n.peers = peers.New(peers.Config{
 		Network: host.Network, Identity: identity, Map: known, Server: n.server, TLS: dialling, Identify: pki.Identify,
+		Slowness: n.slowness(),
 	})
 	defer n.peers.Close()
 	stopObeying, err := devnode.Obey(cfg, devnode.Controls{

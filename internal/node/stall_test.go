@@ -53,39 +53,58 @@ func TestAFailedNodeStallsBackupsTwoSecondsAtMost(t *testing.T) {
 	}
 }
 
-func strikeUnderLoad(t *testing.T, seed uint64, blows []blow) {
-	c := newClusterOf(t, shape{spareNodes: spareNodes})
-	defer c.close()
-	admin := c.client("")
+// healthyCluster also returns a client, and the name of each site's leader.
+func healthyCluster(t *testing.T) (c *cluster, admin *client.Client, leaders []string) {
+	c = newClusterOf(t, shape{spareNodes: spareNodes})
+	admin = c.client("")
 	require.NoError(t, admin.WaitHealthy(t.Context(), patience))
 	status, err := admin.Status(t.Context())
 	require.NoError(t, err)
+	return c, admin, []string{status.Sites[0].Leaders[0], status.Sites[1].Leaders[0]}
+}
 
-	// A backup starts every so often whatever became of the last, from a new client or a connected one.
-	var (
-		backups sync.WaitGroup
-		mu      sync.Mutex
-		slowest [2]time.Duration
-	)
-	load, stop := context.WithCancel(t.Context())
+// load starts a backup every so often whatever became of the last, from a new client or a connected one.
+type load struct {
+	backups sync.WaitGroup
+	stopped atomic.Bool
+	mu      sync.Mutex
+	slowest time.Duration
+}
+
+func (c *cluster) startLoad(seed uint64) *load {
+	l := new(load)
 	regulars := []*client.Client{c.client(siteNames[0]), c.client(siteNames[1]), c.client(siteNames[0]), c.client(siteNames[1])}
-	backups.Go(func() {
-		for i := 0; load.Err() == nil; i++ {
+	l.backups.Go(func() {
+		for i := 0; !l.stopped.Load(); i++ {
 			own := regulars[i%len(regulars)]
 			if i%3 != 0 {
 				own = c.client(siteNames[i%2])
 			}
-			backups.Go(func() {
+			l.backups.Go(func() {
 				began := time.Now()
-				_, err := own.Backup(t.Context(), noise(seed<<32+uint64(i), 40<<10), client.BackupOptions{Source: fmt.Sprint("source-", i)})
-				assert.NoError(t, err)
-				mu.Lock()
-				defer mu.Unlock()
-				slowest[i%2] = max(slowest[i%2], time.Since(began))
+				_, err := own.Backup(c.t.Context(), noise(seed<<32+uint64(i), 40<<10), client.BackupOptions{Source: fmt.Sprint("source-", i)})
+				assert.NoError(c.t, err)
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				l.slowest = max(l.slowest, time.Since(began))
 			})
 			time.Sleep(stallGap(seed))
 		}
 	})
+	return l
+}
+
+// finish returns how long the slowest backup took.
+func (l *load) finish() time.Duration {
+	l.stopped.Store(true)
+	l.backups.Wait()
+	return l.slowest
+}
+
+func strikeUnderLoad(t *testing.T, seed uint64, blows []blow) {
+	c, _, leaders := healthyCluster(t)
+	defer c.close()
+	load := c.startLoad(seed)
 	random := rand.New(rand.NewPCG(seed, 0))
 	time.Sleep(time.Second + time.Duration(random.IntN(1000))*time.Millisecond)
 	var resumes []func()
@@ -94,7 +113,7 @@ func strikeUnderLoad(t *testing.T, seed uint64, blows []blow) {
 	for _, b := range blows {
 		time.Sleep(b.after - time.Since(began))
 		victims := slices.DeleteFunc(slices.Clone(c.site(b.site)), func(m *machine) bool {
-			return slices.Contains(struck, m) || slices.Contains(status.Sites[b.site].Leaders, m.config.Self().Name) != b.leader
+			return slices.Contains(struck, m) || m.name() == leaders[b.site] != b.leader
 		})
 		victim := victims[random.IntN(len(victims))]
 		if struck = append(struck, victim); b.kill {
@@ -104,13 +123,12 @@ func strikeUnderLoad(t *testing.T, seed uint64, blows []blow) {
 		}
 	}
 	time.Sleep(outage)
-	stop()
-	backups.Wait()
+	slowest := load.finish()
 	for _, resume := range resumes {
 		resume()
 	}
-	t.Logf("the slowest backups took %v at %s and %v at %s", slowest[0], siteNames[0], slowest[1], siteNames[1])
-	assert.LessOrEqual(t, slices.Max(slowest[:]), longestStall)
+	t.Log("the slowest backup took", slowest)
+	assert.LessOrEqual(t, slowest, longestStall)
 }
 
 // stallGap makes every other cluster nearly idle, where a backup finds no one who has met the fault before it.

@@ -1,6 +1,6 @@
 // Package peers connects a node to the others. It dials only the nodes that are
 // asked for, and sends nothing of its own unless someone asks who is alive,
-// or a node has fallen silent.
+// or a node has fallen silent or lags.
 package peers
 
 import (
@@ -32,17 +32,44 @@ type Config struct {
 	Network  wire.Network // TCP if nil
 	TLS      *tls.Config  // for dialling
 	Identify wire.Identify
+	Slowness *Slowness // if nil, no node is set aside
 }
+
+// Slowness is what it takes to find slow nodes, and to act on it.
+type Slowness struct {
+	// Prompt picks the calls to a cellmate whose lagging is a reason to try it.
+	Prompt func(method string) bool
+	// TryDisk makes one small durable write.
+	TryDisk func()
+	// OnVerdict is told when a node of this cell, perhaps this one, is set aside or taken back.
+	OnVerdict func(id vault.NodeID, slow bool)
+}
+
+// localCaller reaches this node.
+type localCaller struct {
+	wire.Caller
+	aside atomic.Bool
+}
+
+func (c *localCaller) Slow() bool { return c.aside.Load() }
 
 // Peers implements site.Peers.
 type Peers struct {
 	identity *vault.Identity
 	server   *wire.Server
-	local    wire.Caller
+	local    *localCaller
 	pools    [vault.Sites]*wire.Pool
 	link     link
 	view     atomic.Pointer[view]
 	setting  sync.Mutex // orders SetMap
+
+	life     context.Context
+	stop     context.CancelFunc
+	slowness *Slowness
+	court    court
+	lateness lateness
+	pleas    rate.Sometimes
+	judging  sync.Mutex // orders verdicts
 }
 
 // view is what follows from one map. Routes are worked out when first used.
@@ -63,12 +90,22 @@ type node struct {
 	remote  *wire.Remote
 	caller  wire.Caller // remote, behind the link if it is at the other site
 	pinging atomic.Bool
+	onTrial atomic.Bool
+	mate    bool // of this node's cell, at its site
 	doubts  rate.Sometimes
 }
 
 // New returns the node's Peers, and has the server answer pings.
 func New(config Config) *Peers {
-	p := &Peers{identity: config.Identity, server: config.Server, local: config.Server.Local(config.Identity)}
+	p := &Peers{identity: config.Identity, server: config.Server, local: &localCaller{Caller: config.Server.Local(config.Identity)}}
+	p.life, p.stop = context.WithCancel(context.Background())
+	if p.slowness = config.Slowness; p.slowness != nil {
+		p.pleas.Interval = trialGap
+		plead.Handle(config.Server, p.servePlea)
+		p.court.lagged, p.court.pleaded, p.court.accusers = recent{}, recent{}, map[vault.NodeID]recent{}
+		p.serveProbes(p.slowness.TryDisk)
+		accuse.Handle(config.Server, p.serveAccusation)
+	}
 	for s := range p.pools {
 		p.pools[s] = wire.NewPool(wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify, OnDoubt: p.spreadDoubt})
 	}
@@ -82,6 +119,7 @@ func New(config Config) *Peers {
 
 // Close ends all connections.
 func (p *Peers) Close() {
+	p.stop()
 	for _, pool := range p.pools {
 		pool.Close()
 	}
@@ -133,6 +171,8 @@ func (p *Peers) node(id vault.NodeID) *node {
 		n := &node{remote: remote, caller: remote, doubts: rate.Sometimes{Interval: doubtGap}}
 		if listed.Site != v.self.Site {
 			n.caller = farCaller{&p.link, remote}
+		} else if listed.Cell == v.self.Cell && p.slowness != nil {
+			n.mate, n.caller = true, &mateCaller{remote, p.slowness.Prompt, func() { p.lagged(id) }}
 		}
 		found, _ = v.nodes.LoadOrStore(id, n)
 	}
@@ -196,7 +236,7 @@ func (p *Peers) ProbeTwin(ctx context.Context) error {
 
 // screen sees each incoming call, and takes it as news of its sender.
 func (p *Peers) screen(from *vault.Identity, _ string) error {
-	if !from.Has(vault.RoleNode) || from.Node == p.identity.Node {
+	if p.lateness.noteCall(); !from.Has(vault.RoleNode) || from.Node == p.identity.Node {
 		return nil
 	}
 	v := p.view.Load()
@@ -209,8 +249,9 @@ func (p *Peers) screen(from *vault.Identity, _ string) error {
 	return nil
 }
 
-// Report fills in the traffic to the other site.
+// Report fills in the traffic to the other site, and the slow nodes.
 func (p *Peers) Report(report *api.NodeReport) {
 	other := p.Self().SiteID().Other()
 	report.BytesToOtherSite = p.pools[other].Sent() + p.server.SentTo(other)
+	report.SlowNodes = p.slowCellmates()
 }

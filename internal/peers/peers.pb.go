@@ -57,12 +57,163 @@ func (*Ping) Descriptor() ([]byte, []int) {
 	return file_internal_peers_peers_proto_rawDescGZIP(), []int{0}
 }
 
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disk          bool                   `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"` // write and sync before answering
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_peers_peers_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peers_peers_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_peers_peers_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Probe) GetDisk() bool {
+	if x != nil {
+		return x.Disk
+	}
+	return false
+}
+
+type ProbeReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Late          int64                  `protobuf:"varint,1,opt,name=late,proto3" json:"late,omitempty"` // the longest that it has lately waited for a processor, in nanoseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeReply) Reset() {
+	*x = ProbeReply{}
+	mi := &file_internal_peers_peers_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeReply) ProtoMessage() {}
+
+func (x *ProbeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peers_peers_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
+func (*ProbeReply) Descriptor() ([]byte, []int) {
+	return file_internal_peers_peers_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProbeReply) GetLate() int64 {
+	if x != nil {
+		return x.Late
+	}
+	return 0
+}
+
+// Accusation is a node's word that its own trial found a cellmate slow.
+type Accusation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The sender has set the node aside. It tells only that node, which is hard to reach for all of its accusers.
+	Upheld        bool `protobuf:"varint,2,opt,name=upheld,proto3" json:"upheld,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Accusation) Reset() {
+	*x = Accusation{}
+	mi := &file_internal_peers_peers_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Accusation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Accusation) ProtoMessage() {}
+
+func (x *Accusation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peers_peers_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
+func (*Accusation) Descriptor() ([]byte, []int) {
+	return file_internal_peers_peers_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Accusation) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Accusation) GetUpheld() bool {
+	if x != nil {
+		return x.Upheld
+	}
+	return false
+}
+
 var File_internal_peers_peers_proto protoreflect.FileDescriptor
 
 const file_internal_peers_peers_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/peers/peers.proto\x12\x0flockvault.peers\"\x06\n" +
-	"\x04PingB/Z-github.com/lockvault/lockvault/internal/peersb\x06proto3"
+	"\x04Ping\"\x1b\n" +
+	"\x05Probe\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\bR\x04disk\" \n" +
+	"\n" +
+	"ProbeReply\x12\x12\n" +
+	"\x04late\x18\x01 \x01(\x03R\x04late\"8\n" +
+	"\n" +
+	"Accusation\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
+	"\x06upheld\x18\x02 \x01(\bR\x06upheldB/Z-github.com/lockvault/lockvault/internal/peersb\x06proto3"
 
 var (
 	file_internal_peers_peers_proto_rawDescOnce sync.Once
@@ -76,9 +227,12 @@ func file_internal_peers_peers_proto_rawDescGZIP() []byte {
 	return file_internal_peers_peers_proto_rawDescData
 }
 
-var file_internal_peers_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_peers_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_peers_peers_proto_goTypes = []any{
-	(*Ping)(nil), // 0: lockvault.peers.Ping
+	(*Ping)(nil),       // 0: lockvault.peers.Ping
+	(*Probe)(nil),      // 1: lockvault.peers.Probe
+	(*ProbeReply)(nil), // 2: lockvault.peers.ProbeReply
+	(*Accusation)(nil), // 3: lockvault.peers.Accusation
 }
 var file_internal_peers_peers_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -99,7 +253,7 @@ func file_internal_peers_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peers_peers_proto_rawDesc), len(file_internal_peers_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

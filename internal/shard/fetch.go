@@ -158,7 +158,7 @@ func (f *fetch) doubts(node vault.NodeID) bool {
 	doubt, known := f.doubt[node]
 	if !known {
 		f.cell.with(node, func(n *nodeState) { doubt = time.Since(n.slowRead) < suspicion })
-		doubt = doubt || !f.cell.peers.Alive(node)
+		doubt = doubt || !f.cell.peers.Alive(node) || wire.Slow(f.cell.peers.Node(node))
 		f.doubt[node] = doubt
 	}
 	return doubt

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 // Standing is what a writer knows of a node.
@@ -36,7 +38,7 @@ func Placement(p Peers, standing func(*Node) Standing) []*Node {
 		}
 		if !p.Alive(node.NodeID()) {
 			one.doubt = 2
-		} else if known.Slow {
+		} else if known.Slow || wire.Slow(p.Node(node.NodeID())) {
 			one.doubt = 1
 		}
 		all = append(all, one)

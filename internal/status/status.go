@@ -4,6 +4,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,6 +98,9 @@ func (s *Service) cell(ctx context.Context, request *api.StatusRequest) *api.Cel
 	}
 	cell.TwinAnswers = s.TwinAnswers(ctx)
 	asking.Wait()
+	for i, member := range members {
+		cell.Nodes[i].Slow = slices.ContainsFunc(cell.Nodes, func(n *api.NodeStatus) bool { return slices.Contains(n.Report.GetSlowNodes(), member.Id) })
+	}
 	cell.Age(began)
 	return cell
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -12,7 +13,7 @@ import (
 const maxRefusingHandlers = 2
 
 // Failover returns a Caller that tries the callers in order, those known to be
-// down last, until one answers. Calls must be idempotent. If it gives up after a
+// slow or down last, until one answers. Calls must be idempotent. If it gives up after a
 // try whose outcome was unknown, its error is Unknown.
 func Failover(callers ...Caller) Caller { return failover(callers) }
 
@@ -42,6 +43,8 @@ func (f failover) Call(ctx context.Context, method string, request, reply Messag
 	for _, c := range f {
 		if Down(c) {
 			deferred = append(deferred, c)
+		} else if Slow(c) {
+			deferred = slices.Insert(deferred, 0, c)
 		} else if tries.final(ctx, c.Call(ctx, method, request, reply)) {
 			return tries.outcome()
 		}

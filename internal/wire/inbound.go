@@ -46,7 +46,8 @@ func (s *Server) serveConn(conn net.Conn) {
 	_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
 	err := c.handshake()
 	s.handshakes.Add(-1)
-	if flushErr := c.socket.flush(); err != nil || flushErr != nil {
+	if err != nil { // otherwise the session ticket leaves with the first answer
+		_ = c.socket.flush()
 		s.config.Logger.Debug("a handshake failed", "peer", conn.RemoteAddr(), "error", err)
 		c.linger()
 		return

@@ -46,6 +46,7 @@ type Remote struct {
 	reads     atomic.Uint64 // grows whenever any lane receives bytes
 	lastHeard atomic.Int64  // by the pool's clock
 	leeway    leeway
+	slow      atomic.Bool
 
 	mu         sync.Mutex
 	lanes      [lanes]*outbound
