@@ -82,6 +82,8 @@ func New(config Config) (g *Gateway, err error) {
 	api.Open.Handle(g.Server, g.open)
 	api.Lease.Handle(g.Server, g.lease)
 	api.ServeRead.Handle(g.Server, g.read)
+	sightingsCall.Handle(g.Server, g.sightings)
+	g.Log.Lead(g.endDeserted)
 	return g, nil
 }
 

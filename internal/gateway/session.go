@@ -37,6 +37,7 @@ type session struct {
 	parentRoot vault.Pointer
 
 	ahead atomic.Pointer[putAhead]
+	visit atomic.Pointer[visit]
 	seat  *seat // set before the session is shared
 }
 
@@ -71,6 +72,7 @@ func (g *Gateway) upload(ctx context.Context, from *vault.Identity, rawID []byte
 		s = newSession()
 		g.sessions.Add(id, s)
 	}
+	s.noteVisit(ctx)
 	return &upload{record, s, id}, nil
 }
 

@@ -62,6 +62,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 			reply.Parent, reply.ParentManifest = record.Parent, manifest
 		}
 	}
+	u.noteVisit(ctx)
 	g.sessions.Add(u.id, u.session)
 	return reply, nil
 }

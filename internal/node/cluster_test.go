@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -62,9 +63,10 @@ type process struct {
 
 // shape is how a cluster differs from the smallest.
 type shape struct {
-	spareNodes  int // at each site
-	clientBytes int64
-	mount       func(vfs.FS) vfs.FS
+	spareNodes    int // at each site
+	clientBytes   int64
+	uploadTimeout time.Duration
+	mount         func(vfs.FS) vfs.FS
 }
 
 func newCluster(t *testing.T) *cluster { return newClusterOf(t, shape{}) }
@@ -73,7 +75,7 @@ func newClusterOf(t *testing.T, shape shape) *cluster {
 	if shape.mount == nil {
 		shape.mount = func(disk vfs.FS) vfs.FS { return disk }
 	}
-	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: 10 * time.Second}
+	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: cmp.Or(shape.uploadTimeout, 10*time.Second)}
 	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
 	for s, name := range siteNames {
 		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -142,7 +143,9 @@ func (p *process) diskDelay() errorfs.Injector {
 	var mu sync.Mutex
 	var free time.Time
 	return errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if ailing := p.ailing.Load(); ailing != nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+		// No backup waits for the databases' syncs. They are made under locks, which would stop simulated time.
+		database := strings.HasPrefix(op.Path, "/data/index") || strings.HasPrefix(op.Path, "/data/cell/state")
+		if ailing := p.ailing.Load(); ailing != nil && !database && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 			mu.Lock()
 			wait := min(max(time.Until(free), 0), 4*slowSync) + ailing.sync
 			free = time.Now().Add(wait)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/vault"
@@ -26,6 +27,8 @@ type inbound struct {
 	server *Server
 	from   *vault.Identity
 	own    budget
+	line   *Line
+	calls  context.Context // carries line
 	// receiving runs from the last sign of life while a request is incomplete.
 	receiving stopwatch
 
@@ -39,6 +42,8 @@ type inbound struct {
 
 func (s *Server) serveConn(conn net.Conn) {
 	c := &inbound{server: s, running: map[uint32]context.CancelFunc{}}
+	c.line = new(Line)
+	c.calls = context.WithValue(context.Background(), lineKey{}, c.line)
 	c.socket.Conn, c.socket.onRead = conn, c.heard
 	c.tls = tls.Server(&c.socket, s.config.TLS)
 	defer c.end()
@@ -75,6 +80,7 @@ func (s *Server) serveConn(conn net.Conn) {
 	for err == nil {
 		err = c.receive()
 	}
+	c.line.hungUp.Store(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.goodbye(vault.Errorf(vault.Unavailable, "the node closed an idle connection"))
 	} else if errors.Is(err, vault.Invalid) {
@@ -97,6 +103,7 @@ func (c *inbound) heard() {
 		return
 	}
 	c.lastSign = time.Now()
+	c.line.lastSign.start()
 	_ = c.socket.SetReadDeadline(c.lastSign.Add(silenceTimeout))
 	if c.inBody { // the caller's pings are stuck behind this request
 		c.receiving.start()
@@ -174,7 +181,7 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 	if c.running[call] != nil {
 		return nil, vault.Errorf(vault.Invalid, "call %d is already running", call)
 	}
-	ctx, c.running[call] = context.WithCancel(context.Background())
+	ctx, c.running[call] = context.WithCancel(c.calls)
 	return ctx, nil
 }
 

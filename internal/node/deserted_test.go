@@ -1,0 +1,127 @@
+package node_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/site"
+)
+
+// laptop is a client's machine, with a backup under way whose input has yet to end.
+type laptop struct {
+	*process
+	input *io.PipeWriter
+	ended chan error
+
+	mu    sync.Mutex
+	conns []net.Conn
+}
+
+func (l *laptop) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if l.dead.Load() {
+		return nil, net.ErrClosed
+	}
+	conn, err := l.process.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns = append(l.conns, conn)
+	return laptopConn{conn, l}, nil
+}
+
+type laptopConn struct {
+	net.Conn
+	of *laptop
+}
+
+// Close is not heard of while the laptop is muted.
+func (c laptopConn) Close() error {
+	go func() {
+		c.of.waitWhileMuted()
+		_ = c.Conn.Close()
+	}()
+	return nil
+}
+
+// hangUp closes its connections, and makes no more until it is revived.
+func (l *laptop) hangUp() {
+	l.dead.Store(true)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, conn := range l.conns {
+		_ = conn.Close()
+	}
+}
+
+func (l *laptop) finish() error {
+	_ = l.input.Close()
+	return <-l.ended
+}
+
+func withLaptop(t *testing.T, test func(t *testing.T, c *cluster, l *laptop)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOf(t, shape{uploadTimeout: time.Duration(site.DefaultSettings().UploadTimeout)})
+		defer c.close()
+		require.NoError(t, c.client("").WaitHealthy(t.Context(), patience))
+		l := &laptop{process: &process{Network: &c.network}, ended: make(chan error, 1)}
+		var stream io.Reader
+		stream, l.input = io.Pipe()
+		own := c.clientOn(siteNames[0], l)
+		go func() {
+			_, err := own.Backup(t.Context(), client.Stream("data", stream), client.BackupOptions{Source: "laptop"})
+			l.ended <- err
+		}()
+		_, err := l.input.Write(noiseBytes(1, 40<<10))
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		test(t, c, l)
+	})
+}
+
+func TestR7_AKilledClientHoldsCleanupUpForAboutAMinute(t *testing.T) {
+	withLaptop(t, func(t *testing.T, c *cluster, l *laptop) {
+		l.hangUp()
+		began := time.Now()
+		_, err := c.client("").GC(t.Context())
+		require.NoError(t, err)
+		t.Log("cleanup took", time.Since(began))
+		assert.Less(t, time.Since(began), 90*time.Second)
+		l.dead.Store(false)
+		assert.ErrorContains(t, l.finish(), "no backup was made")
+	})
+}
+
+func TestR7_AClientThatComesBackKeepsItsUpload(t *testing.T) {
+	for name, absence := range map[string]func(*laptop){
+		"slow to read": func(*laptop) { time.Sleep(time.Minute) },
+		"asleep": func(l *laptop) {
+			defer l.mute()()
+			time.Sleep(130 * time.Second)
+		},
+		"hung up": func(l *laptop) {
+			l.hangUp()
+			time.Sleep(50 * time.Second)
+			l.dead.Store(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withLaptop(t, func(t *testing.T, _ *cluster, l *laptop) {
+				absence(l)
+				time.Sleep(30 * time.Second)
+				assert.NoError(t, l.finish())
+			})
+		})
+	}
+}
