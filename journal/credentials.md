@@ -63,6 +63,8 @@ The hard case is a node that returns with an old date, and so signs a certificat
 would need expiry on each call, and a way to drain live connections at every renewal. Its own clock would do, but is not trusted. In TLS 1.3 the server's
 certificate comes before the caller's, and its end reveals the date: the caller renews between the two. It uses that date only to sign, never to
 judge, so a peer with a wrong one locks nobody out. A resumed handshake checks no signature, as before; a full one checks one more.
+`BenchmarkWorkingCertificate`, both ends, seven runs each on a busy shared machine: a full handshake took 589 to 681 µs without it and 647 to 917 µs
+with it. A resumed one, which is what a returning client makes, took 318 to 378 µs and 248 to 411 µs: no difference shows through the noise.
 
 The first test of a refused certificate hung. The server now names no authorities, so the client sends its wrong certificate, and over `net.Pipe`
 the alert and the client's last message each waited for the other.

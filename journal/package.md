@@ -29,3 +29,4 @@ back up, lose a node, answer an erasure request, restore, read the audit trail, 
 
 They took 470 s of the 600 that `go test` gives a package. Sharing clusters would have let one test's faults reach another, and a longer
 limit cannot be set from inside a package. So they are five packages round one harness, each running one cluster at a time on a small machine.
+As a user without root, on two cores of a loaded machine, they took 132 to 201 s each.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"testing"
 	"time"
 
@@ -149,4 +150,22 @@ func TestTheAuthoritiesHaveNoEnd(t *testing.T) {
 	late := time.Date(9000, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	_, err := handshake(c.node(t, late).ServerTLS(), c.node(t, late).ClientTLS())
 	require.NoError(t, err)
+}
+
+// BenchmarkWorkingCertificate is a client's handshake, both ends, with and without a working certificate at the node.
+func BenchmarkWorkingCertificate(b *testing.B) {
+	c := newCluster(b, 1)
+	n, own := c.node(b, today), issue(b, c.issuer, vault.Identity{Roles: vault.RoleSource, Source: "laptop"})
+	for name, server := range map[string]*tls.Config{"lasting": c.ServerTLS(n.own), "working": n.ServerTLS()} {
+		for _, resumed := range []bool{false, true} {
+			b.Run(fmt.Sprint(name, "/resumed=", resumed), func(b *testing.B) {
+				server, client := IssueTickets(server, [32]byte{1}), c.ClientTLS(own)
+				client.SessionTicketsDisabled, client.ClientSessionCache = !resumed, tls.NewLRUClientSessionCache(1)
+				for b.Loop() {
+					_, err := handshake(server, client)
+					require.NoError(b, err)
+				}
+			})
+		}
+	}
 }
