@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	findAhead   = 16  // backups that are searched at once
-	findBacklog = 256 // matches that each of them holds
+	// The backups that are searched at once weigh findAhead together. Opening a small one is nearly
+	// all waiting, so it weighs 1; a large one holds parts of its tree, and weighs up to findHeaviest.
+	findAhead, findHeaviest = 512, 32
+	filesPerWeight          = 200
+	findBacklog             = 256 // matches that each of them holds
 )
 
 // FindOptions adjust Find.
@@ -40,12 +43,16 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var searches []*search
+	var weight uint64
 	for backup, err := range c.List(ctx, options.Source) {
-		if err == nil && len(searches) == findAhead {
-			err, searches = searches[0].report(found), searches[1:]
-		}
 		if err != nil {
 			return err
+		}
+		for weight += searchWeight(backup); weight > findAhead; searches = searches[1:] {
+			if err := searches[0].report(found); err != nil {
+				return err
+			}
+			weight -= searchWeight(searches[0].backup)
 		}
 		searches = append(searches, c.startSearch(ctx, backup, matches))
 	}
@@ -56,6 +63,8 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 	}
 	return nil
 }
+
+func searchWeight(b *Listing) uint64 { return min(1+b.Files/filesPerWeight, findHeaviest) }
 
 func matcher(pattern string, ignoreCase bool) (func(path string) bool, error) {
 	if pattern == "" || !doublestar.ValidatePattern(pattern) {

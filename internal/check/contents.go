@@ -1,9 +1,13 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/refset"
@@ -15,6 +19,8 @@ import (
 const (
 	readChunks = 1024
 	readBytes  = 1 << 20
+	// spareReads run beside those of the backups, so that a few large ones use many cores.
+	spareReads = 16
 )
 
 // contents opens each stored chunk once with the key that a tree holds for it.
@@ -24,6 +30,8 @@ type contents struct {
 	mend func(context.Context, []vault.Pointer) (bad refset.Set, err error)
 	// doubted chunks are mended even if they open.
 	doubted refset.Set
+
+	spare atomic.Int32 // reads
 
 	mu         sync.Mutex
 	taken, bad refset.Set
@@ -44,11 +52,14 @@ func (c *contents) open(ctx context.Context, b *catalog.Backup) error {
 	return nil
 }
 
-func (c *contents) openTree(ctx context.Context, b *catalog.Backup) error {
+func (c *contents) openTree(ctx context.Context, b *catalog.Backup) (err error) {
 	root, err := c.rootOf(ctx, b)
 	if err != nil {
 		return err
 	}
+	var beside errgroup.Group
+	// Theirs comes first: it may be an outage, which a damaged tree must not hide.
+	defer func() { err = cmp.Or(beside.Wait(), err) }()
 	var pointers []vault.Pointer
 	size := 0
 	for entry, err := range tree.NewReader(ctx, root, c.fetchTree).Under("") {
@@ -65,13 +76,26 @@ func (c *contents) openTree(ctx context.Context, b *catalog.Backup) error {
 			if pointers, size = append(pointers, extent.Pointer), size+int(extent.Size); len(pointers) < readChunks && size < readBytes {
 				continue
 			}
-			if err := c.openChunks(ctx, pointers); err != nil {
+			if err := c.openSoon(ctx, &beside, pointers); err != nil {
 				return err
 			}
-			pointers, size = pointers[:0], 0
+			pointers, size = nil, 0
 		}
 	}
 	return c.openChunks(ctx, pointers)
+}
+
+// openSoon opens the chunks on the group if a spare read is free, and otherwise at once.
+func (c *contents) openSoon(ctx context.Context, beside *errgroup.Group, pointers []vault.Pointer) error {
+	if c.spare.Add(1) > spareReads {
+		c.spare.Add(-1)
+		return c.openChunks(ctx, pointers)
+	}
+	beside.Go(func() error {
+		defer c.spare.Add(-1)
+		return c.openChunks(ctx, pointers)
+	})
+	return nil
 }
 
 func (c *contents) openChunks(ctx context.Context, pointers []vault.Pointer) error {

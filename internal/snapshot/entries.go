@@ -76,7 +76,7 @@ func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
 			if err = nil; e.Path == top {
 				break
 			} else if e.Kind == tree.Dir {
-				err = reader.Seek(tree.After(e.Path))
+				err = reader.SkipTo(tree.After(e.Path))
 			}
 		}
 		if err != nil {

@@ -70,6 +70,25 @@ func (r *Reader) Seek(path string) error {
 	return r.err
 }
 
+// SkipTo is Seek for a path that lies ahead. If that is near, the reader keeps reading ahead.
+func (r *Reader) SkipTo(path string) error {
+	for r.err == nil && r.leaf != nil && Compare(path, r.leaf.last().path) > 0 && r.isNear(path) {
+		if r.nextLeaf() != nil { // a leaf that is only skipped may be lost
+			r.leaf = nil
+		}
+	}
+	return r.Seek(path)
+}
+
+// isNear reports whether path is in the leaves that have been asked for, or in the one after them.
+func (r *Reader) isNear(path string) bool {
+	if len(r.stack) == 0 {
+		return false
+	}
+	f := r.stack[len(r.stack)-1]
+	return f.level == 1 && f.next+1 < len(f.children) && Compare(path, f.children[f.next+1].first) < 0
+}
+
 // Lookup returns the entry at path, or an error of kind vault.NotFound. After
 // it, Next goes on with what follows: a folder's contents come first.
 func (r *Reader) Lookup(path string) (*Entry, error) {

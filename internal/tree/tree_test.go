@@ -160,6 +160,21 @@ func TestSeekAgreesWithASortedList(t *testing.T) {
 	}
 }
 
+func TestSkipToAgreesWithASortedList(t *testing.T) {
+	s := newStore()
+	entries := manyFiles(t, s, 50_000)
+	root, random := build(t, s, entries), rand.New(rand.NewPCG(1, 2))
+	for _, stride := range []int{3, 300, 3000, 30_000} {
+		r := tree.NewReader(t.Context(), root, s.Fetch)
+		for at := 0; at+1 < len(entries); at += 2 + random.IntN(stride) {
+			require.NoError(t, r.SkipTo(tree.After(entries[max(at, 1)].Path)))
+			e, err := r.Next()
+			require.NoError(t, err)
+			require.Equal(t, entries[max(at, 1)+1].Path, e.Path)
+		}
+	}
+}
+
 func TestALongFileIsStreamedAndSharesItsNodes(t *testing.T) {
 	s := newStore()
 	data := counting(0, 1_000_000)
