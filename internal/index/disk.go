@@ -53,7 +53,7 @@ func openDisk(fs vfs.FS, dir string, logger *slog.Logger, corrupt func(error)) (
 	options := &pebble.Options{
 		FS: fs, DisableWAL: true, CacheSize: cacheBytes, MemTableSize: 64 << 10,
 		FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{logger},
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000,
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 1000,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { corrupt(info.Details) },
 			BackgroundError: func(err error) {

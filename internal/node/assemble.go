@@ -12,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/claim"
 	"github.com/lockvault/lockvault/internal/cleanup"
 	"github.com/lockvault/lockvault/internal/enrol"
+	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/gateway"
 	"github.com/lockvault/lockvault/internal/index"
 	"github.com/lockvault/lockvault/internal/keys"
@@ -73,8 +74,9 @@ func (n *node) start(job func(context.Context)) {
 }
 
 func (n *node) openCell() (err error) {
+	n.clients = yield.NewMeter()
 	n.cell, err = cell.Open(cell.Config{
-		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
+		Peers: n.peers, Server: n.server, FS: folder.PaceCompactions(n.host.FS, n.clients), Dir: n.dir("cell"), Logger: n.logger,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
 		Machines: map[rsm.Machine]rsm.Apply{
@@ -113,21 +115,21 @@ func (n *node) openRebuild() error {
 
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("index"), Clock: &n.clock, Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: folder.PaceCompactions(n.host.FS, n.clients), Dir: n.dir("index"),
+		Clock: &n.clock, Logger: n.logger,
 	}); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.index.Close)
-	clients := yield.NewMeter()
 	// A node that only follows the log gets few calls, however many backups its cell takes.
 	n.cell.Watch(rsm.Catalog, func(event []byte) {
 		if _, isNew := catalog.NewBackupIn(event); isNew {
-			clients.Served()
+			n.clients.Served()
 		}
 	})
 	if n.packs, err = packs.New(packs.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
-		Index: n.index, Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: clients,
+		Index: n.index, Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: n.clients,
 	}); err != nil {
 		return err
 	}
@@ -135,7 +137,7 @@ func (n *node) openStorage() (err error) {
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("keys"), Logger: n.logger,
-		Master: n.config.Derive(KeyWrapping), Clients: clients,
+		Master: n.config.Derive(KeyWrapping), Clients: n.clients,
 	}); err != nil {
 		return err
 	}

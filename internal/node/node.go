@@ -29,6 +29,7 @@ import (
 	"github.com/lockvault/lockvault/internal/settings"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/yield"
 )
 
 // ErrRestart means that the process must end at once. A new one will rejoin the cell.
@@ -59,6 +60,8 @@ type node struct {
 	retired  chan struct{} // closed once a map leaves this node out
 	retiring sync.Once
 	gateway  atomic.Pointer[gateway.Gateway] // once it is built
+
+	clients *yield.Meter
 
 	jobs      []func(context.Context) error // run once the node is ready
 	reporters []func(*api.NodeReport)

@@ -18,10 +18,19 @@ type Stage struct {
 // Stage starts an empty state.
 func (s *Store) Stage() (*Stage, error) {
 	half := otherHalf(s.current.Load().base.half)
-	if err := s.db.DeleteRange([]byte{half}, []byte{half + 1}, pebble.NoSync); err != nil {
+	if err := s.empty(s.db, half); err != nil {
 		return nil, fmt.Errorf("clear room for a snapshot: %w", err)
 	}
 	return &Stage{store: s, half: half, filter: newFilter()}, nil
+}
+
+// empty deletes a half's keys, if it has any. Every table that is flushed over a deletion has to be compacted.
+func (s *Store) empty(with pebble.Writer, half byte) error {
+	found := false
+	if err := scanDisk(s.db, half, nil, nil, func(_, _ []byte) bool { found = true; return false }); err != nil || !found {
+		return err
+	}
+	return with.DeleteRange([]byte{half}, []byte{half + 1}, pebble.NoSync)
 }
 
 // Put adds keys, and as many values.
@@ -43,7 +52,7 @@ func (st *Stage) Install(at Point) error {
 		return s.Err()
 	}
 	batch := s.db.NewBatch()
-	if err := errors.Join(batch.DeleteRange([]byte{old}, []byte{old + 1}, nil), s.save(batch, st.half, at)); err != nil {
+	if err := errors.Join(s.empty(batch, old), s.save(batch, st.half, at)); err != nil {
 		s.fail(err)
 		return s.Err()
 	}
