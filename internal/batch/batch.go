@@ -33,12 +33,15 @@ const (
 	// lately is how long after a shared batch the next ones linger.
 	lately     = 2 * time.Second
 	lingerRuns = 4
+	// calmYields is how many yields in a row must bring a batch no request before it leaves.
+	calmYields = 2
 )
 
 // Batcher runs requests in batches. It has no goroutine while idle.
 type Batcher[In, Out any] struct {
-	limits Limits
-	run    func([]In) ([]Out, error)
+	limits    Limits
+	run       func([]In) ([]Out, error)
+	oneThread bool
 
 	mu        sync.Mutex
 	queue     []*group[In, Out]
@@ -64,7 +67,7 @@ type group[In, Out any] struct {
 // New returns a Batcher. run answers every request, in order, or fails them all.
 // It must bound its own time, since no single caller's context can cancel it.
 func New[In, Out any](limits Limits, run func([]In) ([]Out, error)) *Batcher[In, Out] {
-	return &Batcher[In, Out]{limits: limits, run: run}
+	return &Batcher[In, Out]{limits: limits, run: run, oneThread: runtime.GOMAXPROCS(0) == 1}
 }
 
 // Ticket is a queued request's claim on its answer.
@@ -165,6 +168,15 @@ func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 	// Callers that one answer woke all at once get to join, instead of the first leaving alone.
 	runtime.Gosched()
 	b.mu.Lock()
+	// With one thread they join one by one, and the scheduler comes back here every so often.
+	for had, calm := 0, 0; b.oneThread && calm < calmYields; calm++ {
+		if len(g.ins) > had {
+			had, calm = len(g.ins), 0
+		}
+		b.mu.Unlock()
+		runtime.Gosched()
+		b.mu.Lock()
+	}
 	if b.leaving == g {
 		b.leaving = nil
 	}

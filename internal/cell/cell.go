@@ -125,7 +125,11 @@ func Open(config Config) (*Cell, error) {
 	c.leader.Store(&leadership{})
 	c.advanced.Store(new(make(chan struct{})))
 	c.commands = batch.New(commandLimits, c.proposeBatch)
-	c.barriers = batch.New(barrierLimits, c.barrierBatch)
+	limits := barrierLimits
+	if config.Peers.Map().Wide() {
+		limits.Linger = wideBarrierLinger
+	}
+	c.barriers = batch.New(limits, c.barrierBatch)
 	exchangeMethod.Handle(config.Server, c.serveExchange)
 	pollMethod.Handle(config.Server, c.servePoll)
 	snapshotMethod.Handle(config.Server, c.serveSnapshot)

@@ -13,6 +13,8 @@ import (
 const (
 	busyTick = 100 * time.Millisecond
 	idleTick = 2 * time.Second
+	// flowingBeat is the longest between a wide cluster's heartbeats while its log moves on.
+	flowingBeat = 500 * time.Millisecond
 	// idleSilence is how long a follower that needs nothing goes without its leader.
 	idleSilence = 5 * time.Second
 
@@ -41,6 +43,7 @@ type watch struct {
 	campaignTicks int // until the next
 
 	lastBeat     time.Time
+	commitAtTick uint64
 	beating      bool // the next heartbeats are for everyone
 	beatProgress map[uint64]tracker.Progress
 }
@@ -81,11 +84,22 @@ func (r *replica) tick() {
 	r.resend(true)
 	switch {
 	case r.leading():
-		r.tickLeader()
+		if !r.flowing() {
+			r.tickLeader()
+		}
 		r.watchDisk()
 	case r.waits() || time.Since(r.lastHeard) > idleSilence:
 		r.tickFollower()
 	}
+}
+
+// flowing reports whether a wide cluster's leader can skip a tick, because its appends do a
+// heartbeat's work. Another tick is then sure to follow soon.
+func (r *replica) flowing() bool {
+	advanced := r.commit > r.commitAtTick
+	r.commitAtTick = r.commit
+	r.doubted = r.doubted || r.commit < r.lastIndex
+	return advanced && r.doubted && len(r.reads) == 0 && time.Since(r.lastBeat) < flowingBeat && r.config.Peers.Map().Wide()
 }
 
 func (r *replica) tickLeader() {

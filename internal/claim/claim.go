@@ -107,6 +107,8 @@ func (s *Service) batcher(to target) *batch.Batcher[part, refset.Set] {
 	defer s.mu.Unlock()
 	b := s.batchers[to]
 	if b == nil {
+		limits := limits
+		limits.Linger = s.peers.Map().Thinning(limits.Gap)
 		b = batch.New(limits, func(parts []part) ([]refset.Set, error) { return s.send(to, parts) })
 		s.batchers[to] = b
 	}

@@ -44,7 +44,7 @@ func (g *Gateway) query(ctx context.Context, from *vault.Identity, request *api.
 	for i := range ids {
 		ids[i] = vault.ChunkID(request.Ids[i*idSize:])
 	}
-	u.seat.keepStep(ctx, len(request.Ids), false)
+	u.seat.keepStep(ctx, atQuery, len(request.Ids))
 	refs := g.Index.Lookup(ctx, ids)
 	hits := refset.Of(refs...)
 	if len(hits) == 0 {
@@ -102,9 +102,8 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
-	u.seat.keepStep(ctx, len(request.Sealed), false)
 	var hold time.Duration
-	if request.Ahead && u.seat != nil {
+	if u.seat.keepStep(ctx, atPut, len(request.Sealed)) && request.Ahead {
 		hold = u.seat.patience * 3 / 2 // so that the convoy's roots share the pack
 	}
 	pending, err := g.Packs.AppendWithin(chunks, u.class(), hold)

@@ -36,7 +36,8 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, err
 	}
-	u.seat.keepStep(ctx, 0, true)
+	u.seat.keepStep(ctx, atCommit, 0)
+	defer u.seat.leave()
 	commit, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied && request.RefsAhead {
 		// The Put may have been repeated, and this node may remember the try whose answer was lost.
@@ -47,6 +48,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, harmless(err)
 	}
+	u.seat.keepStep(ctx, atLog, 0)
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {
 		return nil, err

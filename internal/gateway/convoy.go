@@ -12,23 +12,34 @@ import (
 const (
 	// The beat doubles and halves with the load, so all gateways' beats coincide. Below
 	// shortestBeat there are no convoys: a cluster with time to spare should not wait.
-	shortestBeat, longestBeat = 150 * time.Millisecond, 1200 * time.Millisecond
-	// Every judgeEvery, it doubles if logging a Begin took over slowLog and over an eighth of
+	shortestBeat, longestBeat = 175 * time.Millisecond, 700 * time.Millisecond
+	// Every judgeEvery, it doubles if logging a Begin took over slowLog and over a sixteenth of
 	// the beat, on average. It halves if that took under half of what led to it.
 	judgeEvery = 300 * time.Millisecond
 	slowLog    = 25 * time.Millisecond
 	// With fewer Begins a second than this, there is nobody to wait for.
 	leastBegins = 3
-	// A small backup has a Query, a Put and a Commit. An upload with more calls, or a larger one, goes on alone.
-	convoySteps    = 3
+	// An upload with a larger call goes on alone.
 	smallCallBytes = 256 << 10
+)
+
+// halt is a place at which a convoy's uploads wait for each other.
+type halt int
+
+const (
+	atBegin halt = iota
+	atQuery
+	atPut
+	atCommit
+	atLog // everything is durable, and the commit is about to be logged
+	halts // where an upload is that has left
 )
 
 // traffic counts a gateway's Begins by the second, and forms its convoys.
 type traffic struct {
 	begins tally
 
-	mu      sync.Mutex
+	mu      sync.Mutex // guards the convoys and their seats too
 	forming *convoy
 
 	beat    time.Duration // or zero
@@ -46,9 +57,9 @@ func (t *traffic) observe(took time.Duration) {
 		return
 	}
 	switch mean := t.logTime / time.Duration(t.logged); {
-	case mean > max(slowLog, t.beat/8):
+	case mean > max(slowLog, t.beat/16):
 		t.beat = min(max(2*t.beat, shortestBeat), longestBeat)
-	case mean < max(slowLog, t.beat/16)/2:
+	case mean < max(slowLog, t.beat/32)/2:
 		if t.beat /= 2; t.beat < shortestBeat {
 			t.beat = 0
 		}
@@ -71,85 +82,98 @@ func (t *traffic) board(ctx context.Context) *seat {
 		t.mu.Unlock()
 		return nil
 	}
-	c := t.forming
-	if c == nil {
-		c = &convoy{patience: t.beat / 4, step: make(chan struct{})}
-		t.forming = c
-		time.AfterFunc(t.beat-time.Duration(time.Now().UnixNano())%t.beat, func() {
-			t.mu.Lock()
-			t.forming = nil
-			t.mu.Unlock()
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.moveOn()
-		})
+	untilBeat := t.beat - time.Duration(time.Now().UnixNano())%t.beat
+	if t.forming == nil {
+		t.forming = &convoy{traffic: t, patience: t.beat}
+		for h := range t.forming.open {
+			t.forming.open[h] = make(chan struct{})
+		}
 	}
-	c.mu.Lock()
-	c.members++
-	departure := c.step
-	c.mu.Unlock()
+	s := &seat{convoy: t.forming}
+	s.seats = append(s.seats, s)
 	t.mu.Unlock()
-	select {
-	case <-departure:
-	case <-ctx.Done():
-	}
-	return &seat{convoy: c, steps: convoySteps}
+	s.await(ctx, atBegin, untilBeat)
+	return s
 }
 
-// convoy is the uploads that began on one beat, and have not left.
+// convoy is the uploads that began on one beat.
 type convoy struct {
-	patience time.Duration // the longest that a call waits for the others'
+	*traffic
+	patience time.Duration // the longest wait at a halt
 
-	mu               sync.Mutex
-	members, waiting int
-	step             chan struct{} // closed when those that wait may go on
+	seats []*seat
+	next  halt                 // the first that it has not passed
+	open  [halts]chan struct{} // each is closed once that halt is passed
 }
 
-func (c *convoy) moveOn() {
-	close(c.step)
-	c.step, c.waiting = make(chan struct{}), 0
+// pass lets the convoy through its next halt, without those who have not reached that,
+// and through any further halts that all have reached.
+func (c *convoy) pass() {
+	if c.next == atBegin {
+		c.forming = nil
+	}
+	for _, s := range c.seats {
+		if s.at < c.next {
+			s.at = halts
+		}
+	}
+	close(c.open[c.next])
+	c.next++
+	c.passIfAllThere()
+}
+
+func (c *convoy) passIfAllThere() {
+	for _, s := range c.seats {
+		if s.at < c.next {
+			return
+		}
+	}
+	if c.next < halts {
+		c.pass()
+	}
+}
+
+func (c *convoy) await(ctx context.Context, h halt, longest time.Duration) {
+	timer := time.NewTimer(longest)
+	defer timer.Stop()
+	select {
+	case <-c.open[h]:
+	case <-ctx.Done():
+	case <-timer.C:
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for c.next <= h {
+			c.pass()
+		}
+	}
 }
 
 // seat is one upload's place in a convoy. A nil seat never waits.
 type seat struct {
 	*convoy
-	steps int // how many more calls wait; the convoy's lock guards it
+	at halt // the last that it has reached
 }
 
-// keepStep holds a call until the rest of the convoy have made theirs, or for its patience.
-func (s *seat) keepStep(ctx context.Context, bytes int, last bool) {
+// keepStep holds a call until the rest of the convoy have come as far, or for its patience, and
+// reports whether the upload is still with them. It is not if it makes a call twice, or a large one.
+func (s *seat) keepStep(ctx context.Context, h halt, bytes int) bool {
 	if s == nil {
-		return
+		return false
 	}
 	s.mu.Lock()
-	if s.steps == 0 {
-		s.mu.Unlock()
-		return
+	with := h > s.at && h < halts && bytes <= smallCallBytes
+	if s.at = halts; with {
+		s.at = h
 	}
-	large, step := bytes > smallCallBytes, s.step
-	if s.steps--; last || large || s.steps == 0 {
-		s.steps = 0
-		s.members-- // nobody is to wait for a further call
-	} else {
-		s.waiting++
-	}
-	if s.waiting >= s.members {
-		s.moveOn()
+	if s.next > atBegin {
+		s.passIfAllThere()
 	}
 	s.mu.Unlock()
-	if large {
-		return
+	if with {
+		s.await(ctx, h, s.patience)
 	}
-	timer := time.NewTimer(s.patience)
-	defer timer.Stop()
-	select {
-	case <-step:
-	case <-ctx.Done():
-	case <-timer.C:
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.step == step {
-			s.moveOn()
-		}
-	}
+	return with
 }
+
+// leave spares the others from waiting for this upload.
+func (s *seat) leave() { s.keepStep(context.Background(), halts, 0) }

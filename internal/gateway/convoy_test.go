@@ -59,27 +59,34 @@ func TestFrontsFollowTheLoadAndBeginsWaitOnlyAtASoleFrontInAWideCluster(t *testi
 
 func TestAConvoyKeepsInStepAndNobodyHoldsItLong(t *testing.T) {
 	const ms = time.Millisecond
-	// Each upload thinks for a time before each of its calls, of which the last commits.
+	type call struct {
+		after time.Duration
+		at    halt
+	}
+	prompt := []call{{0, atQuery}, {0, atPut}, {0, atCommit}, {0, atLog}}
 	for name, c := range map[string]struct {
-		thinks   [][]time.Duration
+		calls    [2][]call
 		bytes    int
-		finished []time.Duration
+		finished [2]time.Duration
 	}{
-		"in step":       {thinks: [][]time.Duration{{ms, 9 * ms, ms}, {5 * ms, ms, 2 * ms}}, finished: []time.Duration{16 * ms, 16 * ms}},
-		"fewer calls":   {thinks: [][]time.Duration{{ms}, {5 * ms, ms, ms}}, finished: []time.Duration{5 * ms, 7 * ms}},
-		"a dead client": {thinks: [][]time.Duration{{}, {0, 0, 0, 0, 0}}, finished: []time.Duration{0, convoySteps * longestBeat / 4}},
-		"large calls":   {thinks: [][]time.Duration{{}, {0, 0, 0}}, bytes: 1 << 20, finished: []time.Duration{0, 0}},
+		"in step":       {calls: [2][]call{{{ms, atQuery}, {9 * ms, atPut}}, {{5 * ms, atQuery}, {ms, atPut}}}, finished: [2]time.Duration{14 * ms, 14 * ms}},
+		"fewer calls":   {calls: [2][]call{{{ms, atCommit}}, {{5 * ms, atQuery}, {ms, atPut}, {ms, atCommit}}}, finished: [2]time.Duration{7 * ms, 7 * ms}},
+		"a dead client": {calls: [2][]call{{}, prompt}, finished: [2]time.Duration{0, longestBeat}},
+		"a slow client": {calls: [2][]call{{{time.Hour, atQuery}, {0, atPut}}, prompt}, finished: [2]time.Duration{time.Hour, longestBeat}},
+		"a call twice":  {calls: [2][]call{{{0, atQuery}, {ms, atQuery}}, prompt}, finished: [2]time.Duration{ms, ms}},
+		"one that left": {calls: [2][]call{{{ms, halts}}, prompt}, finished: [2]time.Duration{ms, ms}},
+		"large calls":   {calls: [2][]call{{}, prompt}, bytes: 1 << 20},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			at := traffic{beat: longestBeat}
 			var all sync.WaitGroup
-			for i, thinks := range c.thinks {
+			for i, calls := range c.calls {
 				all.Go(func() {
 					seat := at.board(t.Context())
 					left := time.Now()
-					for call, think := range thinks {
-						time.Sleep(think)
-						seat.keepStep(t.Context(), c.bytes, call == len(thinks)-1)
+					for _, one := range calls {
+						time.Sleep(one.after)
+						seat.keepStep(t.Context(), one.at, c.bytes)
 					}
 					assert.Equal(t, c.finished[i], time.Since(left), name)
 				})
@@ -103,8 +110,9 @@ func TestTheBeatFollowsTheLoad(t *testing.T) {
 			return time.Since(began)
 		}
 		require.Zero(t, beatAfter(time.Millisecond))
-		require.Equal(t, 2*shortestBeat, beatAfter(slowLog+time.Millisecond))
+		require.Equal(t, longestBeat, beatAfter(slowLog+time.Millisecond))
 		require.Equal(t, longestBeat, beatAfter(time.Second))
+		require.Equal(t, longestBeat, beatAfter(slowLog-time.Millisecond))
 		require.Zero(t, beatAfter(time.Millisecond))
 	})
 }

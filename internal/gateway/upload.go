@@ -34,6 +34,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	asked := time.Now()
 	record, err := g.Twin.Begin(ctx, from, request)
 	if err != nil {
+		seat.leave()
 		return nil, harmless(err)
 	}
 	g.traffic.observe(time.Since(asked))

@@ -55,9 +55,10 @@ type Service struct {
 	goneChecks               *batch.Batcher[refset.Set, *fate]
 	rebuildSite, rebuildCell *batch.Batcher[int64, struct{}]
 
-	gaps   gaps
-	debts  debts
-	recent recent
+	gaps    gaps
+	debts   debts
+	recent  recent
+	popular popular
 
 	dirty, brimming wake.Bell // the store has changes; it has many
 	life            context.Context

@@ -424,6 +424,24 @@ func TestARouterAnswersEveryLookupOfAPopularChunk(t *testing.T) {
 	})
 }
 
+func TestARouterSparesThePopularChunksOwnerAndForgetsWhatIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 9, 2)
+		settle()
+		ids, refs := c.store(20)
+		time.Sleep(3 * time.Second)
+		asker := c.nodes[0].index
+		require.Equal(t, refs, asker.Lookup(t.Context(), ids))
+		// A node of another ordinal has another router.
+		require.NoError(t, c.nodes[1].index.Drop(t.Context(), ids[:10], refs[:10]))
+		require.Equal(t, refs, asker.Lookup(t.Context(), ids))
+		require.NoError(t, asker.Drop(t.Context(), ids[10:], refs[10:]))
+		require.Equal(t, make([]vault.Ref, 10), asker.Lookup(t.Context(), ids[10:]))
+		time.Sleep(5 * time.Second)
+		require.Equal(t, make([]vault.Ref, 20), asker.Lookup(t.Context(), ids))
+	})
+}
+
 func TestALargeRefillComesInPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1)

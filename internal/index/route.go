@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	// routerLinger lets the rows that all gateways sent on one beat reach a router, from both sites.
+	// routerLinger is the longest that a router gathers rows for a hub.
 	routerLinger = 150 * time.Millisecond
 	// stageTimeout is how long an owner that is alive but stuck is waited for.
 	// Each earlier stage waits that much longer, so that it gets the others' answers.
@@ -58,6 +58,9 @@ func (s *Service) limits(to hop) batch.Limits {
 	if to.op == opLookup {
 		limits.Gap, limits.Enough = limits.Gap/2, limits.Enough/3
 	}
+	if m := s.peers.Map(); to.stage == atHub && !m.Wide() {
+		limits.Linger = m.Thinning(limits.Gap)
+	}
 	switch {
 	case to.stage == atOwner && len(s.peers.Map().Cells) == 1: // the hub's rows come in batches already
 		limits.Gap /= 3
@@ -66,7 +69,7 @@ func (s *Service) limits(to hop) batch.Limits {
 	case to.stage != atRouter && s.peers.Map().Wide(): // there are thousands of such lanes
 		limits.InFlight, limits.Gap = 1, limits.Gap*4/3
 		if to.stage == atHub {
-			limits.Linger = routerLinger
+			limits.Linger, limits.Enough = routerLinger, 0
 		}
 	case to.stage != atOwner:
 		limits.InFlight = 4
@@ -257,6 +260,11 @@ func (s *Service) serveRows(ctx context.Context, _ *vault.Identity, request *Row
 	}
 	if here == atOwner {
 		return &Answers{Answers: s.apply(o, request.Rows)}, nil
+	}
+	if here == atRouter && o == opLookup {
+		return &Answers{Answers: s.lookUpAtRouter(ctx, request.Rows)}, nil
+	} else if here == atRouter && o != opAdd {
+		defer s.popular.forget(o, request.Rows)
 	}
 	return &Answers{Answers: s.deal(s.peers.Self().SiteID(), o, here-1, request.Rows).wait(ctx)}, nil
 }

@@ -97,6 +97,7 @@ func New(config Config) (*Service, error) {
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
 		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.doubtDisk, Busy: s.clients.Busy,
+		Patient: config.Peers.Map().Wide(),
 	})
 	if err != nil {
 		return nil, err

@@ -30,7 +30,8 @@ const (
 	// groupBytes is how much a rewrite copies at a time: little enough to stay in the processor's cache.
 	groupBytes = 256 << 10
 	// Restores and backups go first: each segment waits up to longestRest for a lull.
-	longestRest = 8 * time.Second
+	longestRest   = 8 * time.Second
+	patientFactor = 8
 )
 
 // Cuts names the shards of which only some slots stay.
@@ -109,6 +110,9 @@ func (s *Store) Rewrite(ctx context.Context, keep Cuts, thorough bool) (clean bo
 func (s *Store) awaitLull(ctx context.Context, thorough bool) bool {
 	// At random, or every node's rewriters would start together and hold up the logs' syncs.
 	patience := longestRest/4 + rand.N(longestRest*3/4)
+	if s.Patient {
+		patience *= patientFactor
+	}
 	for ; patience > 0 && s.Busy != nil && s.Busy() && s.Space().Free > 0 && (thorough || s.hurried.Load() == 0); patience -= yield.Lull {
 		if !retry.Sleep(ctx, yield.Lull) {
 			break

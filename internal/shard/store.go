@@ -35,6 +35,8 @@ type StoreConfig struct {
 	OnDamage func()
 	// Busy, if set, tells rewrites when to give way to clients.
 	Busy func() bool
+	// Patient makes them wait longer, since very many nodes with a segment or two each would all be done within the rush.
+	Patient bool
 }
 
 // Store is one node's shards, in append-only segment files.

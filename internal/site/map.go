@@ -65,6 +65,12 @@ const mostNarrowCells = 8
 // Wide reports whether the cluster has so many cells that small requests must be brought together on purpose.
 func (m *Map) Wide() bool { return len(m.Cells) > mostNarrowCells }
 
+// Thinning returns how long a batch for one cell should wait for company under load, where gap suits
+// a site of one cell. Each gateway deals its requests over all cells, so each batch fills more slowly.
+func (m *Map) Thinning(gap time.Duration) time.Duration {
+	return gap * time.Duration(min(len(m.Cells), mostNarrowCells)-1)
+}
+
 // SiteNamed finds a site by its name.
 func (m *Map) SiteNamed(name string) (vault.Site, error) {
 	for s, info := range m.Sites {

@@ -81,6 +81,7 @@ type Service struct {
 	behind    *batch.Batcher[[]byte, bool]
 	probes    [probeKinds]probers
 	calendar  calendar
+	changing  atomic.Int64
 	denials   denials
 	leading   atomic.Pointer[leader]
 }

@@ -28,6 +28,8 @@ type Meter struct {
 	quiet *rate.Limiter
 	began time.Time
 	until atomic.Int64 // from began
+	// Bursty is set while requests come in convoys, between which a Lull means nothing.
+	Bursty atomic.Bool
 }
 
 // NewMeter returns the meter of a node that is not busy.
@@ -45,7 +47,8 @@ func (m *Meter) Served() {
 // Busy reports whether clients keep the node busy right now. It suits work that someone waits for,
 // which should not sit out the echo.
 func (m *Meter) Busy() bool {
-	return time.Duration(m.until.Load())-time.Since(m.began) > busyEcho-Lull
+	left := time.Duration(m.until.Load()) - time.Since(m.began)
+	return left > busyEcho-Lull || left > 0 && m.Bursty.Load()
 }
 
 // Rest follows a step of upkeep that took so long. It ends as soon as the node is not busy.
