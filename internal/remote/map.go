@@ -37,7 +37,7 @@ func (c *Cluster) RefreshFrom(ctx context.Context, route Route) (*site.Map, erro
 // the case that they have all been replaced.
 func (c *Cluster) askAround(ctx context.Context, tried []*site.Node) error {
 	nodes := slices.DeleteFunc(c.sample(), func(n *site.Node) bool { return slices.Contains(tried, n) })
-	node, err := c.connect(ctx, nodes)
+	node, err := c.connect(ctx, nodes, false)
 	if err != nil {
 		return err
 	}

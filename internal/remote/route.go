@@ -24,6 +24,8 @@ const (
 	hedgeAfter = 400 * time.Millisecond
 	// A hedge that comes lateHedge late is left out: this process is short of CPU, and the answer may be here unread.
 	lateHedge = 100 * time.Millisecond
+	// A client that is queuing dials one more node at the hedges 2, 4 and 8, and then at every eighth.
+	slowestHedge = 8
 	// triesPerSite is how many failures in a row send a call to the other site.
 	triesPerSite = 2
 )
@@ -109,7 +111,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 	var silent *site.Node // the last try's node, if it was waited for in vain
 	err := retry.For(ctx, max(busyPatience, r.patience), func() error {
 		began := time.Now()
-		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()))
+		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()), r.queuing > 0)
 		if err == nil {
 			next := r.cluster.pool.At(node.Address, node.NodeID())
 			if silent != nil { // or this node would wait for that one all over again
@@ -189,7 +191,10 @@ func (r Route) candidates(m *site.Map) []*site.Node {
 
 // connect returns the first of the nodes to complete a connection. It dials the next
 // when one fails, and twice as many whenever all those being dialled stay silent.
-func (c *Cluster) connect(ctx context.Context, nodes []*site.Node) (*site.Node, error) {
+//
+// One that is queuing is among thousands. If a stall made each dial every node, the handshakes
+// would outlast it. So it adds nodes ever more slowly, and takes a mute one that has answered after all.
+func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool) (*site.Node, error) {
 	if len(nodes) == 0 {
 		return nil, vault.Errorf(vault.Unavailable, "the cluster's map lists no node to ask")
 	}
@@ -213,11 +218,22 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node) (*site.Node, 
 	defer hedge.Stop()
 	var failure error
 	dial(1)
-	for failed := 0; failed < len(nodes); {
+	var mute []*site.Node
+	for failed, hedges := 0, 0; failed < len(nodes); {
 		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
 		case due := <-hedge.C:
-			if time.Since(due) < lateHedge {
+			if at := slices.IndexFunc(mute, func(n *site.Node) bool { return !c.pool.At(n.Address, n.NodeID()).Down() }); at >= 0 {
+				return mute[at], nil
+			}
+			if time.Since(due) >= lateHedge {
+				continue
+			}
+			if hedges++; !queuing || hedges == 1 {
 				dial(dialled + 1)
+			} else if hedges%slowestHedge == 0 || slowestHedge%hedges == 0 {
+				dial(1)
 			}
 		case result := <-outcomes:
 			if result.err == nil {
@@ -231,7 +247,11 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node) (*site.Node, 
 			if failed++; failure == nil || vault.Transient(failure) && !vault.Transient(result.err) {
 				failure = result.err
 			}
-			dial(1)
+			if queuing && wire.Mute(result.err) && hedges > 0 {
+				mute = append(mute, nodes[result.index])
+			} else {
+				dial(1)
+			}
 		}
 	}
 	return nil, fmt.Errorf("no node of the cluster can be used: %w", failure)
