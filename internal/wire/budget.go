@@ -39,7 +39,10 @@ func (b *budget) fits(bytes int) bool {
 	return b.calls.Load() < b.limit.calls && b.bytes.Load()+int64(bytes) <= b.limit.bytes
 }
 
-func (b *budget) overdrawn() bool { return b.bytes.Load() > b.limit.bytes }
+// overdraws adds the bytes, and reports whether the budget was past its limit without them.
+func (b *budget) overdraws(bytes int) bool {
+	return b.bytes.Add(int64(bytes))-int64(bytes) > b.limit.bytes
+}
 
 func (b *budget) add(calls, bytes int) {
 	b.calls.Add(int64(calls))

@@ -70,16 +70,33 @@ type frame struct {
 	gone  func() // if set, runs once the frame is written or dropped
 }
 
-const smallestClass = 9 // 512 bytes
+const (
+	smallestFrame = 512
+	// From bulkBytes on, each doubling has 1<<stepBits sizes. Budgets count a message's length,
+	// and a full one is a little over a power of two, which would hold twice that.
+	stepBits = 3
+)
 
-// framePools holds a pool for each power of two.
-var framePools [26]sync.Pool
+// framePools holds a pool for each size of buffer.
+var framePools [26 << stepBits]sync.Pool
+
+// poolFor returns the pool of the smallest buffers that hold size bytes, and their size.
+func poolFor(size int) (pool *sync.Pool, capacity int) {
+	last := max(size, smallestFrame) - 1
+	power := bits.Len(uint(last))
+	if size <= bulkBytes {
+		return &framePools[power], 1 << power
+	}
+	shift := power - 1 - stepBits
+	steps := last >> shift
+	return &framePools[(power-1)<<stepBits+steps], (steps + 1) << shift
+}
 
 func allocate(size int) *frame {
-	class := max(bits.Len(uint(size-1)), smallestClass)
-	f, ok := framePools[class].Get().(*frame)
+	pool, capacity := poolFor(size)
+	f, ok := pool.Get().(*frame)
 	if !ok {
-		f = &frame{bytes: make([]byte, 1<<class)}
+		f = &frame{bytes: make([]byte, capacity)}
 	}
 	f.bytes = f.bytes[:size]
 	return f
@@ -92,7 +109,8 @@ func (f *frame) release() {
 		f.gone()
 		f.gone = nil
 	}
-	framePools[bits.Len(uint(cap(f.bytes)-1))].Put(f)
+	pool, _ := poolFor(cap(f.bytes))
+	pool.Put(f)
 }
 
 func (f *frame) setCall(call uint32) { binary.BigEndian.PutUint32(f.bytes[4:], call) }

@@ -188,9 +188,16 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h header, body body) {
 	reply, err := c.server.invoke(body.mark(ctx), route, c.from, body.bytes)
 	c.server.noteDenial(c.from, route.Name, err)
-	// A small request may have a large reply, and many were let in before the first was answered.
-	if err == nil && shared == &c.server.reads && (shared.overdrawn() || c.own.overdrawn()) && reply.SizeVT() >= sheddableBytes {
-		err = errOverloaded
+	charged := h.size
+	if err == nil && shared == &c.server.reads {
+		// A small request may have a large reply, and many were let in before the first was answered.
+		// Each takes its room before it is encoded, or all that are encoded at once would find the same room.
+		if size := reply.SizeVT(); size >= sheddableBytes {
+			charged += size
+			if own, all := c.own.overdraws(size), shared.overdraws(size); own || all {
+				err = errOverloaded
+			}
+		}
 	}
 	var f *frame
 	if err == nil {
@@ -207,7 +214,7 @@ func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h he
 	}
 	// A reply counts until it has left, so a caller that does not read meets Busy.
 	size := len(f.bytes)
-	c.charge(shared, 0, size-h.size)
+	c.charge(shared, 0, size-charged)
 	f.gone = func() { c.charge(shared, -1, -size) }
 	c.mu.Lock()
 	delete(c.running, h.call)
