@@ -85,7 +85,7 @@ func (s *Store) flush(v *Version) (liveBytes int, err error) {
 		for _, r := range changes {
 			c := l.at(r)
 			key, liveBytes = append(key[:1], c.key()...), liveBytes+changeBytes+len(c.key())+len(c.value())
-			v.base.filter.add(hashOf(c.key()))
+			v.base.filter.add(c.key())
 			if err := files.add(key, c.value()); err != nil {
 				return 0, err
 			}

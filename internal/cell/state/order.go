@@ -61,10 +61,16 @@ func (l *layer) sorted(t *table, asOf ref) []ref {
 	t.mu.Unlock()
 
 	var fresh []keyed
+	var replaced refSet
 	for r := ref(t.newest.Load()); r > base.asOf; {
 		c := l.at(r)
-		if r <= asOf && (len(base.changes) > 0 || !c.traceless()) && l.find(c.key(), hashOf(c.key()), asOf) == r {
-			fresh = append(fresh, keyedOf(c, r))
+		if r <= asOf {
+			if older := ref(c.number(olderAt)); older > base.asOf {
+				replaced.add(asOf - older)
+			}
+			if !replaced.has(asOf-r) && (len(base.changes) > 0 || !c.traceless()) {
+				fresh = append(fresh, keyedOf(c, r))
+			}
 		}
 		r = ref(c.number(earlierAt))
 	}
@@ -75,6 +81,22 @@ func (l *layer) sorted(t *table, asOf ref) []ref {
 	t.orders = slices.DeleteFunc(t.orders, func(o order) bool { return o.asOf == asOf })
 	t.orders = slices.Insert(t.orders[:min(len(t.orders), keptOrders-1)], 0, next)
 	return next.changes
+}
+
+// refSet is a set of distances between changes. No two changes start within changeBytes of each other.
+type refSet []uint64
+
+func (s *refSet) add(distance ref) {
+	bit := distance / changeBytes
+	if short := int(bit/64) + 1 - len(*s); short > 0 {
+		*s = append(*s, make([]uint64, short)...)
+	}
+	(*s)[bit/64] |= 1 << (bit % 64)
+}
+
+func (s *refSet) has(distance ref) bool {
+	bit := distance / changeBytes
+	return int(bit/64) < len(*s) && (*s)[bit/64]&(1<<(bit%64)) != 0
 }
 
 // keyed carries the start of its key, so that sorting seldom touches the chunks.

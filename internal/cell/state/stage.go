@@ -37,7 +37,7 @@ func (s *Store) empty(with pebble.Writer, half byte) error {
 func (st *Stage) Put(keys, values [][]byte) error {
 	batch := st.store.db.NewBatch()
 	for i, key := range keys {
-		st.filter.add(hashOf(key))
+		st.filter.add(key)
 		if err := batch.Set(diskKey(st.half, key), values[i], nil); err != nil {
 			return fmt.Errorf("store a snapshot: %w", err)
 		}

@@ -148,7 +148,7 @@ func (s *Store) load(options *pebble.Options) error {
 	checked := make(chan error, 1)
 	go func() { checked <- s.verify(options.MakeReaderOptions()) }()
 	keys := newFilter()
-	err = scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(hashOf(key)); return true })
+	err = scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(key); return true })
 	if err := errors.Join(err, <-checked); err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (b *base) disk() *pebble.Snapshot {
 }
 
 func (b *base) get(key []byte, hash uint64) []byte {
-	if !b.filter.mayHold(hash) {
+	if !b.filter.mayHold(key, hash) {
 		return nil
 	}
 	for _, l := range b.kept {

@@ -15,7 +15,7 @@ func (w *Writer) Set(key, value []byte) {
 // Delete implements kv.Writer. A key that never reached the disk leaves no trace there.
 func (w *Writer) Delete(key []byte) {
 	hash, flags := hashOf(key), uint32(0)
-	if w.flushing.find(key, hash, newest) == 0 && !w.base.filter.mayHold(hash) {
+	if w.flushing.find(key, hash, newest) == 0 && !w.base.filter.mayHold(key, hash) {
 		flags = traceless
 	}
 	w.recent.add(key, nil, hash, flags)
