@@ -314,7 +314,9 @@ type PutRequest struct {
 	Sealed []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Asks for the refs at once, with no grant, so that the commit can share the
 	// flush. An upload may do so once, and must commit through the same node.
-	Ahead         bool `protobuf:"varint,5,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead bool `protobuf:"varint,5,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// With ahead: no Query came first, so the gateway stores only what it does not find.
+	Unasked       bool `protobuf:"varint,6,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,11 +386,20 @@ func (x *PutRequest) GetAhead() bool {
 	return false
 }
 
+func (x *PutRequest) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
+	}
+	return false
+}
+
 // PutReply comes once the chunks are durable at both sites, unless it was asked for ahead.
 type PutReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          []byte                 `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
-	Grant         []byte                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Refs  []byte                 `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	Grant []byte                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	// The places of the unasked chunks that were stored already. The grant is for those.
+	Found         []uint32 `protobuf:"varint,3,rep,packed,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +444,13 @@ func (x *PutReply) GetRefs() []byte {
 func (x *PutReply) GetGrant() []byte {
 	if x != nil {
 		return x.Grant
+	}
+	return nil
+}
+
+func (x *PutReply) GetFound() []uint32 {
+	if x != nil {
+		return x.Found
 	}
 	return nil
 }
@@ -804,17 +822,19 @@ const file_internal_api_upload_proto_rawDesc = "" +
 	"\n" +
 	"QueryReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"\x80\x01\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"\x9a\x01\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x16\n" +
 	"\x06sealed\x18\x04 \x01(\fR\x06sealed\x12\x14\n" +
-	"\x05ahead\x18\x05 \x01(\bR\x05ahead\"4\n" +
+	"\x05ahead\x18\x05 \x01(\bR\x05ahead\x12\x18\n" +
+	"\aunasked\x18\x06 \x01(\bR\aunasked\"J\n" +
 	"\bPutReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"^\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\x12\x14\n" +
+	"\x05found\x18\x03 \x03(\rR\x05found\"^\n" +
 	"\fRenewRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x1e\n" +
 	"\n" +

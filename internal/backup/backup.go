@@ -100,8 +100,8 @@ type Counts struct {
 type Result struct {
 	Counts
 	ID vault.BackupID
-	// NewBytes is the plain size of the chunks that had to be sent, the tree's
-	// included, and SentBytes their sealed size.
+	// NewBytes is the plain size of the chunks that the cluster lacked, the tree's
+	// included, and SentBytes the sealed size of all that were sent.
 	NewBytes, SentBytes uint64
 	// Retries counts the calls that were repeated.
 	Retries uint64

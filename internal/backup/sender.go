@@ -24,6 +24,8 @@ const (
 	maxLanes         = 16
 	// With hits this rare, sealing them in vain costs less than waiting to hear of them.
 	fewHitsOneIn = 8
+	// A change this small is mostly new, and cheaper to send than to ask about.
+	unaskedBytes = 32 << 10
 	// The tree's chunks are sent in parcels of about this size, this many at once.
 	treeParcelBytes, maxTreeParcels = 1 << 20, 4
 )
@@ -127,11 +129,6 @@ func (s *sender) send(p *parcel) {
 	wanted, lane := s.adopt(p)
 	request, wanted, err := s.prepare(p, wanted, lane)
 	if err == nil && len(wanted) > 0 {
-		plainBytes := 0
-		for _, one := range wanted {
-			plainBytes += int(one.Size)
-		}
-		s.count(plainBytes, len(request.Sealed))
 		request.Sealed = p.shrink(request.Sealed)
 		err = s.put(request, wanted, lane)
 	}
@@ -141,6 +138,11 @@ func (s *sender) send(p *parcel) {
 // prepare returns the pieces that the cluster lacks, and their Put. A long run of new
 // data is sealed while the query is out, since a buffer that waits limits the speed.
 func (s *sender) prepare(p *parcel, pieces []*piece, lane int) (request *api.PutRequest, lacking []*piece, err error) {
+	if p.ahead && s.limit == nil && s.run.parent.nodes != nil && len(pieces) > 0 && plainBytes(pieces) <= unaskedBytes {
+		request = s.seal(p, pieces)
+		request.Unasked = true
+		return request, pieces, nil
+	}
 	if lane == 0 || !s.allNew.Load() {
 		if lacking, err = s.query(pieces, lane); err == nil && len(lacking) > 0 {
 			request = s.seal(p, lacking)
@@ -156,6 +158,13 @@ func (s *sender) prepare(p *parcel, pieces []*piece, lane int) (request *api.Put
 		dropFound(request, pieces)
 	}
 	return request, lacking, err
+}
+
+func plainBytes(pieces []*piece) (total int) {
+	for _, one := range pieces {
+		total += int(one.Size)
+	}
+	return total
 }
 
 // dropFound takes out of the pieces' request those that have a ref by now.
@@ -213,7 +222,7 @@ func (s *sender) query(pieces []*piece, lane int) ([]*piece, error) {
 	if err := s.pace(len(request.Ids)); err != nil {
 		return nil, err
 	}
-	refs, err := obtain(u, lane, api.Query, request)
+	refs, _, err := obtain(u, lane, api.Query, request)
 	if err != nil || len(refs) == 0 {
 		s.allNew.Store(true)
 		return pieces, err
@@ -252,16 +261,20 @@ func (s *sender) put(request *api.PutRequest, pieces []*piece, lane int) error {
 	if request.Ahead {
 		s.run.refsAhead = true
 	}
-	refs, err := obtain(s.run.upload, lane, api.Put, request)
+	refs, reply, err := obtain(s.run.upload, lane, api.Put, request)
 	if err != nil {
 		return err
 	}
 	if len(refs) != len(pieces) || slices.Contains(refs, vault.Ref{}) {
 		return vault.Errorf(vault.Failed, "a node did not say where it stored all of %d chunks", len(pieces))
 	}
+	fresh := 0
 	for i, one := range pieces {
-		one.Ref = refs[i]
+		if one.Ref = refs[i]; !slices.Contains(reply.Found, uint32(i)) {
+			fresh += int(one.Size)
+		}
 	}
+	s.count(fresh, len(request.Sealed))
 	return nil
 }
 

@@ -124,14 +124,14 @@ type granting interface {
 }
 
 // obtain makes a Query or a Put, keeps its grant, and returns its refs.
-func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, error) {
+func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, *Reply, error) {
 	if err := u.gate.Acquire(u.ctx, 1); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	reply, err := call(u.ctx, u, u.patient().Lane(lane).Harmless(), method, request)
 	if err != nil {
 		u.gate.Release(1)
-		return nil, u.lost(err)
+		return nil, nil, u.lost(err)
 	}
 	granted := any(reply).(granting)
 	u.mu.Lock()
@@ -147,9 +147,9 @@ func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request,
 	}
 	refs, err := vault.ParseRefs(granted.GetRefs())
 	if err != nil {
-		return nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
+		return nil, nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
 	}
-	return refs, nil
+	return refs, reply, nil
 }
 
 // renew is the heartbeat. Whether an outage is too long is for the other calls to say.

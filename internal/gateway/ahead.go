@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -13,16 +15,48 @@ import (
 // aheadTimeout bounds the flush and the races of a Put that has been answered already.
 const aheadTimeout = time.Minute
 
-// putAhead is a Put whose refs were given out before they were durable. They are
+// aheadRefs are those that a Put has given out before they were durable. They are
 // not granted, so no commit can use them unless this ends well.
-type putAhead struct {
+type aheadRefs struct {
 	done      chan struct{}
 	refs      refset.Set // nil unless they hold
 	liveAfter vault.Cycles
 }
 
+// putAhead answers a Put at once, and leaves it to the commit to wait for its chunks.
+func (g *Gateway) putAhead(ctx context.Context, u *upload, chunks []pack.Chunk, request *api.PutRequest) (reply *api.PutReply, err error) {
+	reply = &api.PutReply{}
+	ids := chunkIDs(chunks)
+	var found []vault.Ref
+	if request.Unasked {
+		if found, reply.Grant, err = g.find(ctx, u, ids); err != nil {
+			return nil, err
+		}
+	}
+	for i := len(found) - 1; i >= 0; i-- {
+		if !found[i].IsZero() {
+			chunks, ids, reply.Found = slices.Delete(chunks, i, i+1), slices.Delete(ids, i, i+1), append(reply.Found, uint32(i))
+		}
+	}
+	var hold time.Duration
+	if u.seat.keepStep(ctx, atPut, len(request.Sealed)) {
+		hold = u.seat.patience * 3 / 2 // so that the convoy's roots share the pack
+	}
+	pending, err := g.Packs.AppendWithin(chunks, u.class(), hold)
+	if err != nil {
+		return nil, harmless(err)
+	}
+	g.settleLater(u, ids, pending)
+	refs := slices.Clone(pending.Refs)
+	for _, at := range slices.Backward(reply.Found) {
+		refs = slices.Insert(refs, int(at), found[at])
+	}
+	reply.Refs = vault.AppendRefs(nil, refs)
+	return reply, nil
+}
+
 func (g *Gateway) settleLater(u *upload, ids []vault.ChunkID, pending *packs.Pending) {
-	ahead := &putAhead{done: make(chan struct{})}
+	ahead := &aheadRefs{done: make(chan struct{})}
 	u.ahead.Store(ahead)
 	go func() {
 		defer close(ahead.done)

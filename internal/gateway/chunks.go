@@ -44,15 +44,21 @@ func (g *Gateway) query(ctx context.Context, from *vault.Identity, request *api.
 	for i := range ids {
 		ids[i] = vault.ChunkID(request.Ids[i*idSize:])
 	}
-	u.seat.keepStep(ctx, atQuery, len(request.Ids))
-	refs := g.Index.Lookup(ctx, ids)
+	refs, grant, err := g.find(ctx, u, ids)
+	return &api.QueryReply{Refs: vault.AppendRefs(nil, refs), Grant: grant}, err
+}
+
+// find returns a claimed ref for each chunk that is stored and zero for the others, or no refs if none is.
+func (g *Gateway) find(ctx context.Context, u *upload, ids []vault.ChunkID) (refs []vault.Ref, grant []byte, err error) {
+	u.seat.keepStep(ctx, atQuery, len(ids)*idSize)
+	refs = g.Index.Lookup(ctx, ids)
 	hits := refset.Of(refs...)
 	if len(hits) == 0 {
-		return &api.QueryReply{}, nil
+		return nil, nil, nil
 	}
 	joined, err := g.join(ctx, u)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	hits.Subtract(g.tryClaim(ctx, hits, joined.Epochs, queryPatience))
 	for i, ref := range refs {
@@ -60,7 +66,7 @@ func (g *Gateway) query(ctx context.Context, from *vault.Identity, request *api.
 			refs[i] = vault.Ref{}
 		}
 	}
-	return &api.QueryReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.Issue(u.id, hits, joined.Epochs)}, nil
+	return refs, g.grants.Issue(u.id, hits, joined.Epochs), nil
 }
 
 // tryClaim claims refs that the upload can do without, and returns those that it did not get.
@@ -102,17 +108,13 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
-	var hold time.Duration
-	if u.seat.keepStep(ctx, atPut, len(request.Sealed)) && request.Ahead {
-		hold = u.seat.patience * 3 / 2 // so that the convoy's roots share the pack
+	if request.Ahead {
+		return g.putAhead(ctx, u, chunks, request)
 	}
-	pending, err := g.Packs.AppendWithin(chunks, u.class(), hold)
+	u.seat.keepStep(ctx, atPut, len(request.Sealed))
+	pending, err := g.Packs.Append(chunks, u.class())
 	if err != nil {
 		return nil, harmless(err)
-	}
-	if request.Ahead {
-		g.settleLater(u, chunkIDs(chunks), pending)
-		return &api.PutReply{Refs: vault.AppendRefs(nil, pending.Refs)}, nil
 	}
 	refs, liveAfter, err := g.settle(ctx, u, chunkIDs(chunks), pending)
 	if err != nil {

@@ -98,7 +98,7 @@ func TestR4_RefsAheadFromAnotherTryAreStale(t *testing.T) {
 	withUpload(t, func(t *testing.T, g, _ *Gateway, request *api.CommitRequest, _ vault.Ref) {
 		u, err := g.upload(t.Context(), owner, request.Upload)
 		require.NoError(t, err)
-		unheard := &putAhead{done: make(chan struct{}), refs: refset.Of(vault.Ref{Pack: vault.NewPackID(0, 1, 2)})}
+		unheard := &aheadRefs{done: make(chan struct{}), refs: refset.Of(vault.Ref{Pack: vault.NewPackID(0, 1, 2)})}
 		close(unheard.done)
 		u.ahead.Store(unheard)
 		request.RefsAhead = true

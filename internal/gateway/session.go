@@ -36,7 +36,7 @@ type session struct {
 	key        *pendingKey
 	parentRoot vault.Pointer
 
-	ahead atomic.Pointer[putAhead]
+	ahead atomic.Pointer[aheadRefs]
 	visit atomic.Pointer[visit]
 	seat  *seat // set before the session is shared
 }
