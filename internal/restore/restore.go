@@ -59,6 +59,7 @@ type job struct {
 	volumes map[string]*volume // below the top, by path
 	changed atomic.Int64       // entries that need a sync
 	syncs   errgroup.Group
+	syncing atomic.Bool // see syncEarly
 
 	mu           sync.Mutex // guards the rest, and the functions of Options
 	result       Result

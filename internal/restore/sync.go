@@ -11,6 +11,8 @@ const (
 	maxSyncs = 16
 	// The disk starts on a stretch of this size at once, which leaves little for the last sync.
 	writeBackBytes = 1 << 20
+	// Likewise it starts on small files whenever there are this many more.
+	earlySyncFiles = 4096
 )
 
 // singly counts a changed entry, and reports whether it is one of the few.
@@ -18,7 +20,10 @@ func (j *job) singly() bool { return j.changed.Add(1) <= fewFiles }
 
 // finishWith takes over the handle of an entry that is whole.
 func (j *job) finishWith(h handle) error {
-	if !j.singly() {
+	if count := j.changed.Add(1); count > fewFiles {
+		if count%earlySyncFiles == 0 {
+			j.syncEarly()
+		}
 		return h.close()
 	}
 	j.syncs.Go(func() error {
@@ -29,6 +34,19 @@ func (j *job) finishWith(h handle) error {
 		return h.close()
 	})
 	return nil
+}
+
+// syncEarly starts a sync unless one is running. Its failure counts, since the last sync may not hear of it again.
+func (j *job) syncEarly() {
+	if j.syncing.CompareAndSwap(false, true) {
+		j.syncs.Go(func() error {
+			defer j.syncing.Store(false)
+			if err := j.staging.syncAll(); err != nil {
+				return fmt.Errorf("write to the disk: %w", err)
+			}
+			return nil
+		})
+	}
 }
 
 // syncRest covers the entries that were not synced singly.
