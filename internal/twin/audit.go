@@ -17,6 +17,8 @@ import (
 
 const (
 	mirrorGap = 500 * time.Millisecond
+	// likelyUncopied is how many of the last entries a change sends without asking what the twin has.
+	likelyUncopied = 4
 	// trailPageBytes is small because a client holds a page of every cell's two trails.
 	trailPageBytes = 256 << 10
 
@@ -97,6 +99,24 @@ func (s *Service) serveTrail(ctx context.Context, _ *vault.Identity, request *ap
 		}
 	}
 	return reply, nil
+}
+
+// copyTrail gives the twin the trail as far as it goes now, so that a change's entry outlives this site
+// once the change is acknowledged. A twin that is away gets it later from the leader: the change is done.
+func (s *Service) copyTrail(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	length := view(s, func(r kv.Reader) uint64 {
+		length, _ := catalog.TrailEnd(r, s.site)
+		return length
+	})
+	for held := length - min(length, likelyUncopied); held < length; {
+		value, err := s.relay(ctx, s.relays, view(s, func(r kv.Reader) *catalog.Command { return catalog.ToMirror(r, s.site, held) }))
+		if err != nil || catalog.Mirrored(value) == held {
+			return
+		}
+		held = catalog.Mirrored(value)
+	}
 }
 
 // mirrorTrail copies new entries of this site's audit trail to the twin.

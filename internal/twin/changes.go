@@ -2,6 +2,7 @@ package twin
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
@@ -189,9 +190,12 @@ func (r request) refuse(ctx context.Context, in *catalog.Intent, refusal *catalo
 
 func (r request) answer(ctx context.Context, progress catalog.Progress) (reply *api.ChangeReply, err error) {
 	reply = &api.ChangeReply{Refused: progress.Refusal.GetKind(), Reason: progress.Refusal.GetReason()}
-	switch {
-	case progress.Refusal != nil:
-	case r.Intent.Action == catalog.Action_ERASE:
+	if progress.Refusal == nil {
+		var copying sync.WaitGroup
+		copying.Go(func() { r.copyTrail(ctx) })
+		defer copying.Wait()
+	}
+	if progress.Refusal == nil && r.Intent.Action == catalog.Action_ERASE {
 		if reply.Receipt, err = r.receipt(ctx, r.id); err != nil {
 			return nil, err
 		}
