@@ -41,6 +41,7 @@ them before the time is up.`,
 	pause := units.Duration(100 * time.Millisecond)
 	flags.Uint64Var(&options.Seed, "seed", 1, "fixes the faults and each client's choices")
 	flags.IntVar(&options.Clients, "clients", 24, "clients that work at once")
+	flags.IntVar(&options.Machines, "machines", 8, "further clients, which make one small backup after another")
 	flags.Var(&pause, "pause", "a client's mean time between requests")
 	flags.IntVar(&options.Faults, "faults", 50, "faults to deal")
 	flags.StringVar(&options.Only, "only", "", "deal only the faults with this in their names, such as leader")
@@ -57,7 +58,7 @@ them before the time is up.`,
 		if options.For > 0 && !flags.Changed("faults") {
 			options.Faults = 0
 		}
-		if options.Clients < 2 || options.Faults < 0 || options.Faults == 0 && options.For == 0 {
+		if options.Clients < 2 || options.Machines < 0 || options.Faults < 0 || options.Faults == 0 && options.For == 0 {
 			return vault.Errorf(vault.Invalid, "the check needs two clients or more, and --faults or --for")
 		}
 		if *record != "" {

@@ -36,10 +36,14 @@ type user struct {
 }
 
 func (r *run) connect(site int, options client.Options) (user, error) {
+	return r.connectAs(r.cluster.Config, site, options)
+}
+
+func (r *run) connectAs(config *client.Config, site int, options client.Options) (user, error) {
 	if site > 0 {
 		options.Site = r.siteName(site)
 	}
-	c, err := client.New(r.cluster.Config, options)
+	c, err := client.New(config, options)
 	return user{c, site}, err
 }
 
@@ -60,7 +64,7 @@ func (r *run) list(ctx context.Context, u user, source string) ([]Listed, error)
 		return nil, err
 	}
 	for _, row := range e.Listed {
-		r.known.add(row.ID)
+		r.known.add(row.ID, source)
 	}
 	return e.Listed, nil
 }
@@ -135,7 +139,10 @@ func (r *run) change(ctx context.Context, u user, e *Event) {
 		case verbRelease:
 			after, err = u.Release(ctx, e.ID, e.Hold, "history check")
 		case verbErase:
-			_, err = u.Erase(ctx, e.ID)
+			var receipt *client.Receipt
+			if receipt, err = u.Erase(ctx, e.ID); err == nil {
+				r.judgeReceipt(e, receipt)
+			}
 		}
 		if after != nil {
 			e.Listed = []Listed{listed(after)}

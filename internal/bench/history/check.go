@@ -20,6 +20,7 @@ const (
 	cleanupIsSafe = "1 or 4, no chunk of a backup is lost"
 	listingsAgree = "5, listings agree"
 	trueAnswers   = "an answer means what the manual says"
+	accessHolds   = "a machine reaches only its own backups"
 	workResumes   = "work resumes"
 )
 
@@ -45,7 +46,7 @@ type checker struct {
 	byAttempt  map[attempt]*life
 	bySource   map[string][]*life
 	byID       map[client.BackupID]*life
-	losses     []*Event // the faults in which a cell lost its log
+	losses     []*Event
 	violations []Violation
 }
 
@@ -53,10 +54,10 @@ type checker struct {
 func Check(events []*Event) *Result {
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
 	c := &checker{byAttempt: map[attempt]*life{}, bySource: map[string][]*life{}, byID: map[client.BackupID]*life{}}
-	c.losses = slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return !e.LosesLog })
+	c.losses = losses(events)
 	for _, e := range events {
 		if e.Verb == verbBackup {
-			l := &life{backup: e, losses: c.losses}
+			l := &life{backup: e}
 			c.lives, c.bySource[e.Source] = append(c.lives, l), append(c.bySource[e.Source], l)
 			c.byAttempt[attempt{e.Source, e.Bytes}] = l
 		}
@@ -74,6 +75,16 @@ func Check(events []*Event) *Result {
 	result := summarize(events)
 	result.Violations = c.violations
 	return result
+}
+
+// losses returns the faults in which a cell lost its log.
+func losses(events []*Event) []*Event {
+	return slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return !e.LosesLog })
+}
+
+// lossesOf returns those that struck a backup's own cell, at either site.
+func lossesOf(losses []*Event, id client.BackupID) []*Event {
+	return slices.DeleteFunc(slices.Clone(losses), func(e *Event) bool { return e.Cell != int(id.Cell()) })
 }
 
 func (c *checker) violate(promise string, e *Event, l *life, format string, args ...any) {
@@ -97,7 +108,7 @@ func (c *checker) identify(e *Event) {
 		case l == nil:
 			c.violate(savedTwice, e, nil, "%s is listed, and nobody made it", row.ID)
 		case l.home == 0 && c.byID[row.ID] == nil:
-			c.byID[row.ID], l.home = l, int(row.ID.Home())+1
+			c.byID[row.ID], l.home, l.losses = l, int(row.ID.Home())+1, lossesOf(c.losses, row.ID)
 		case c.byID[row.ID] != l:
 			c.violate(savedTwice, e, l, "%s is not the only ID of its backup, or not that backup's alone", row.ID)
 		}
@@ -125,13 +136,18 @@ func (c *checker) file(e *Event) {
 		}
 	}
 	switch {
-	case e.Answer == damaged && e.Site > 0 && slices.ContainsFunc(c.losses, func(f *Event) bool {
-		return f.LosesShards && f.Start < e.End && e.Start < f.End
-	}):
+	case e.Answer == damaged && e.What == trailComplete:
+		c.violate(trueAnswers, e, nil, "expected that %s", e.What)
 	case e.Answer == damaged:
 		c.violate(cleanupIsSafe, e, nil, "%s found damage", e.Verb)
 	case e.Answer == hung:
 		c.violate(workResumes, e, nil, "%s hung", e.Verb)
+	case e.BadReceipt != "":
+		c.violate(trueAnswers, e, nil, "the receipt for %s is not valid", e.ID)
+	case e.Verb == verbOverstep:
+		if e.Answer == done || e.Answer == locked {
+			c.violate(accessHolds, e, nil, "a machine was not stopped from asking to %s", e.What)
+		}
 	case e.Verb == verbDemand && e.Answer != done:
 		c.violate(workResumes, e, nil, "expected that %s", e.What)
 	case e.Answer == "invalid" || e.Answer == "denied" || e.Answer == "incomplete",

@@ -34,7 +34,11 @@ func script(t *testing.T, text string) (events []*Event) {
 			case "read":
 				e.LastRead = span
 			case "wipe":
-				e.LosesLog, e.ID = true, vault.BackupID{}
+				e.LosesLog, e.LostAt, e.ID = true, e.Start, vault.BackupID{}
+			case "unsigned":
+				e.BadReceipt = "unsigned"
+			case "elsewhere":
+				e.Cell = 1
 			case "wrong":
 				e.Digest = "other"
 			case "committed", "unconfirmed":
@@ -52,6 +56,7 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 	for _, text := range []string{
 		"0-1 backup done; 2-3 restore done twin; 4-5 erase done; 6-7 restore not-found; 6-7 erase not-found",
 		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done twin; 6-7 restore done; 8-9 list done twin committed",
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe; 6-7 list done",
 		"0-1 backup unknown; 2-3 list done; 4-5 list done twin",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done twin; 6-7 list done unconfirmed; 6-7 restore done; 8-9 list done",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done unconfirmed; 6-7 list done committed",
@@ -66,32 +71,62 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 
 func TestTheCheckNamesThePromiseThatIsBroken(t *testing.T) {
 	for text, promise := range map[string]string{
-		"0-1 backup done; 2-3 restore done wrong":                                                                       savedTwice,
-		"0-1 backup done; 2-3 restore not-found twin":                                                                   savedTwice,
-		"0-1 backup unavailable; 2-3 list done committed":                                                               savedTwice,
-		"0-1 backup done keep=9; 2-3 list done":                                                                         savedTwice,
-		"0-1 backup done; 2-3 erase unavailable; 4-5 list done":                                                         savedTwice,
-		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done":                                                  savedTwice,
-		"0-1 backup done lock=9; 2-3 erase done":                                                                        locksHold,
-		"0-1 backup done keep=1; 1-2 lock done lock=9; 5-6 list done":                                                   locksHold,
-		"0-1 backup done lock=3; 1-2 erase locked; 8-9 list done":                                                       locksHold,
-		"0-1 backup done; 2-3 hold done; 4-5 erase done":                                                                locksHold,
-		"0-1 backup done lock=200000000; 2-3 lock done lock=1":                                                          locksHold,
-		"0-1 backup done; 2-3 erase done; 4-5 restore done":                                                             erasedIsGone,
-		"0-1 backup done; 2-3 erase done; 4-5 list done twin committed":                                                 erasedIsGone,
-		"0-1 backup done; 2-9 restore not-found read=6; 4-5 erase done":                                                 erasedIsGone,
-		"0-1 backup done; 2-3 erase done; 4-5 list done twin; 6-9 fault done wipe twin; 10-11 list done twin committed": erasedIsGone,
-		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 10-11 list done twin committed":                          listingsAgree,
-		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe; 10-11 list done twin committed":     listingsAgree,
-		"0-1 backup done; 2-3 restore damaged":                                                                          cleanupIsSafe,
-		"0-1 backup unknown; 2-3 list done committed; 4-5 list done twin; 6-7 list done committed":                      listingsAgree,
-		"0-1 backup done; 2-3 lock done lock=5 committed=5; 4-5 list done twin committed=4":                             listingsAgree,
-		"0-1 backup done; 2-3 erase locked":                                                                             trueAnswers,
-		"0-1 backup done; 2-400 restore hung":                                                                           workResumes,
+		"0-1 backup done; 2-3 restore done wrong":                                                                                  savedTwice,
+		"0-1 backup done; 2-3 restore not-found twin":                                                                              savedTwice,
+		"0-1 backup unavailable; 2-3 list done committed":                                                                          savedTwice,
+		"0-1 backup done keep=9; 2-3 list done":                                                                                    savedTwice,
+		"0-1 backup done; 2-3 erase unavailable; 4-5 list done":                                                                    savedTwice,
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done":                                                             savedTwice,
+		"0-1 backup done lock=9; 2-3 erase done":                                                                                   locksHold,
+		"0-1 backup done keep=1; 1-2 lock done lock=9; 5-6 list done":                                                              locksHold,
+		"0-1 backup done lock=3; 1-2 erase locked; 8-9 list done":                                                                  locksHold,
+		"0-1 backup done; 2-3 hold done; 4-5 erase done":                                                                           locksHold,
+		"0-1 backup done lock=200000000; 2-3 lock done lock=1":                                                                     locksHold,
+		"0-1 backup done; 2-3 erase done; 4-5 restore done":                                                                        erasedIsGone,
+		"0-1 backup done; 2-3 erase done; 4-5 list done twin committed":                                                            erasedIsGone,
+		"0-1 backup done; 2-9 restore not-found read=6; 4-5 erase done":                                                            erasedIsGone,
+		"0-1 backup done; 2-3 erase done; 4-5 list done twin; 6-9 fault done wipe twin; 10-11 list done twin committed":            erasedIsGone,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 10-11 list done twin committed":                                     listingsAgree,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe; 10-11 list done twin committed":                listingsAgree,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe twin elsewhere; 10-11 list done twin committed": listingsAgree,
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe elsewhere; 6-7 list done":                              savedTwice,
+		"0-1 backup done; 2-9 fault done wipe; 3-4 restore damaged":                                                                cleanupIsSafe,
+		"0-1 backup done; 2-3 restore damaged":                                                                                     cleanupIsSafe,
+		"0-1 backup unknown; 2-3 list done committed; 4-5 list done twin; 6-7 list done committed":                                 listingsAgree,
+		"0-1 backup done; 2-3 lock done lock=5 committed=5; 4-5 list done twin committed=4":                                        listingsAgree,
+		"0-1 backup done; 2-3 erase locked":                                                                                        trueAnswers,
+		"0-1 backup done; 2-3 erase done unsigned":                                                                                 trueAnswers,
+		"0-1 backup done; 2-3 overstep done":                                                                                       accessHolds,
+		"0-1 backup done; 2-400 restore hung":                                                                                      workResumes,
 	} {
 		violations := Check(script(t, text)).Violations
 		require.NotEmpty(t, violations, text)
 		require.Equal(t, promise, violations[0].Promise, text)
+	}
+}
+
+func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
+	for _, c := range []struct {
+		record, trail string
+		missing       int
+	}{
+		{"0-1 backup done; 2-3 restore done twin; 4-5 fault done wipe", "", 1},
+		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe; 6-7 restore done", "restore", 0},
+		{"0-1 backup done; 2-6 lock done; 4-5 fault done wipe", "", 0},
+		{"0-1 backup done; 2-3 lock done; 4-5 restore done; 6-7 erase locked", "lock restore", 0},
+		{"0-1 backup done; 2-3 restore done; 4-5 restore done", "restore", 1},
+		{"0-1 backup done; 2-3 hold done; 4-5 release done; 6-7 erase done", "hold", 2},
+		{"0-1 backup done; 2-3 restore not-found", "expire", 0},
+		{"0-1 backup done; 2-3 restore not-found", "restore", 1},
+		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe", "", 0},
+		{"0-1 backup done; 2-3 restore done; 40-50 fault done wipe", "", 1},
+		{"0-1 backup done; 2-3 lock done; 4-5 fault done wipe", "", 1},
+	} {
+		events, trail := script(t, c.record), map[entry]int{}
+		for action := range strings.FieldsSeq(c.trail) {
+			trail[entry{events[0].ID, action}]++
+		}
+		require.Len(t, unaudited(events, trail), c.missing, c)
 	}
 }
 

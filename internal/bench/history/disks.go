@@ -8,17 +8,22 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/lockvault/lockvault/internal/dev"
 )
 
 // onDisk changes the data folder of a node that is down.
 func (s *striker) onDisk(what, name string, change func(dir string) error) {
-	dir := s.nodes[slices.IndexFunc(s.nodes, func(n dev.Node) bool { return n.Name == name })].DataDir
-	s.blow(what, name, func(context.Context, string) error { return change(dir) })
+	s.blow(what, name, func(context.Context, string) error { return change(s.node(name).DataDir) })
+}
+
+// doom notes the moment from which a log may be lost.
+func (s *striker) doom() {
+	if s.event.LosesLog {
+		s.event.LostAt = s.now()
+	}
 }
 
 func (s *striker) empty(names ...string) {
+	s.doom()
 	s.kill(names...)
 	for _, name := range names {
 		s.onDisk("empty", name, os.RemoveAll)
@@ -28,7 +33,6 @@ func (s *striker) empty(names ...string) {
 // emptyMost takes more shards than a site can spare, and perhaps its cell's quorum.
 func (s *striker) emptyMost() {
 	names := s.wholeCell()
-	s.event.LosesShards = true
 	s.empty(names[:3+s.random.IntN(len(names)-3)]...)
 }
 
@@ -44,6 +48,7 @@ func (s *striker) rollBack(names []string, others ...string) {
 		s.failed = s.heal(s.ctx)
 	}
 	s.linger()
+	s.doom()
 	s.kill(slices.Concat(others, names)...)
 	for _, name := range names {
 		s.onDisk("roll back", name, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })

@@ -27,6 +27,11 @@ func faults() []fault {
 		{"kill a leader", true, func(s *striker) { s.kill(s.leader()) }},
 		{"pause a leader", true, func(s *striker) { s.pause(s.leader()) }},
 		{"kill two nodes of a cell", true, func(s *striker) { s.kill(s.ofCell(2)...) }},
+		{"kill a first node", true, func(s *striker) { s.kill(s.firstNodes()[s.random.IntN(2)]) }},
+		{"pause a first node", true, func(s *striker) { s.pause(s.firstNodes()[s.random.IntN(2)]) }},
+		{"empty a first node's disk", true, func(s *striker) { s.empty(s.firstNodes()[s.random.IntN(2)]) }},
+		{"kill a cell's first nodes at both sites", true, func(s *striker) { s.kill(s.firstNodes()...) }},
+		{"make a first node stutter", true, func(s *striker) { s.stutter(s.firstNodes()[s.random.IntN(2)]) }},
 		{"skew clocks", true, (*striker).skew},
 		{"set every clock ten years ahead", true, func(s *striker) { s.skewBy(dev.All, tenYears) }},
 		{"empty disks", true, func(s *striker) { s.empty(s.ofCell(1 + s.random.IntN(2))...) }},
@@ -43,6 +48,7 @@ func faults() []fault {
 		{"cut the link one way", false, func(s *striker) { s.cut(true) }},
 		{"flap the link", false, func(s *striker) { s.repeat(func() { s.cut(s.random.IntN(2) == 0) }) }},
 		{"kill leader after leader", false, func(s *striker) { s.repeat(func() { s.kill(s.leader()) }) }},
+		{"kill first node after first node", false, func(s *striker) { s.repeat(func() { s.kill(s.firstNodes()[s.random.IntN(2)]) }) }},
 		{"several at once", false, (*striker).several},
 	}
 }
@@ -126,6 +132,10 @@ func (s *striker) linger() {
 
 func (s *striker) site() string { return s.siteName(1 + s.random.IntN(2)) }
 
+func (s *striker) node(name string) dev.Node {
+	return s.nodes[slices.IndexFunc(s.nodes, func(n dev.Node) bool { return n.Name == name })]
+}
+
 // ofCell picks some nodes of one cell at one site.
 func (s *striker) ofCell(count int) (names []string) {
 	one := s.nodes[s.random.IntN(len(s.nodes))]
@@ -137,11 +147,21 @@ func (s *striker) ofCell(count int) (names []string) {
 	return names[:min(count, len(names))]
 }
 
+// firstNodes picks a cell, and returns its first node at each site. Small backups meet there.
+func (s *striker) firstNodes() (names []string) {
+	cell := s.nodes[s.random.IntN(len(s.nodes))].Cell
+	for _, site := range []string{s.siteName(1), s.siteName(2)} {
+		names = append(names, s.nodes[slices.IndexFunc(s.nodes, func(n dev.Node) bool { return n.Site == site && n.Cell == cell })].Name)
+	}
+	return names
+}
+
 // wholeCell picks a cell that is to lose its log.
 func (s *striker) wholeCell() []string {
 	names := s.ofCell(len(s.nodes))
-	s.event.LosesLog, s.event.Site = true, 1
-	if slices.ContainsFunc(s.nodes, func(n dev.Node) bool { return n.Name == names[0] && n.Site != s.siteName(1) }) {
+	one := s.node(names[0])
+	s.event.LosesLog, s.event.Site, s.event.Cell = true, 1, one.Cell
+	if one.Site != s.siteName(1) {
 		s.event.Site = 2
 	}
 	return names
@@ -171,6 +191,16 @@ func (s *striker) pause(targets ...string) {
 	for _, target := range targets {
 		s.blow("pause", target, s.dev.Pause)
 		s.undo = append(s.undo, func() { s.blow("resume", target, s.dev.Resume) })
+	}
+}
+
+// stutter keeps a node alive but slow, for long enough that its cell may set it aside.
+func (s *striker) stutter(target string) {
+	for range 12 {
+		s.blow("pause", target, s.dev.Pause)
+		sleep(s.ctx, 250*time.Millisecond)
+		s.blow("resume", target, s.dev.Resume)
+		s.wait(40 * time.Millisecond)
 	}
 }
 
@@ -208,6 +238,7 @@ func (s *striker) several() {
 		func() { s.pause(s.leader()) },
 		func() { s.kill(s.site()) },
 		func() { s.cut(s.random.IntN(2) == 0) },
+		func() { s.kill(s.firstNodes()...) },
 		s.skew,
 	}
 	for range 2 + s.random.IntN(3) {

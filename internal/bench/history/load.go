@@ -27,14 +27,15 @@ type known struct {
 	mu      sync.Mutex
 	ids     []client.BackupID
 	holds   map[client.BackupID]int // has every ID
+	owners  map[client.BackupID]string
 	sources []string
 }
 
-func (k *known) add(id client.BackupID) {
+func (k *known) add(id client.BackupID, source string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if _, ok := k.holds[id]; !ok {
-		k.ids, k.holds[id] = append(k.ids, id), 0
+		k.ids, k.holds[id], k.owners[id] = append(k.ids, id), 0, source
 	}
 }
 
@@ -55,6 +56,7 @@ type worker struct {
 	generation int
 	sizes      map[uint64]bool // of the source's attempts
 	files      folder
+	own        *client.Config // the source's credential, if the worker is only a machine
 }
 
 func (w *worker) between(least, most time.Duration) time.Duration {
@@ -65,11 +67,15 @@ func (w *worker) oneIn(n int) bool { return w.random.IntN(n) == 0 }
 
 func (w *worker) user() user { return w.users[w.random.IntN(len(w.users))] }
 
+func (w *worker) cache() client.Cache {
+	return client.CacheFolder{Path: filepath.Join(w.scratch, "cache"), Bytes: 16 << 20}
+}
+
 // work makes requests until stop ends. The one that is running then is finished.
 func (w *worker) work(ctx, stop context.Context) (err error) {
 	options := client.Options{Cache: client.NoCache{}}
 	if w.number%2 == 0 {
-		options.Cache = client.CacheFolder{Path: filepath.Join(w.scratch, "cache"), Bytes: 16 << 20}
+		options.Cache = w.cache()
 	}
 	for site := range w.users {
 		if w.users[site], err = w.connect(site, options); err != nil {
@@ -78,13 +84,16 @@ func (w *worker) work(ctx, stop context.Context) (err error) {
 		defer w.users[site].Close()
 	}
 	for err == nil && stop.Err() == nil {
-		if w.number == 0 {
+		switch {
+		case w.number == 0:
 			u := w.user()
 			_ = w.call(ctx, &Event{Verb: verbGC, Site: u.site}, func(ctx context.Context) error { // its answer is in the record
 				_, err := u.GC(ctx)
 				return err
 			})
-		} else {
+		case w.number >= w.options.Clients:
+			err = w.nightly(ctx)
+		default:
 			err = w.act(ctx)
 		}
 		sleep(stop, w.between(0, 2*w.options.Pause+1))
@@ -160,15 +169,16 @@ func (w *worker) shared(pool uint64, size int) []byte {
 	return block(w.salt, pool<<32|number, size)
 }
 
-func (w *worker) nextSource() {
+func (w *worker) nextSource() string {
 	if w.source != "" && len(w.sizes) < backupsPerSource {
-		return
+		return w.source
 	}
 	w.generation++
 	w.source, w.sizes, w.files = fmt.Sprintf("history-%08x-%d-%d", uint32(w.salt), w.number, w.generation), map[uint64]bool{}, folder{}
 	w.known.mu.Lock()
 	defer w.known.mu.Unlock()
 	w.known.sources = append(w.known.sources, w.source)
+	return w.source
 }
 
 // pad grows one of the files until their size is new for the source.
@@ -206,7 +216,7 @@ func (w *worker) backUpFolder(ctx context.Context) error {
 	if w.oneIn(2) {
 		e.Keep = w.between(time.Second, 15*time.Second)
 	}
-	err := w.backUp(ctx, e, client.FromFS(w.files))
+	err := w.backUp(ctx, w.user(), e, client.FromFS(w.files))
 	if e.Answer == done && e.Lock > 0 {
 		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: e.ID})
 	}
@@ -241,7 +251,7 @@ func (w *worker) backUpStream(ctx context.Context) error {
 		sleep(ctx, pause)
 		return 0, end
 	}))
-	err := w.backUp(ctx, e, client.Stream(streamName, stream))
+	err := w.backUp(ctx, w.user(), e, client.Stream(streamName, stream))
 	if e.Answer == done && !w.oneIn(4) {
 		_ = w.read(ctx, w.user(), e.ID, 0) // its answer is in the record
 		defer w.watch(ctx)()
@@ -251,13 +261,13 @@ func (w *worker) backUpStream(ctx context.Context) error {
 }
 
 // backUp makes a backup, now and then with a client that dies at about the time of its commit.
-func (w *worker) backUp(ctx context.Context, e *Event, input client.Input) (err error) {
-	u, life := w.user(), ctx
+func (w *worker) backUp(ctx context.Context, u user, e *Event, input client.Input) (err error) {
+	life := ctx
 	if w.oneIn(40) {
 		var kill context.CancelFunc
 		life, kill = context.WithTimeout(ctx, w.between(0, 300*time.Millisecond))
 		defer kill()
-		if u, err = w.connect(u.site, client.Options{Cache: client.NoCache{}, Network: mortal{life: life}}); err != nil {
+		if u, err = w.connect(u.site, client.Options{Cache: []client.Cache{client.NoCache{}, w.cache()}[w.random.IntN(2)], Network: mortal{life: life}}); err != nil {
 			return err
 		}
 		defer u.Close()
@@ -274,7 +284,7 @@ func (w *worker) backUp(ctx context.Context, e *Event, input client.Input) (err 
 		return err
 	})
 	if e.Answer == done {
-		w.known.add(e.ID)
+		w.known.add(e.ID, e.Source)
 	}
 	return nil
 }

@@ -64,7 +64,7 @@ type life struct {
 	home   int
 	events []*Event // by their ends, the backup included
 	holds  []string
-	// losses are the faults in which a cell lost its log.
+	// losses are the faults in which its cell lost its log.
 	losses []*Event
 }
 

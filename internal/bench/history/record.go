@@ -26,6 +26,8 @@ const (
 	verbRelease = "release"
 	verbErase   = "erase"
 	verbGC      = "gc"
+	// verbOverstep is a request that its credential does not allow.
+	verbOverstep = "overstep"
 	// verbFault lasts from the first blow until the cluster is healthy again.
 	verbFault = "fault"
 	// verbDemand is something that must succeed whatever came before, such as healing.
@@ -73,6 +75,8 @@ type Event struct {
 
 	Answer string `json:"answer"`
 	Error  string `json:"error,omitzero"`
+	// BadReceipt says why an erasure's receipt is not both sites' word for it.
+	BadReceipt string `json:"bad_receipt,omitzero"`
 	// LastRead is when a restore was last asked for bytes, and gave some.
 	LastRead time.Duration `json:"last_read,omitzero"`
 	Listed   []Listed      `json:"listed,omitzero"`
@@ -82,10 +86,10 @@ type Event struct {
 	Blows []string `json:"blows,omitzero"`
 	// Mild means that clients should not notice the fault.
 	Mild bool `json:"mild,omitzero"`
-	// LosesLog means that a cell forgets all that its twin had not heard.
-	LosesLog bool `json:"loses_log,omitzero"`
-	// LosesShards means that for a while some data is at one site only.
-	LosesShards bool `json:"loses_shards,omitzero"`
+	// LosesLog means that Cell, at Site, forgets all that its twin had not heard.
+	LosesLog bool          `json:"loses_log,omitzero"`
+	LostAt   time.Duration `json:"lost_at,omitzero"` // when the last nodes to have it began to be killed
+	Cell     int           `json:"cell,omitzero"`
 }
 
 // Listed is one backup in an answer.

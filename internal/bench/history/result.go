@@ -60,7 +60,7 @@ func summarize(events []*Event) *Result {
 		if len(faults) == 0 || e.Killed || slices.ContainsFunc(during, func(f *Event) bool { return !f.Mild }) {
 			continue
 		}
-		if e.Error != "" && e.Answer != locked && e.Answer != notFound {
+		if e.Error != "" && e.Answer != locked && e.Answer != notFound && (e.Verb != verbOverstep || e.Answer != "denied") {
 			r.Needless = append(r.Needless, e)
 		}
 		if e.Verb == verbBackup && !e.Slow {

@@ -19,6 +19,8 @@ type Options struct {
 	// Seed fixes the faults and each client's choices, but not how they interleave.
 	Seed    uint64
 	Clients int
+	// Machines are further clients, which make one small backup after another.
+	Machines int
 	// Pause is a client's mean time between requests.
 	Pause time.Duration
 	// The load lasts until Faults have struck or For has passed. Either may be 0.
@@ -45,7 +47,7 @@ type run struct {
 // Run puts a cluster under load and faults, lets it heal, reads all that it holds, and checks the record.
 func Run(ctx context.Context, cluster *stage.Cluster, options Options) (result *Result, err error) {
 	r := &run{recorder: &recorder{began: time.Now(), out: options.Record}, options: options, cluster: cluster, salt: rand.Uint64()}
-	r.known.holds = map[client.BackupID]int{}
+	r.known.holds, r.known.owners = map[client.BackupID]int{}, map[client.BackupID]string{}
 	if r.scratch, err = os.MkdirTemp("", "lockvault-history-"); err != nil {
 		return nil, err
 	}
@@ -74,7 +76,7 @@ func (r *run) load(ctx context.Context) error {
 	if r.options.For > 0 {
 		defer time.AfterFunc(r.options.For, stopNow).Stop()
 	}
-	for number := range r.options.Clients {
+	for number := range r.options.Clients + r.options.Machines {
 		w := &worker{run: r, number: number, random: rand.New(rand.NewPCG(r.options.Seed, uint64(number)+1))}
 		group.Go(func() error { return w.work(ctx, stop) })
 	}
