@@ -30,7 +30,8 @@ type (
 // If ctx ends or the cluster is lost, what was fetched stays in a hidden folder in
 // dest, and the same call resumes from it. If the backup is gone, that folder is removed
 // and the error is NotFound. If some paths cannot be restored, the rest are, and the
-// error says so; it is Damaged if their data is lost.
+// error says so; it is Damaged if their data is lost, and Unavailable if a site that is
+// out of reach may have all of it.
 func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options RestoreOptions) (Restored, error) {
 	s, err := c.openBackup(ctx, id, options.ReadOptions)
 	if KindOf(err) == NotFound {

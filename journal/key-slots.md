@@ -20,8 +20,11 @@ that cheap enough for 10,000 backups a second: twelve shard writes and four read
   but a repeated commit's first secret is in no record, and a log entry for it would be on every backup's path. The price: with
   three nodes of a cell down, all of its erasures wait, and not only those with three shards there.
 - **A repair looks again before it logs its wrap.** An erasure could overtake it, and the fresh shards then lay beside a
-  logged wrap until each node next examined them (`TestR14_ARepairThatAnErasureOvertakesLogsNoKey`). A repeat of a commit
-  that is overtaken by both the first try and an erasure still has that window of about half a second. Closing it would cost every backup a barrier.
+  logged wrap until each node next examined them (`TestR14_ARepairThatAnErasureOvertakesLogsNoKey`).
+- **A holder remembers what it was told to destroy.** A repeat of a commit that was overtaken by both the first try and an erasure had
+  the same window, about half a second. A barrier at the gateway would have cost every backup a round. The erasure already visits every
+  node, so each keeps the last 8,192 IDs and stores no shard of them (`TestR15_ShardsThatAnErasureOvertakesAreNeverStored`). A node that
+  restarts in between, or was silent at the erasure, has only the examination.
 
 The first version made all 16 nodes read each new backup's record, to see whether they held a stray shard: 4.3 of
 317 CPU-seconds in the baseline's profile. The commit's event now carries the secret that stays open, so a node that

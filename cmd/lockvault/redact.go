@@ -83,54 +83,60 @@ func (a *app) caseRedactCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		due := slices.DeleteFunc(slices.Clone(found), func(f *client.Finding) bool { return findingStatus(f) != "due" })
-		if len(due) > 0 && !*yes {
-			if err := a.confirm(ctx, "Redact "+show.Count(len(due), "backup")); err != nil {
+		// Locked and held ones are asked for too, so that each refusal is in the audit trail.
+		asked := slices.DeleteFunc(slices.Clone(found), func(f *client.Finding) bool { return findingStatus(f) == "unreadable" })
+		if len(asked) > 0 && !*yes {
+			if err := a.confirm(ctx, "Redact "+show.Count(len(asked), "backup")+", except any that are locked or held"); err != nil {
 				return err
 			}
 		}
 		out := a.rows()
-		failure := redactAll(ctx, c, of, due, out)
+		refused, failure := redactAll(ctx, c, of, asked, out)
 		if err := out.end(nil); err != nil || failure != nil {
 			return cmp.Or(failure, err)
 		}
-		if left := len(found) - len(due); left > 0 {
+		done := len(asked) - refused
+		if left := len(found) - done; left > 0 {
 			kind := vault.Locked
-			if slices.ContainsFunc(found, func(f *client.Finding) bool { return findingStatus(f) == "unreadable" }) {
+			if left > refused {
 				kind = vault.Failed
 			}
-			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, show.Count(len(due), "backup"), left)
+			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, show.Count(done, "backup"), left)
 		}
-		a.note("redacted %s", show.Count(len(due), "backup"))
+		a.note("redacted %s", show.Count(done, "backup"))
 		return nil
 	}, "redact", "Redact every backup that is due; exit 3 if locked or held ones remain")
 	yes = yesFlag(command)
 	return command
 }
 
-// redactAll goes on after a failure, and returns the first.
-func redactAll(ctx context.Context, c *client.Client, of *client.Case, due []*client.Finding, out *rows) error {
+// redactAll goes on after a failure, and returns the first. A lock or a hold is no failure, and is counted.
+func redactAll(ctx context.Context, c *client.Client, of *client.Case, asked []*client.Finding, out *rows) (refused int, err error) {
 	var (
 		group errgroup.Group
-		mu    sync.Mutex // guards out
+		mu    sync.Mutex // guards out and refused
 	)
 	group.SetLimit(redactionsAtOnce)
-	for _, finding := range due {
+	for _, finding := range asked {
 		group.Go(func() error {
 			if err := c.AddToCase(ctx, of.Reference, finding.Backup.ID); err != nil {
 				return err
 			}
 			replacement, receipt, err := c.Redact(ctx, finding.Backup.ID, of.Paths)
-			if client.KindOf(err) == client.NotFound {
-				return nil // it has expired or been erased since the search
-			}
-			if err != nil {
-				return err
-			}
 			mu.Lock()
 			defer mu.Unlock()
-			return out.add(redactionJSON{listingAsJSON(replacement), receipt})
+			switch client.KindOf(err) {
+			case 0:
+				return out.add(redactionJSON{listingAsJSON(replacement), receipt})
+			case client.Locked:
+				refused++
+			case client.NotFound: // it has expired or been erased since the search
+			default:
+				return err
+			}
+			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return refused, err
 }

@@ -92,6 +92,7 @@ func answerACase(c *e2e.Cluster, folder string) {
 	officer.Fails(4, "redact", free, "--path", "nobody", "--yes")
 	officer.Fails(1, "erase", free, "--case", "DSR-9", "--yes")
 	officer.Fails(3, "case", "redact", "DSR-1", "--yes", "--site", "west")
+	require.Regexp(c.T, `(?s)"redact".*for now`, officer.OK("audit", "list", "--backup", locked, "--json"), "the refusal is on record")
 	officer.Fails(3, "case", "close", "DSR-1")
 
 	c.JSON(&after, "list", "--source", "records-1")

@@ -113,7 +113,7 @@ func (u *upload) patient() remote.Route {
 // lost explains the answer that the upload is not there.
 func (u *upload) lost(err error) error {
 	if vault.KindOf(err) == vault.NotFound {
-		return vault.Errorf(vault.Unavailable, "the cluster ended the upload, not having heard from it in time; no backup was made")
+		return vault.Errorf(vault.Unavailable, "the cluster ended the upload, which was silent for too long or was open while a site restarted; no backup was made")
 	}
 	return err
 }

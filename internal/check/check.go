@@ -116,12 +116,12 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 	if err != nil {
 		return nil, err
 	}
+	found := faults{lost: lost.Clone(), disputed: refset.Set{}}
 	if readData {
-		opened := &contents{service: s, mend: s.mend, doubted: doubted, taken: lost.Without(doubted), bad: lost.Clone()}
+		opened := &contents{service: s, mend: s.mend, doubted: doubted, taken: lost.Without(doubted), faults: found}
 		if err := eachBackup(ctx, state, atOnce, opened.open); err != nil {
 			return nil, err
 		}
-		lost = opened.bad
 	}
 
 	var mu sync.Mutex
@@ -134,7 +134,7 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 			}
 		})
 		refs, _ := catalog.Union(encoded)
-		damage, err := s.judge(ctx, b, refs, lost, readData)
+		damage, err := s.judge(ctx, b, refs, found, readData)
 		mu.Lock()
 		defer mu.Unlock()
 		if reply.Backups++; damage != nil {
@@ -169,15 +169,15 @@ func (s *service) current(ctx context.Context, id vault.BackupID) (b *catalog.Ba
 // judge inspects a backup and logs any change in its state. A backup that was
 // erased, or whose key was rewritten, since the snapshot is not damaged by that.
 // Only a check that has read the data takes the mark off again.
-func (s *service) judge(ctx context.Context, b *catalog.Backup, refs, lost refset.Set, readData bool) (*api.Damage, error) {
-	damage, err := s.inspect(ctx, b, refs, lost)
+func (s *service) judge(ctx context.Context, b *catalog.Backup, refs refset.Set, found faults, readData bool) (*api.Damage, error) {
+	damage, err := s.inspect(ctx, b, refs, found)
 	if damage == nil && err == nil && (!b.Damaged || !readData) {
 		return nil, nil
 	}
 	if b, err = s.current(ctx, b.ID()); b == nil {
 		return nil, err
 	}
-	if damage, err = s.inspect(ctx, b, refs, lost); err != nil {
+	if damage, err = s.inspect(ctx, b, refs, found); err != nil {
 		return nil, err
 	}
 	if _, err = s.Log.Propose(ctx, rsm.Catalog, catalog.DamageCommand(b, damage != nil)); vault.KindOf(err) == vault.NotFound {

@@ -27,14 +27,16 @@ const (
 // That finds wrong bytes even under good checksums, and has them mended.
 type contents struct {
 	*service
-	mend func(context.Context, []vault.Pointer) (bad refset.Set, err error)
+	mend func(context.Context, []vault.Pointer) (bad, misnamed refset.Set, err error)
 	// doubted chunks are mended even if they open.
 	doubted refset.Set
 
 	spare atomic.Int32 // reads
 
-	mu         sync.Mutex
-	taken, bad refset.Set
+	mu    sync.Mutex
+	taken refset.Set
+	marks marks
+	faults
 }
 
 // open opens those of a backup's chunks that no other has taken. What is wrong
@@ -102,6 +104,9 @@ func (c *contents) openChunks(ctx context.Context, pointers []vault.Pointer) err
 	var own []vault.Pointer
 	c.mu.Lock()
 	for _, p := range pointers {
+		if c.marks.differs(&p) {
+			c.disputed.Add(p.Ref)
+		}
 		if !c.taken.Has(p.Ref) {
 			c.taken.Add(p.Ref)
 			own = append(own, p)
@@ -133,7 +138,7 @@ func (c *contents) fetchTree(ctx context.Context, pointers []vault.Pointer) ([][
 
 func (c *contents) doubts(p vault.Pointer) bool { return c.doubted.Has(p.Ref) }
 
-// examine mends what it can of the chunks that are wrong, and notes the rest as bad.
+// examine mends what it can of the chunks that are wrong, and notes the rest.
 func (c *contents) examine(ctx context.Context, pointers []vault.Pointer) error {
 	var wrong, others []vault.Pointer
 	for _, p := range pointers {
@@ -146,16 +151,17 @@ func (c *contents) examine(ctx context.Context, pointers []vault.Pointer) error 
 	if err := c.sift(ctx, others, &wrong); err != nil || len(wrong) == 0 {
 		return err
 	}
-	bad, err := c.mend(ctx, wrong)
+	bad, misnamed, err := c.mend(ctx, wrong)
 	if err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range wrong {
-		c.bad.Subtract(refset.Of(p.Ref))
+		c.lost.Subtract(refset.Of(p.Ref))
 	}
-	c.bad.Merge(bad)
+	c.lost.Merge(bad)
+	c.disputed.Merge(misnamed)
 	return nil
 }
 
@@ -177,7 +183,7 @@ func (c *contents) sift(ctx context.Context, pointers []vault.Pointer, wrong *[]
 	return c.sift(ctx, pointers[len(pointers)/2:], wrong)
 }
 
-func (s *service) mend(ctx context.Context, pointers []vault.Pointer) (refset.Set, error) {
+func (s *service) mend(ctx context.Context, pointers []vault.Pointer) (bad, misnamed refset.Set, err error) {
 	return s.Packs.Mend(ctx, pointers, func(p *vault.Pointer, sealed []byte) bool {
 		_, err := s.Codec.Open(nil, &p.Key, sealed)
 		return err == nil

@@ -26,17 +26,17 @@ func TestEachChunkThatDoesNotOpenIsFoundAndAnOutageHidesNone(t *testing.T) {
 		}
 		return make([][]byte, len(asked)), nil
 	}
-	mendNone := func(_ context.Context, asked []vault.Pointer) (refset.Set, error) {
-		bad := refset.Set{}
+	mendNone := func(_ context.Context, asked []vault.Pointer) (bad, misnamed refset.Set, err error) {
+		bad = refset.Set{}
 		for _, p := range asked {
 			bad.Add(p.Ref)
 		}
-		return bad, nil
+		return bad, nil, nil
 	}
-	c := &contents{service: &service{Config: Config{Chunks: fetch}}, mend: mendNone, taken: refset.Set{}, bad: refset.Set{}}
+	c := &contents{service: &service{Config: Config{Chunks: fetch}}, mend: mendNone, taken: refset.Set{}, faults: faults{lost: refset.Set{}}}
 	require.ErrorIs(t, c.openChunks(t.Context(), pointers), vault.Unavailable)
-	require.Empty(t, c.bad)
+	require.Empty(t, c.lost)
 	down = false
 	require.NoError(t, c.openChunks(t.Context(), pointers))
-	require.Equal(t, wrong.Encode(), c.bad.Encode())
+	require.Equal(t, wrong.Encode(), c.lost.Encode())
 }

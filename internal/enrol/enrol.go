@@ -57,7 +57,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{config}
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
 	api.Enrol.Handle(config.Server, bounded(s.enrol))
-	api.RenewCredential.Handle(config.Server, s.renew)
+	api.RenewCredential.Handle(config.Server, bounded(s.renew))
 	api.RevokeCredential.Handle(config.Server, bounded(s.revoke))
 	api.ListCredentials.Handle(config.Server, bounded(s.list))
 	if self := config.Peers.Self(); self.CellID() == registryCell {

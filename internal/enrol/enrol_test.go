@@ -34,6 +34,7 @@ type fixture struct {
 	services []*Service
 	clock    clock.Wall
 	current  atomic.Pointer[site.Map]
+	audited  atomic.Pointer[catalog.Event] // the last
 }
 
 type peers struct {
@@ -54,7 +55,10 @@ func newFixture(t *testing.T) *fixture {
 	for _, node := range f.net.Nodes {
 		service, err := New(Config{
 			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer,
-			Audit: func(context.Context, *catalog.Event) error { return nil },
+			Audit: func(_ context.Context, event *catalog.Event) error {
+				f.audited.Store(event)
+				return nil
+			},
 			UpdateMap: func(_ context.Context, change func(*site.Map) error) (*site.Map, error) {
 				next := f.current.Load().CloneVT()
 				defer f.current.Store(next)
@@ -148,6 +152,8 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 		require.NoError(t, err)
 		renewed := f.identify(reply.Certificate)
 		require.Greater(t, renewed.Expires, first.Expires)
+		require.Equal(t, "credential-renew", f.audited.Load().Action)
+		require.Contains(t, f.audited.Load().Detail, first.Serial)
 
 		revoked, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: "laptop"})
 		require.NoError(t, err)

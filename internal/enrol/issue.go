@@ -126,9 +126,14 @@ func (s *Service) enrol(ctx context.Context, from *vault.Identity, request *api.
 	return s.certify(identityOf(record), request.PublicKey)
 }
 
-// renew needs no log, so it works at one site alone. The serial stays, and with it any revocation.
-func (s *Service) renew(_ context.Context, from *vault.Identity, request *api.CertifyRequest) (*api.CertifyReply, error) {
-	return s.certify(vault.Identity{Name: from.Name, Serial: from.Serial, Roles: from.Roles, Source: from.Source}, request.PublicKey)
+// renew logs only to this site's audit trail, so it works at one site alone. The serial stays, and with it any revocation.
+func (s *Service) renew(ctx context.Context, from *vault.Identity, request *api.CertifyRequest) (*api.CertifyReply, error) {
+	record := &api.Credential{Serial: from.Serial, Name: from.Name, Roles: uint32(from.Roles), Source: from.Source}
+	reply, err := s.certify(identityOf(record), request.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	return reply, s.audit(ctx, from, "credential-renew", describe(record))
 }
 
 func (s *Service) certify(id vault.Identity, key []byte) (*api.CertifyReply, error) {

@@ -48,6 +48,7 @@ type Batch struct {
 	refs   []vault.Ref // sorted, each once
 	sealed [][]byte    // empty where lost
 	from   []vault.Site
+	second []bool      // both sites have answered for it
 	loans  []wire.Loan // hold sealed; a clone has only its own
 }
 
@@ -61,7 +62,7 @@ func (b *Batch) Release() {
 
 // Clone returns a batch of the same chunks for another goroutine.
 func (b *Batch) Clone() *Batch {
-	return &Batch{reader: b.reader, refs: b.refs, sealed: slices.Clone(b.sealed), from: slices.Clone(b.from)}
+	return &Batch{reader: b.reader, refs: b.refs, sealed: slices.Clone(b.sealed), from: slices.Clone(b.from), second: slices.Clone(b.second)}
 }
 
 // Want is a chunk to fetch, and its plain size.
@@ -109,7 +110,7 @@ func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
 }
 
 func (r *Reader) newBatch(refs []vault.Ref) *Batch {
-	return &Batch{reader: r, refs: refs, sealed: make([][]byte, len(refs)), from: make([]vault.Site, len(refs))}
+	return &Batch{reader: r, refs: refs, sealed: make([][]byte, len(refs)), from: make([]vault.Site, len(refs)), second: make([]bool, len(refs))}
 }
 
 func (r *Reader) readStriped(ctx context.Context, into *Batch, size uint64) error {
@@ -206,12 +207,13 @@ func (b *Batch) reread(ctx context.Context, s vault.Site, which []int) {
 		return
 	}
 	for i, at := range which {
+		b.second[at] = b.second[at] || b.from[at] != s
 		b.sealed[at], b.from[at] = spare.sealed[i], s
 	}
 }
 
 // Open appends the plain bytes of one of the batch's chunks to dst. It fails as
-// Damaged if no site within reach has a good copy.
+// Damaged if no site within reach has a good copy. Pass that through Verdict before a user sees it.
 func (b *Batch) Open(ctx context.Context, dst []byte, p *vault.Pointer) ([]byte, error) {
 	plain, _, err := b.open(ctx, dst, p)
 	return plain, err
@@ -238,7 +240,7 @@ func (b *Batch) open(ctx context.Context, dst []byte, p *vault.Pointer) (plain, 
 	if ctx.Err() != nil {
 		return dst, nil, context.Cause(ctx)
 	}
-	return dst, nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost or damaged at every site within reach", p.Ref.Slot, p.Ref.Pack)
+	return dst, nil, b.missing(at)
 }
 
 func (r *Reader) verify(dst []byte, p *vault.Pointer, sealed []byte) ([]byte, bool) {

@@ -108,7 +108,9 @@ func (s *Service) serveDestroy(ctx context.Context, _ *vault.Identity, request *
 }
 
 func (s *Service) wipeSlots(requests [][]secretName) ([]struct{}, error) {
-	return make([]struct{}, len(requests)), s.slots.destroy(slices.Concat(requests...))
+	names := slices.Concat(requests...)
+	s.slots.bar(names)
+	return make([]struct{}, len(requests)), s.slots.destroy(names)
 }
 
 func (s *Service) serveWrap(ctx context.Context, _ *vault.Identity, request *Blob) (*WrapReply, error) {

@@ -293,6 +293,18 @@ func TestR15_DestroyCountsTheShardsOfEverySecret(t *testing.T) {
 	})
 }
 
+func TestR15_ShardsThatAnErasureOvertakesAreNeverStored(t *testing.T) {
+	withUpload(t, func(w *world) {
+		w.commit()
+		b := w.backup()
+		gone := &catalog.Backup{Sequence: catalog.FirstSequence + 1, Gone: &catalog.Tombstone{}}
+		w.log(0, &catalog.Command{Id: b.Id, Op: &catalog.Command_Adopt{Adopt: &catalog.Adopt{Backup: gone}}})
+		require.NoError(w, w.services[0].Destroy(w.Context(), w.id, b.Wraps[0]))
+		w.write() // as a repeat of the commit does, on a node that has heard of neither
+		require.Empty(w, w.durableSlots())
+	})
+}
+
 func TestR14_ARepairThatAnErasureOvertakesLogsNoKey(t *testing.T) {
 	withUpload(t, func(w *world) {
 		w.commit()

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
@@ -239,7 +240,34 @@ func TestWithTheOtherSiteGoneNoRestoreWaitsForARepair(t *testing.T) {
 				require.NoError(t, m.disk.RemoveAll(shardDir))
 			}
 		})
-		_, err := c.client("").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{})
+		began := time.Now()
+		_, err := c.client("east").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{})
 		require.ErrorIs(t, err, client.Damaged)
+		require.ErrorContains(t, err, "the other was not asked")
+		_, err = c.client("").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{})
+		require.ErrorIs(t, err, client.Unavailable)
+		require.NotErrorIs(t, err, client.Damaged)
+		require.ErrorContains(t, err, "may be safe at the other")
+		require.Less(t, time.Since(began), 15*time.Second, "a restore waited as it does for a repair")
+	})
+}
+
+func TestAChunkIsNotCalledLostWhileTheOtherSiteMayHaveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newSettledCluster(t)
+		defer c.close()
+		id, dest := c.saveVictim("first").ID, t.TempDir()
+		c.falsify(0, 9, everyShard...)
+		c.restart(c.site(1), func() {
+			var missed []error
+			result, err := c.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Missed: func(_ string, why error) { missed = append(missed, why) }})
+			require.EqualValues(t, 1, result.Missed)
+			for _, err := range append(missed, err, c.client("").WriteFile(t.Context(), io.Discard, id, "data", client.ReadOptions{})) {
+				require.ErrorIs(t, err, client.Unavailable)
+				require.NotErrorIs(t, err, client.Damaged)
+			}
+		})
+		_, err := c.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+		require.NoError(t, err)
 	})
 }

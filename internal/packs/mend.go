@@ -15,9 +15,11 @@ var mendMethod = wire.NewMethod[MendRequest, Notice]("packs.mend", vault.RoleNod
 
 // Mend gives all six shards at this site the bytes of whichever site's copy of each chunk opens. A
 // chunk that it cannot put right is logged as spoilt, which keeps backups from claiming it. No
-// bytes are given up except for ones that open. It returns the chunks that this site still cannot give.
-func (s *Service) Mend(ctx context.Context, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool) (refset.Set, error) {
-	byPack, bad := map[vault.PackID][]vault.Pointer{}, refset.Set{}
+// bytes are given up except for ones that open. It returns the chunks that this site still cannot give,
+// and apart from them the misnamed: slots that hold another chunk than the pointer's key names.
+func (s *Service) Mend(ctx context.Context, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool) (bad, misnamed refset.Set, err error) {
+	byPack := map[vault.PackID][]vault.Pointer{}
+	bad, misnamed = refset.Set{}, refset.Set{}
 	for _, p := range pointers {
 		if int(p.Ref.Pack.Cell()) >= len(s.config.Peers.Map().Cells) {
 			bad.Add(p.Ref)
@@ -28,18 +30,20 @@ func (s *Service) Mend(ctx context.Context, pointers []vault.Pointer, opens func
 	for id, own := range byPack {
 		slices.SortFunc(own, func(a, b vault.Pointer) int { return a.Ref.Compare(b.Ref) })
 		own = slices.CompactFunc(own, func(a, b vault.Pointer) bool { return a.Ref == b.Ref })
-		left, err := s.mendPack(ctx, id, own, opens)
+		left, err := s.mendPack(ctx, id, own, opens, misnamed)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if !left.Empty() {
 			bad[id] = left
 		}
 	}
-	return bad, nil
+	return bad, misnamed, nil
 }
 
-func (s *Service) mendPack(ctx context.Context, id vault.PackID, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool) (bad refset.Slots, err error) {
+func (s *Service) mendPack(
+	ctx context.Context, id vault.PackID, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool, misnamed refset.Set,
+) (bad refset.Slots, err error) {
 	refs, here := make([]vault.Ref, len(pointers)), s.self.SiteID()
 	for i := range pointers {
 		refs[i] = pointers[i].Ref
@@ -60,14 +64,19 @@ func (s *Service) mendPack(ctx context.Context, id vault.PackID, pointers []vaul
 		p, right := &pointers[i], ours[i]
 		sound := opens(p, right.Sealed)
 		if !sound {
-			bad, right = bad.With(p.Ref.Slot), theirs[i]
+			right = theirs[i]
 		}
 		if sound || opens(p, right.Sealed) {
 			mended, chunks = mended.With(p.Ref.Slot), append(chunks, right)
 		}
-		// A tree that names another chunk's slot must not spoil it for those that share it.
-		if name := ours[i].ID; !sound && ours[i].Sealed != nil && (name == p.Key.ID() || name == vault.ChunkID{} || mended.Has(p.Ref.Slot)) {
-			wrong = wrong.With(p.Ref.Slot)
+		switch name := ours[i].ID; {
+		case sound:
+		case ours[i].Sealed == nil:
+			bad = bad.With(p.Ref.Slot)
+		case name == p.Key.ID() || name == vault.ChunkID{} || mended.Has(p.Ref.Slot):
+			bad, wrong = bad.With(p.Ref.Slot), wrong.With(p.Ref.Slot)
+		default: // a tree that names another chunk's slot must not spoil it for those that share it
+			misnamed.Add(p.Ref)
 		}
 	}
 	cell := s.config.Peers.Cell(here, id.Cell())

@@ -20,9 +20,10 @@ func TestOnlyAChunksOwnKeyCanHaveItMarkedSpoilt(t *testing.T) {
 		s, err := c.tryStore(0, chunks)
 		require.NoError(t, err)
 		pointers := []vault.Pointer{{Ref: s.refs[0], Key: key}, {Ref: s.refs[1], Key: key}}
-		bad, err := c.nodes[0].Mend(t.Context(), pointers, func(*vault.Pointer, []byte) bool { return false })
+		bad, misnamed, err := c.nodes[0].Mend(t.Context(), pointers, func(*vault.Pointer, []byte) bool { return false })
 		require.NoError(t, err)
-		require.Equal(t, 2, bad.Len())
+		require.Equal(t, refset.Of(s.refs[1]), bad)
+		require.Equal(t, refset.Of(s.refs[0]), misnamed)
 		p := c.nodes[0].record(s.refs[0].Pack)
 		missed, _ := p.Classify(p.AllSlots())
 		require.Equal(t, refset.Slots(nil).With(s.refs[1].Slot), missed)
@@ -42,7 +43,7 @@ func TestAChunkOfTheWrongLengthIsMendedEvenIfHalfPatched(t *testing.T) {
 			ref, via := s.refs[2], c.nodes[0]
 			wrong := pack.Split(nil, ref.Pack, refset.Slots(nil).With(ref.Slot), randomChunks(1, 10))
 			require.NoError(t, via.cell.Patch(t.Context(), via.record(ref.Pack).Stripe.Nodes[:shards], wrong, via.log.Applied()))
-			bad, err := via.Mend(t.Context(), []vault.Pointer{{Ref: ref}}, func(_ *vault.Pointer, sealed []byte) bool {
+			bad, _, err := via.Mend(t.Context(), []vault.Pointer{{Ref: ref}}, func(_ *vault.Pointer, sealed []byte) bool {
 				return bytes.Equal(sealed, s.chunks[2].Sealed)
 			})
 			require.NoError(t, err)

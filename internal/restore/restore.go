@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/fetch"
 	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -68,7 +69,8 @@ type job struct {
 	firstCause   error // of a miss
 }
 
-// Run restores an open backup. With lost data it restores the rest, and fails as Damaged.
+// Run restores an open backup. With lost data it restores the rest, and fails as Damaged,
+// or as Unavailable if a site that is out of reach may have all of that data.
 func Run(s *snapshot.Snapshot, path string, options Options) (Result, error) {
 	selection, err := s.Select(options.Paths...)
 	if err != nil {
@@ -126,9 +128,11 @@ func (j *job) miss(path string, why error) error {
 	if isFull(why) {
 		return fmt.Errorf("write %q: %w", path, why)
 	}
+	why = fetch.Verdict(why)
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.result.Missed++; j.firstCause == nil {
+	// A miss that is final says more than one that another try may mend.
+	if j.result.Missed++; j.firstCause == nil || vault.Transient(j.firstCause) && !vault.Transient(why) {
 		j.firstCause = fmt.Errorf("%q: %w", path, why)
 	}
 	if j.Missed != nil {

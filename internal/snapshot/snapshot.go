@@ -204,7 +204,7 @@ func (s *Snapshot) Finish(err error) error {
 	if s.ctx.Err() != nil {
 		return context.Cause(s.ctx)
 	}
-	return err
+	return fetch.Verdict(err)
 }
 
 // Gone reports whether a site has said that the backup no longer exists.

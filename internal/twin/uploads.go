@@ -36,7 +36,8 @@ func (s *Service) Begin(ctx context.Context, from *vault.Identity, request *api.
 }
 
 func (s *Service) begin(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
-	if s.calendar.failing.Load() || wire.Down(s.twin()) {
+	// A twin that is starting answers no probe, and would end an upload that it finds here as one that it has forgotten.
+	if s.calendar.last.Load() == nil || s.calendar.failing.Load() || wire.Down(s.twin()) {
 		if _, err := s.calendar.refreshes.Do(ctx, struct{}{}, 1); err != nil {
 			return nil, unavailable(err)
 		}
