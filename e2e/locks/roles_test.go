@@ -61,6 +61,7 @@ type malformed struct{}
 
 func (malformed) SizeVT() int                                    { return 1 }
 func (malformed) MarshalToSizedBufferVT(dst []byte) (int, error) { return copy(dst, "\xff"), nil }
+func (malformed) Reset()                                         {}
 func (malformed) UnmarshalVTUnsafe([]byte) error                 { return nil }
 
 func holder(letter string) vault.Identity {

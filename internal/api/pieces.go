@@ -50,3 +50,6 @@ func (c *Chunks) MarshalToSizedBufferVT(dst []byte) (int, error) {
 func (*Chunks) UnmarshalVTUnsafe([]byte) error {
 	return vault.Errorf(vault.Invalid, "chunks are received as a ReadReply")
 }
+
+// Reset implements wire.Message.
+func (c *Chunks) Reset() { *c = Chunks{} }

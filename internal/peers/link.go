@@ -92,9 +92,11 @@ func (c farCaller) Call(ctx context.Context, method string, request, reply wire.
 		return err
 	}
 	if rtt > 0 && !retry.Sleep(ctx, rtt) && state.whole.Err() == nil {
+		reply.Reset()
 		return vault.Errorf(vault.Unknown, "gave up waiting for the other site: %w", ctx.Err())
 	}
 	if state.inbound || state.whole.Err() != nil {
+		reply.Reset() // the next try would add to it
 		return errCutMidway
 	}
 	return err

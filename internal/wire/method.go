@@ -18,7 +18,9 @@ const MaxMessageBytes = 16 << 20
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(dst []byte) (int, error)
+	// UnmarshalVTUnsafe adds to what the message holds.
 	UnmarshalVTUnsafe(raw []byte) error
+	Reset()
 }
 
 type messagePointer[T any] interface {
@@ -26,7 +28,8 @@ type messagePointer[T any] interface {
 	Message
 }
 
-// Caller sends calls to one node, or to any node of a group.
+// Caller sends calls to one node, or to any node of a group. A call that fails leaves
+// reply empty, so that the next try can use it.
 type Caller interface {
 	Call(ctx context.Context, method string, request, reply Message) error
 }

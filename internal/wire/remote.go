@@ -69,6 +69,7 @@ func (r *Remote) Call(ctx context.Context, method string, request, reply Message
 		r.pool.noteBulk(method)
 	}
 	if err := got.decode(reply); err != nil {
+		reply.Reset()
 		return vault.Errorf(vault.Unknown, "%s: malformed reply from %s: %w", method, r.address, err)
 	}
 	return nil

@@ -25,6 +25,7 @@ type blob struct{ bytes []byte }
 
 func (b *blob) SizeVT() int                                    { return len(b.bytes) }
 func (b *blob) MarshalToSizedBufferVT(dst []byte) (int, error) { return copy(dst, b.bytes), nil }
+func (b *blob) Reset()                                         { b.bytes = nil }
 func (b *blob) UnmarshalVTUnsafe(raw []byte) error             { b.bytes = raw; return nil }
 
 var (
