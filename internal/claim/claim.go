@@ -48,6 +48,7 @@ type Service struct {
 
 	mu       sync.Mutex
 	batchers map[target]*batch.Batcher[part, refset.Set]
+	routes   map[way]*batch.Batcher[part, routed]
 }
 
 // target is one cell at one site.
@@ -65,41 +66,86 @@ type part struct {
 // New starts answering claims.
 func New(config Config) (*Service, error) {
 	s := &Service{peers: config.Peers, log: config.Log, complete: config.Complete, batchers: map[target]*batch.Batcher[part, refset.Set]{}}
+	s.routes = map[way]*batch.Batcher[part, routed]{}
 	method.Handle(config.Server, s.answer)
+	routeMethod.Handle(config.Server, s.serveRoute)
 	return s, nil
 }
 
 // Claim claims the refs at both sites, and returns those that either site lacks:
 // their chunks must be sent again. An error is Unavailable or Busy if trying again may help.
 func (s *Service) Claim(ctx context.Context, refs refset.Set, epochs vault.Cycles) (refset.Set, error) {
-	missed := refset.Set{}
-	var tickets []batch.Ticket[part, refset.Set]
-	for cell, share := range refs.ByCell() {
-		if int(cell) >= len(s.peers.Map().Cells) {
-			missed.Merge(share)
-			continue
-		}
-		for _, encoded := range share.EncodeParts(partBytes) {
-			for at := range vault.Site(vault.Sites) {
-				tickets = append(tickets, s.batcher(target{at, cell}).Add(part{epochs[at], encoded}, len(encoded)))
-			}
+	missed, near, far := refset.Set{}, refset.Set{}, refset.Set{}
+	m := s.peers.Map()
+	for id, slots := range refs {
+		switch cell := id.Cell(); {
+		case int(cell) >= len(m.Cells):
+			missed[id] = slices.Clone(slots)
+		case m.Wide() && cell != s.peers.Self().CellID():
+			far[id] = slots
+		default:
+			near[id] = slots
 		}
 	}
-	for _, ticket := range tickets {
+	var asked []question
+	var viaRouter []func(context.Context) routed // by site
+	for at := range vault.Site(vault.Sites) {
+		if asked = append(asked, s.askCells(at, near, epochs[at])...); len(far) > 0 {
+			viaRouter = append(viaRouter, s.route(way{at, site.Ordinal(s.peers) != 0}, far, epochs[at]))
+		}
+	}
+	for at, wait := range viaRouter {
+		got := wait(ctx)
+		missed.Merge(got.missed)
+		asked = append(asked, s.askCells(vault.Site(at), got.unanswered, epochs[at])...)
+	}
+	for _, q := range asked {
+		if err := q.wait(ctx, missed); err != nil {
+			return nil, err
+		}
+	}
+	return missed, nil
+}
+
+// question is a claim that one cell has yet to answer.
+type question struct {
+	refs    refset.Set
+	tickets []batch.Ticket[part, refset.Set]
+}
+
+func (s *Service) askCells(at vault.Site, refs refset.Set, epoch vault.Cycle) (asked []question) {
+	for cell, share := range refs.ByCell() {
+		q := question{refs: share}
+		for _, encoded := range share.EncodeParts(partBytes) {
+			q.tickets = append(q.tickets, s.batcher(target{at, cell}).Add(part{epoch, encoded}, len(encoded)))
+		}
+		asked = append(asked, q)
+	}
+	return asked
+}
+
+// wait adds the question's misses to missed.
+func (q question) wait(ctx context.Context, missed refset.Set) error {
+	for _, ticket := range q.tickets {
 		batchMissed, err := ticket.Wait(ctx)
 		if vault.KindOf(err) == vault.Unknown {
 			err = vault.Rekind(vault.Unavailable, err) // a claim that landed anyway does no harm
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for pack, slots := range batchMissed {
-			if own := slices.Clone(slots).And(refs[pack]); !own.Empty() {
-				missed[pack] = missed[pack].Or(own)
-			}
+		addCommon(missed, batchMissed, q.refs)
+	}
+	return nil
+}
+
+// addCommon adds to a set the refs that are in both a and b.
+func addCommon(to, a, b refset.Set) {
+	for pack, slots := range a {
+		if both := slices.Clone(slots).And(b[pack]); !both.Empty() {
+			to[pack] = to[pack].Or(both)
 		}
 	}
-	return missed, nil
 }
 
 func (s *Service) batcher(to target) *batch.Batcher[part, refset.Set] {
@@ -115,15 +161,19 @@ func (s *Service) batcher(to target) *batch.Batcher[part, refset.Set] {
 	return b
 }
 
-// send gives every part the misses of the whole batch.
-func (s *Service) send(to target, parts []part) ([]refset.Set, error) {
+func joined(parts []part) *Request {
 	request := &Request{Refs: make([][]byte, len(parts))}
 	for i, p := range parts {
 		request.Epoch, request.Refs[i] = max(request.Epoch, uint64(p.epoch)), p.refs
 	}
+	return request
+}
+
+// send gives every part the misses of the whole batch.
+func (s *Service) send(to target, parts []part) ([]refset.Set, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	reply, err := method.Call(ctx, s.peers.Cell(to.site, to.cell), request)
+	reply, err := method.Call(ctx, s.peers.Cell(to.site, to.cell), joined(parts))
 	if err != nil {
 		return nil, vault.Errorf(vault.KindOf(err), "claim chunks in cell %d at %s: %v", to.cell, s.peers.Map().Sites[to.site].Name, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
+	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
 )
@@ -67,7 +68,8 @@ func (s *Service) gone(ctx context.Context, refs refset.Set) (refset.Set, error)
 	if !s.peers.Map().Wide() {
 		found = s.askCells(ctx, refs)
 	} else {
-		router := s.caller(hop{stage: atRouter, site: s.peers.Self().SiteID()})
+		// Every node asks, so those of each ordinal have a router of their own.
+		router := s.caller(hop{stage: atRouter, site: s.peers.Self().SiteID(), cell: vault.CellID(max(site.Ordinal(s.peers), 0))})
 		for _, part := range refs.EncodeParts(gonePartBytes) {
 			found.add(goneMethod.Call(ctx, router, &GoneRequest{Refs: part, Stage: uint32(atRouter)}))
 		}

@@ -28,7 +28,9 @@ type Rows struct {
 	// Of a fixed size for each operation. Each starts with a chunk ID.
 	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	// 0: the receiver owns the rows. 1: it passes them to its cell's members. 2: to other cells.
-	Stage         uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	// At stage 2: the receiver may leave that to the site's router.
+	PassOn        bool `protobuf:"varint,4,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,13 @@ func (x *Rows) GetStage() uint32 {
 		return x.Stage
 	}
 	return 0
+}
+
+func (x *Rows) GetPassOn() bool {
+	if x != nil {
+		return x.PassOn
+	}
+	return false
 }
 
 type Answers struct {
@@ -490,11 +499,12 @@ var File_internal_index_index_proto protoreflect.FileDescriptor
 
 const file_internal_index_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/index/index.proto\x12\x0flockvault.index\"@\n" +
+	"\x1ainternal/index/index.proto\x12\x0flockvault.index\"Y\n" +
 	"\x04Rows\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\"#\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x17\n" +
+	"\apass_on\x18\x04 \x01(\bR\x06passOn\"#\n" +
 	"\aAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\"s\n" +
 	"\vPullRequest\x12\x14\n" +

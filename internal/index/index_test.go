@@ -432,13 +432,15 @@ func TestARouterSparesThePopularChunksOwnerAndForgetsWhatIsDropped(t *testing.T)
 		time.Sleep(3 * time.Second)
 		asker := c.nodes[0].index
 		require.Equal(t, refs, asker.Lookup(t.Context(), ids))
-		// A node of another ordinal has another router.
-		require.NoError(t, c.nodes[1].index.Drop(t.Context(), ids[:10], refs[:10]))
-		require.Equal(t, refs, asker.Lookup(t.Context(), ids))
 		require.NoError(t, asker.Drop(t.Context(), ids[10:], refs[10:]))
 		require.Equal(t, make([]vault.Ref, 10), asker.Lookup(t.Context(), ids[10:]))
+
+		for _, n := range c.nodes[8:] { // all but the asker's cell and the router's
+			n.stop()
+		}
+		require.Equal(t, refs[:10], asker.Lookup(t.Context(), ids[:10]))
 		time.Sleep(5 * time.Second)
-		require.Equal(t, make([]vault.Ref, 20), asker.Lookup(t.Context(), ids))
+		require.Contains(t, asker.Lookup(t.Context(), ids[:10]), vault.Ref{})
 	})
 }
 

@@ -21,7 +21,8 @@ type stage uint32
 const (
 	atOwner  stage = 0
 	atHub    stage = 1 // one node of each cell, which passes rows to its members
-	atRouter stage = 2 // a few nodes of a site, which pass rows to the hubs
+	atRouter stage = 2 // one node of a site, which passes rows to the hubs
+	atFront  stage = 3 // one node of each cell, which passes its members' rows to the router
 )
 
 const (
@@ -41,7 +42,7 @@ type hop struct {
 	op    op
 	stage stage
 	site  vault.Site
-	cell  vault.CellID // for atHub
+	cell  vault.CellID // for atHub; for atRouter, its number
 	node  vault.NodeID // for atOwner
 }
 
@@ -66,7 +67,7 @@ func (s *Service) limits(to hop) batch.Limits {
 		limits.Gap /= 3
 	case to.site != s.peers.Self().SiteID():
 		limits.InFlight = 16
-	case to.stage != atRouter && s.peers.Map().Wide(): // there are thousands of such lanes
+	case to.stage < atRouter && s.peers.Map().Wide(): // there are thousands of such lanes
 		limits.InFlight, limits.Gap = 1, limits.Gap*4/3
 		if to.stage == atHub {
 			limits.Linger, limits.Enough = routerLinger, 0
@@ -116,7 +117,7 @@ func (s *Service) call(ctx context.Context, to hop, rows []byte) (answers, error
 	if to.op == opLookup && to.stage == atHub && s.peers.Map().Wide() {
 		rows, places = distinct(rows)
 	}
-	reply, err := rowsMethod.Call(ctx, s.caller(to), &Rows{Op: uint32(to.op), Rows: rows, Stage: uint32(to.stage)})
+	reply, err := rowsMethod.Call(ctx, s.caller(to), &Rows{Op: uint32(to.op), Rows: rows, Stage: uint32(min(to.stage, atRouter)), PassOn: to.stage == atFront})
 	got := answers(reply.GetAnswers())
 	if places == nil {
 		return got, err
@@ -152,25 +153,20 @@ func (s *Service) caller(to hop) wire.Caller {
 	if found, ok := l.callers.Load(to); ok {
 		return found.(wire.Caller)
 	}
-	var choices []wire.Caller
-	if to.stage == atHub { // from the end, since the first members tend to lead
+	var next wire.Caller
+	switch to.stage {
+	case atRouter:
+		next = site.Router(s.peers, to.site, int(to.cell))
+	case atFront:
+		next = site.Front(s.peers, to.site)
+	default:
+		var choices []wire.Caller // from the end, since the first members tend to lead
 		for _, member := range slices.Backward(l.siteMap.Members(to.site, to.cell)) {
 			choices = append(choices, s.peers.Node(member.NodeID()))
 		}
-	} else { // the nodes of one ordinal share a router, in a cell of its own
-		const spareCells = 2
-		ordinal := slices.IndexFunc(s.peers.Members(), func(n *site.Node) bool { return n.Id == l.self.Id })
-		for i := range 1 + spareCells {
-			// From the middle, since the first member is the cell's front and the last its hub.
-			members := l.siteMap.Members(to.site, vault.CellID((ordinal+1+i)%len(l.siteMap.Cells)))
-			cell := make([]wire.Caller, len(members))
-			for m := range members {
-				cell[m] = s.peers.Node(members[(len(members)/2+m)%len(members)].NodeID())
-			}
-			choices = append(choices, wire.Failover(cell...)) // a whole cell counts as one failure
-		}
+		next = wire.Failover(choices...)
 	}
-	found, _ := l.callers.LoadOrStore(to, wire.Failover(choices...))
+	found, _ := l.callers.LoadOrStore(to, next)
 	return found.(wire.Caller)
 }
 
@@ -193,6 +189,8 @@ func (s *Service) start(at vault.Site, o op, rows []byte) journey {
 	switch m := s.peers.Map(); {
 	case len(m.Cells) == 1:
 		return s.together(hop{op: o, stage: atHub, site: at}, rows)
+	case m.Wide() && site.Ordinal(s.peers) != 0:
+		return s.together(hop{op: o, stage: atFront, site: at}, rows)
 	case m.Wide():
 		return s.together(hop{op: o, stage: atRouter, site: at}, rows)
 	}
@@ -260,6 +258,9 @@ func (s *Service) serveRows(ctx context.Context, _ *vault.Identity, request *Row
 	}
 	if here == atOwner {
 		return &Answers{Answers: s.apply(o, request.Rows)}, nil
+	}
+	if request.PassOn {
+		return &Answers{Answers: s.together(hop{op: o, stage: atRouter, site: s.peers.Self().SiteID()}, request.Rows).wait(ctx)}, nil
 	}
 	if here == atRouter && o == opLookup {
 		return &Answers{Answers: s.lookUpAtRouter(ctx, request.Rows)}, nil

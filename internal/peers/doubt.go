@@ -32,6 +32,10 @@ func (p *Peers) doubt(request *api.DoubtRequest, hearsay bool) {
 	if id == p.identity.Node || suspect == nil || n == nil || wire.Down(n.caller) {
 		return
 	}
+	// Among very many starved nodes, forty handshakes for each doubt of a stranger would starve them further.
+	if v.siteMap.Wide() && suspect.Cell != v.self.Cell {
+		return
+	}
 	news := false
 	if n.doubts.Do(func() { news = true }); !news {
 		return
