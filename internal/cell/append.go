@@ -86,6 +86,9 @@ func (r *replica) persist(items []work) error {
 		}
 	}
 	if len(records) > 0 {
+		if watch := r.config.WatchDisk; watch != nil {
+			defer watch()()
+		}
 		if err := r.disk.log.Append(mark, records...); err != nil {
 			return err
 		}

@@ -56,7 +56,7 @@ func (g *Gateway) sightings(_ context.Context, _ *vault.Identity, request *Sight
 	return reply, nil
 }
 
-// endDeserted is a leader's job. A new leader starts its counts again.
+// endDeserted is a leader's job. A new leader counts ages from its own first look.
 func (g *Gateway) endDeserted(ctx context.Context, _ uint64) {
 	var firstSeen map[vault.BackupID]time.Time
 	var before map[vault.BackupID]bool
@@ -93,7 +93,7 @@ func (g *Gateway) openUploads(known map[vault.BackupID]time.Time) map[vault.Back
 func (g *Gateway) findDeserted(ctx context.Context, firstSeen map[vault.BackupID]time.Time) map[vault.BackupID]bool {
 	request := new(SightingsRequest)
 	for id, since := range firstSeen {
-		if time.Since(since) >= leastDesertion && len(request.Uploads) < maxSuspects {
+		if time.Since(since) >= desertionGap && len(request.Uploads) < maxSuspects {
 			request.Uploads = append(request.Uploads, id[:])
 		}
 	}

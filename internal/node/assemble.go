@@ -77,6 +77,7 @@ func (n *node) openCell() (err error) {
 	n.clients = yield.NewMeter()
 	n.cell, err = cell.Open(cell.Config{
 		Peers: n.peers, Server: n.server, FS: folder.PaceCompactions(n.host.FS, n.clients), Dir: n.dir("cell"), Logger: n.logger,
+		WatchDisk:          n.peers.WatchDisk,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
 		Machines: map[rsm.Machine]rsm.Apply{

@@ -71,14 +71,25 @@ func (p *Peers) lagged(id vault.NodeID) {
 		return
 	}
 	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
-	p.pleas.Do(func() {
-		for _, member := range p.membersBut(id, p.Self().SiteID(), p.Self().CellID()) {
-			go func() { _, _ = plead.Call(p.life, member, &Ping{}) }()
-		}
-	})
+	p.plead()
 	if p.court.standsOut(p.court.lagged, id) {
 		p.prosecute(id)
 	}
+}
+
+// WatchDisk asks for this node's trial unless the returned function is called promptly. A node
+// that serves all of its cell's clients gets no calls that would show its disk to the others.
+func (p *Peers) WatchDisk() (done func() bool) { return time.AfterFunc(lagAfter, p.plead).Stop }
+
+func (p *Peers) plead() {
+	if p.Aside() {
+		return
+	}
+	p.pleas.Do(func() {
+		for _, member := range p.membersBut(0, p.Self().SiteID(), p.Self().CellID()) {
+			go func() { _, _ = plead.Call(p.life, member, &Ping{}) }()
+		}
+	})
 }
 
 func (p *Peers) servePlea(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
@@ -133,9 +144,10 @@ func (p *Peers) failsTrial(id vault.NodeID) bool {
 		}
 		slices.Sort(worsts)
 		switch failing := suspect.worst() > lagAfter+slowFactor*max(worsts[yardsticks/2], late); {
-		case !failing && (over || heard):
+		case !failing && over:
 			return false
 		case !failing || finished <= yardsticks/2:
+			heard = false
 		case heard:
 			return true
 		default:

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -105,12 +106,12 @@ func (r Route) Call(ctx context.Context, method string, request, reply wire.Mess
 // patience runs out and each site has been tried. If any try's outcome was unknown, so is that of giving up.
 func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) error) error {
 	var failures int
-	var failingSince time.Time
+	var failingSince, troubledSince time.Time // busy nodes end the first, and not the second
 	var givenUp error
 	var unknown bool
 	var silent *site.Node // the last try's node, if it was waited for in vain
-	err := retry.For(ctx, max(busyPatience, r.patience), func() error {
-		began := time.Now()
+	err := retry.For(ctx, math.MaxInt64, func() error {
+		began, broken := time.Now(), false
 		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()), r.queuing > 0)
 		if err == nil {
 			next := r.cluster.pool.At(node.Address, node.NodeID())
@@ -121,20 +122,33 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 			if err, silent = try(node.SiteID(), next), nil; err != nil && next.Silent() {
 				silent = node
 			}
+			broken = err != nil && next.Down()
 			r.patience = max(r.patience, r.grace)
 			began = time.Now() // a call may rightly be slow, but a wait for silent nodes uses up patience
 		}
-		if !vault.Transient(err) || vault.KindOf(err) == vault.Busy || ctx.Err() != nil {
-			failures = 0
+		if !vault.Transient(err) || ctx.Err() != nil {
 			return err
 		}
 		unknown = unknown || vault.KindOf(err) == vault.Unknown
+		if troubledSince.IsZero() {
+			troubledSince = began
+		} else if time.Since(troubledSince) >= max(busyPatience, r.patience) {
+			if givenUp = err; unknown {
+				givenUp = vault.Rekind(vault.Unknown, err)
+			}
+			return nil
+		}
+		if vault.KindOf(err) == vault.Busy {
+			failures = 0
+			return err
+		}
 		if wire.Mute(err) {
 			r.patience = max(r.patience, r.queuing)
 		}
 		if failures++; failures == 1 {
 			failingSince = began
-		} else if time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
+		} else if (!broken || r.queuing == 0) && // a flood breaks connections, and the next try shows whether nodes are there
+			time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
 			givenUp = err
 			return nil
 		}

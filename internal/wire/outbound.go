@@ -337,7 +337,11 @@ func (c *outbound) failCalls(end ending) {
 func (end ending) tell(waiting map[uint32]*pending, round uint64) {
 	for _, p := range waiting {
 		if p.err = (unanswered{end.cause}); !end.nothingRan && p.round != round {
-			p.err = unanswered{vault.Rekind(vault.Unknown, end.cause)}
+			doubt := vault.Rekind(vault.Unknown, end.cause)
+			if Mute(end.cause) {
+				doubt = muteError{doubt}
+			}
+			p.err = unanswered{doubt}
 		}
 		close(p.done)
 	}
