@@ -24,8 +24,10 @@ const (
 	desertionSlack = 10 * time.Second
 	// An upload must look deserted twice, desertionGap apart. That is longer than a renewal takes to come.
 	desertionGap = 5 * time.Second
-	maxSuspects  = 1 << 14
-	maxAborts    = 256
+	// With more live uploads than this, a client may be held up for long by the crowd. None is ended until leastDesertion after it.
+	crowd       = 256
+	maxSuspects = 1 << 14
+	maxAborts   = 256
 )
 
 var sightingsCall = wire.NewMethod[SightingsRequest, Sightings]("gateway.sightings", vault.RoleNode)
@@ -60,9 +62,16 @@ func (g *Gateway) sightings(_ context.Context, _ *vault.Identity, request *Sight
 func (g *Gateway) endDeserted(ctx context.Context, _ uint64) {
 	var firstSeen map[vault.BackupID]time.Time
 	var before map[vault.BackupID]bool
+	var crowded time.Time
 	for retry.Sleep(ctx, desertionGap) {
 		firstSeen = g.openUploads(firstSeen)
 		deserted := g.findDeserted(ctx, firstSeen)
+		if len(firstSeen)-len(deserted) > crowd {
+			crowded = time.Now()
+		}
+		if time.Since(crowded) < leastDesertion {
+			deserted = nil
+		}
 		var aborts errgroup.Group
 		aborts.SetLimit(maxAborts)
 		for id := range deserted {

@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,6 +101,27 @@ func TestR7_AKilledClientHoldsCleanupUpForAboutAMinute(t *testing.T) {
 		assert.Less(t, time.Since(began), 90*time.Second)
 		l.dead.Store(false)
 		assert.ErrorContains(t, l.finish(), "no backup was made")
+	})
+}
+
+// In a flood, a live client can go unheard for over a minute.
+func TestR7_AClientThatIsLostInACrowdKeepsItsUpload(t *testing.T) {
+	withLaptop(t, func(t *testing.T, c *cluster, l *laptop) {
+		others := c.client(siteNames[0])
+		rest, more := io.Pipe()
+		var backups sync.WaitGroup
+		for i := range 300 {
+			backups.Go(func() {
+				_, err := others.Backup(t.Context(), client.Stream("data", io.MultiReader(strings.NewReader("x"), rest)), client.BackupOptions{Source: fmt.Sprint("source-", i)})
+				assert.NoError(t, err)
+			})
+		}
+		l.hangUp()
+		time.Sleep(80 * time.Second)
+		l.dead.Store(false)
+		assert.NoError(t, l.finish())
+		_ = more.Close()
+		backups.Wait()
 	})
 }
 
