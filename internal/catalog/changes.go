@@ -98,7 +98,7 @@ func (m *machine) conclude(b *Backup, in *Intent, refusal *Refusal) {
 // decide is the twin's step. It repeats its last decision to a duplicate, and has none for an older intent.
 func (m *machine) decide(id vault.BackupID, c *Decide) (*Decision, error) {
 	in, b := c.GetIntent(), storedBackup(m, id)
-	decision := &Decision{Sequence: in.GetSequence(), Round: in.GetRound()}
+	decision := &Decision{Sequence: in.GetSequence()}
 	switch {
 	case b != nil && decision.Sequence == b.Sequence:
 		decision.Refusal = b.LastRefusal

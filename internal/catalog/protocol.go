@@ -33,13 +33,14 @@ func ToDecide(r kv.Reader, id vault.BackupID, sequence uint64, cancel bool) (com
 	return append(commands, &Command{Id: id[:], Op: &Command_Decide{Decide: decide}})
 }
 
-// Settle returns the command that the home logs when the twin has given this result.
-func Settle(id []byte, result []byte) (*Command, error) {
+// Settle returns the command that the home logs when the twin has given this result for ToDecide's last command.
+func Settle(asked *Command, result []byte) (*Command, error) {
 	decision := new(Decision)
 	if err := decision.UnmarshalVTUnsafe(result); err != nil {
 		return nil, vault.Errorf(vault.Unknown, "read the other site's decision: %w", err)
 	}
-	return &Command{Id: id, Op: &Command_Settle{Settle: decision}}, nil
+	decision.Round = asked.GetDecide().GetIntent().GetRound() // a twin of release 0.1.0 knows no rounds
+	return &Command{Id: asked.Id, Op: &Command_Settle{Settle: decision}}, nil
 }
 
 // ToJoin returns the command that opens an upload at the twin. Its result is the twin's Upload.

@@ -56,7 +56,7 @@ func (s *storm) post(to vault.Site, commands ...*Command) {
 func (s *storm) deliver(p parcel) {
 	result, err := s.try(p.to, p.command)
 	if err == nil && p.command.GetDecide() != nil {
-		outcome, err := Settle(p.command.Id, result)
+		outcome, err := Settle(p.command, result)
 		require.NoError(s, err)
 		s.post(p.to.Other(), outcome)
 	}

@@ -139,7 +139,8 @@ func (w *world) commitCommands(u *Upload, files uint64, refs refset.Set) []*Comm
 func (w *world) askTwin(id vault.BackupID, cancel bool) *Command {
 	w.Helper()
 	home := w.at(id.Home())
-	outcome, err := Settle(id[:], w.do(id.Home().Other(), ToDecide(home, id, GetIntent(home, id).Sequence, cancel)...))
+	asked := ToDecide(home, id, GetIntent(home, id).Sequence, cancel)
+	outcome, err := Settle(asked[len(asked)-1], w.do(id.Home().Other(), asked...))
 	require.NoError(w, err)
 	return outcome
 }

@@ -1,6 +1,5 @@
 // Package folder makes names durable. A file that was created, renamed or removed
-// stays so after a power cut only once its folder has been synced. The package also paces the
-// writes of background work.
+// stays so after a power cut only once its folder has been synced.
 package folder
 
 import (

@@ -12,7 +12,6 @@ import (
 	"github.com/lockvault/lockvault/internal/claim"
 	"github.com/lockvault/lockvault/internal/cleanup"
 	"github.com/lockvault/lockvault/internal/enrol"
-	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/gateway"
 	"github.com/lockvault/lockvault/internal/index"
 	"github.com/lockvault/lockvault/internal/keys"
@@ -76,7 +75,7 @@ func (n *node) start(job func(context.Context)) {
 func (n *node) openCell() (err error) {
 	n.clients = yield.NewMeter()
 	n.cell, err = cell.Open(cell.Config{
-		Peers: n.peers, Server: n.server, FS: folder.PaceCompactions(n.host.FS, n.clients), Dir: n.dir("cell"), Logger: n.logger,
+		Peers: n.peers, Server: n.server, FS: paceCompactions(n.host.FS, n.clients), Dir: n.dir("cell"), Logger: n.logger,
 		WatchDisk:          n.peers.WatchDisk,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
@@ -116,7 +115,7 @@ func (n *node) openRebuild() error {
 
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: folder.PaceCompactions(n.host.FS, n.clients), Dir: n.dir("index"),
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: paceCompactions(n.host.FS, n.clients), Dir: n.dir("index"),
 		Clock: &n.clock, Logger: n.logger,
 	}); err != nil {
 		return err

@@ -48,7 +48,7 @@ func (t *task) decide(id vault.BackupID, sequence uint64, cancel bool) error {
 		result, err = (&catalog.Decision{Sequence: sequence}).MarshalVT()
 	}
 	if err == nil {
-		_, err = t.propose(must(catalog.Settle(id[:], result)))
+		_, err = t.propose(must(catalog.Settle(commands[len(commands)-1], result)))
 	}
 	return err
 }

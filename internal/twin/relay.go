@@ -70,7 +70,7 @@ func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, e
 		if result.Kind != 0 {
 			continue
 		}
-		outcome, err := catalog.Settle(commands[i].Id, result.Value)
+		outcome, err := catalog.Settle(commands[i], result.Value)
 		if err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package folder
+package node
 
 import (
 	"context"
@@ -18,9 +18,9 @@ const (
 	lightRest = 2
 )
 
-// PaceCompactions returns fs with Pebble's compactions giving way to clients. The replicas
+// paceCompactions returns fs with Pebble's compactions giving way to clients. The replicas
 // of a cell all compact at the same moment, and at full speed would hold up the log's syncs.
-func PaceCompactions(fs vfs.FS, clients *yield.Meter) vfs.FS { return pacedFS{fs, clients} }
+func paceCompactions(fs vfs.FS, clients *yield.Meter) vfs.FS { return pacedFS{fs, clients} }
 
 type pacedFS struct {
 	vfs.FS

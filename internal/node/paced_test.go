@@ -1,4 +1,4 @@
-package folder
+package node
 
 import (
 	"context"
@@ -34,7 +34,7 @@ func TestOnlyCompactionsRestAndOnlyOnABusyNode(t *testing.T) {
 				}
 			}()
 			time.Sleep(time.Second)
-			file, err := PaceCompactions(vfs.NewMem(), clients).Create("table", c.category)
+			file, err := paceCompactions(vfs.NewMem(), clients).Create("table", c.category)
 			require.NoError(t, err)
 			began := time.Now()
 			time.Sleep(work)
