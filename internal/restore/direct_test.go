@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,24 +49,27 @@ func TestLargeFilesComeBackWithEveryByteAndHole(t *testing.T) {
 		"holes at both ends":  {0, hole, long, hole + 5},
 		"holes within blocks": {long + 100, 7, 9, 4000, 5000, hole + 1, 3},
 	} {
+		// In simulated time no renewal of the lease comes before the last check, however slow the machine.
 		t.Run(name, func(t *testing.T) {
-			g := newGateways(t)
-			e, want := g.ragged("big", stretches...)
-			id, dest := g.save(e), t.TempDir()
-			interrupt(t, g, id, dest)
-			result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
-			require.NoError(t, err)
-			require.GreaterOrEqual(t, result.ReusedBytes, uint64(long))
+			synctest.Test(t, func(t *testing.T) {
+				g := newGateways(t)
+				e, want := g.ragged("big", stretches...)
+				id, dest := g.save(e), t.TempDir()
+				interrupt(t, g, id, dest)
+				result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, result.ReusedBytes, uint64(long))
 
-			dest, err = restoreTo(t, g.client(""), id, client.RestoreOptions{})
-			require.NoError(t, err)
-			got, err := os.ReadFile(filepath.Join(dest, "big"))
-			require.NoError(t, err)
-			require.True(t, bytes.Equal(want, got))
-			info, err := os.Stat(filepath.Join(dest, "big"))
-			require.NoError(t, err)
-			require.True(t, e.ModTime.Equal(info.ModTime()))
-			require.Less(t, info.Sys().(*syscall.Stat_t).Blocks*512, int64(long+hole/2))
+				dest, err = restoreTo(t, g.client(""), id, client.RestoreOptions{})
+				require.NoError(t, err)
+				got, err := os.ReadFile(filepath.Join(dest, "big"))
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(want, got))
+				info, err := os.Stat(filepath.Join(dest, "big"))
+				require.NoError(t, err)
+				require.True(t, e.ModTime.Equal(info.ModTime()))
+				require.Less(t, info.Sys().(*syscall.Stat_t).Blocks*512, int64(long+hole/2))
+			})
 		})
 	}
 }
