@@ -59,6 +59,7 @@ func TestFrontsFollowTheLoadAndBeginsWaitOnlyAtASoleFrontInAWideCluster(t *testi
 
 func TestAConvoyKeepsInStepAndNobodyHoldsItLong(t *testing.T) {
 	const ms = time.Millisecond
+	const dawdle = 699 * ms // the longest that one upload can hold the others at each halt
 	type call struct {
 		after time.Duration
 		at    halt
@@ -73,6 +74,10 @@ func TestAConvoyKeepsInStepAndNobodyHoldsItLong(t *testing.T) {
 		"fewer calls":   {calls: [2][]call{{{ms, atCommit}}, {{5 * ms, atQuery}, {ms, atPut}, {ms, atCommit}}}, finished: [2]time.Duration{7 * ms, 7 * ms}},
 		"a dead client": {calls: [2][]call{{}, prompt}, finished: [2]time.Duration{0, longestBeat}},
 		"a slow client": {calls: [2][]call{{{time.Hour, atQuery}, {0, atPut}}, prompt}, finished: [2]time.Duration{time.Hour, longestBeat}},
+		"a dawdler": {
+			calls:    [2][]call{{{dawdle, atQuery}, {dawdle, atPut}, {dawdle, atCommit}, {dawdle, atLog}}, prompt},
+			finished: [2]time.Duration{4 * dawdle, 4 * dawdle},
+		},
 		"a call twice":  {calls: [2][]call{{{0, atQuery}, {ms, atQuery}}, prompt}, finished: [2]time.Duration{ms, ms}},
 		"one that left": {calls: [2][]call{{{ms, halts}}, prompt}, finished: [2]time.Duration{ms, ms}},
 		"large calls":   {calls: [2][]call{{}, prompt}, bytes: 1 << 20},
