@@ -75,8 +75,9 @@ faults have not been run again under the narrower rule, and older records name n
 ## Left as it is
 
 - One disk capped at 20 operations a second made some backups take up to 14 s, and 30% packet loss at one node up to
-  7 s. No client saw an error. Nothing steers clients away from a gateway that is slow but alive.
+  7 s. No client saw an error. Such a node is now [set aside](slow-nodes.md).
 - With the default upload timeout, the check reported `gc` as hung. Its load kills clients in mid-backup, cleanup waits
   5 minutes for their uploads as the manual says, and the check's limit is also 5 minutes. The call began 20 s before the load
   ended; the next `gc` returned 322 s after that end. The limit is unchanged, so the check needs a cluster with a short timeout.
   With 5 s, the fix above, and the same seed and faults, 71,039 requests gave no violation, and all 21 calls of `gc` finished.
+  Such uploads are now [ended sooner](stalls-and-overload.md#uploads-whose-client-is-gone).

@@ -73,3 +73,48 @@ node passed 400 MB. The load was only 50 to 140 by then, so the two runs do not 
 when the load generator, one process, ran out of file descriptors.
 
 A restore still gives up on silent nodes after four seconds, and handshakes have no priority.
+
+## A stall of the whole cluster
+
+One fault-free night once took 19.7 s with a p99 of 6 s. To see whether the cluster prolongs a stall, all sixteen nodes were
+stopped for 3 s inside each window of a night of 15,600 backups, on twelve contested cores. There was no election, and no node was set aside.
+But every waiting client dialled ever more nodes, until 2,048 of them had each begun a handshake with all sixteen.
+A backup now adds nodes singly, at growing intervals, and takes a silent node that has answered after all.
+
+| Nights 2 and 3, one run each | Slowest backup | The nodes' processor time |
+| --- | --- | --- |
+| Before | 6.7 and 9.3 s; in an earlier run 10.3 and 11.6 s | 62 and 84 s; 87 and 93 s |
+| After | 5.9 and 5.2 s | 51 and 44 s |
+| No stop, but 24 writers syncing for 3 s | 2.5 and 3.4 s | 33 and 49 s |
+
+This may be what happened that night; nothing was recorded that could prove it. After a stop, a leader sometimes
+takes a voter for dead and swaps it for a learner, which costs two log entries. **Not explained:** on these contested cores the
+first night's slowest backups take 10 to 38 s, with or without a stop.
+
+## Uploads whose client is gone
+
+A killed client held `gc --wait` up for the whole upload timeout. These options were compared by reasoning:
+
+| Option | Why not, or why |
+| --- | --- |
+| A shorter timeout | A laptop that sleeps for two minutes would lose its backup. |
+| End it when its connection closes | Clients close connections whenever they change nodes. |
+| Log the hang-up, and shorten the timeout | A node of the first release would apply that entry differently. |
+| The leader asks the gateways when they last served it | Chosen. Nothing new is logged, and a connection that only fell silent keeps the timeout. |
+
+In simulated time `gc` now takes 65 s after a kill. On separate machines, with the default timeout and clients being killed
+throughout, the history check passed, but its one `gc` took 286 s of the 300 allowed. Each cycle waits for the latest
+kills, and two changes of leader started the minute again. A new leader now uses what the gateways know; that has not been timed.
+
+The first version ended live uploads in a flood: at a load of 750, clients went unheard for over a minute. It now does
+nothing while a cell has more than 256 uploads under way.
+
+## Ten times the load
+
+Four generators ran 5,120 backups at once each, on twelve cores that they shared with the nodes and with other heavy work.
+
+| Run | Failed with | Cause |
+| --- | --- | --- |
+| 1 | "it does not answer", within 45 s | A call that had been sent lost the mark of a silent node, so it had 10 s of patience and not a minute. |
+| 2 | Broken connections, and silence after a minute | Two failures 10 s apart used up that patience, and the minute counted from the start of a call, not from its first failure. |
+| 3 | "the cluster ended the upload" | See above. |

@@ -1,0 +1,67 @@
+# Nodes that are slow but alive
+
+On separate machines, one disk capped at 20 operations a second made backups take up to 14 s, and 30% packet loss at one
+node up to 7 s. The transport judges a node only by silence, and neither node was silent for long.
+
+`internal/node/slow_test.go` brings that into simulated time: syncs that queue at 0.45 s each, a disk that hangs,
+0.3 s of delay, and a loss of 30% with TCP's doubling waits. The ailing node is a gateway, a twin and a holder of shards
+at once, and in half of the runs the leader.
+
+## Who decides
+
+These were compared by reasoning.
+
+| Option | Why not, or why |
+| --- | --- |
+| Hedge every call | It doubles the work of a busy night, and a gateway or a leader cannot be hedged. |
+| A node times its own disk | It knows nothing of its link, and cannot tell that all disks are slow. |
+| Compare the times of real calls | Their sizes and their nodes' roles differ too much. Here they only raise suspicion. |
+| The kernel's counts of resent packets | Linux only, blind to disks, and not simulated. |
+| Trials by cellmates, against each other | Chosen. It costs nothing until a call lags, and half the cell must agree. |
+
+The verdict is not logged: the log may be what is slow, and no answer depends on it. It is also not *down*, because repair
+rebuilds a down node's shards and compaction skips it. Calls under way fail once, as if the connection had broken, so no
+caller needed a new path.
+
+## What the first versions missed
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| A lossy leader went unnoticed for 1.5 s, and a backup took 2.6 s. | Only its own calls lagged. The others were waiting for nothing. | A node whose calls lag asks to be tried. |
+| A node stepped aside 2.5 s after its cell had decided. | The verdict failed the calls that carried the accusations to it. | Whoever reaches the verdict tells it. |
+| A new client spent 2.6 s at a lossy node, in one run of 160. | The session ticket came in a packet of its own. Arriving late, it earned the node more patience. | The ticket leaves with the first answer. |
+| With three voters dead, elections took 9 s and the slow node won. | Its vote was needed, and each term ended before its disk had written it. | Longer terms did not help. A slow voter now changes places with a learner. |
+| A healthy node was set aside in one of the first two half-size nights, at a load of about 70. | Probably its wait for a processor; the trial was not recorded. | Each end measures that wait, and it is no evidence. |
+
+After the last change, five half-size nights on twelve contested cores, at a load of about 150, held 1,423 trials, and
+no node failed one. That is about seven trials a second in all, of 48 small calls and four syncs each.
+
+## Figures
+
+The slowest backup of a run in simulated time, in seconds, from the best run to the worst:
+
+| Ailment | Before, 8 runs | After, 20 runs |
+| --- | --- | --- |
+| Slow disk | 2.6 to 15.5 | 0.3 to 1.5 |
+| Hung disk | 30 to 100 | 0.6 at most |
+| Slow link | 1.5 to 7.5 | 0.3 to 1.2 |
+| Lossy link | 3.2 to 14.8 | 0.2 to 1.4 |
+
+Then came sixteen one-core machines, with 48 clients and a median backup of 0.3 s. Each figure is one run.
+
+| Fault | At first | With the node timing its own log | With the trial going on |
+| --- | --- | --- | --- |
+| A follower's disk at 20 operations a second | 0.95 | | |
+| A leader loses 30% of its packets | 0.97 | | |
+| The front, a follower, sends 0.3 s late | 1.6 | | |
+| The front's disk, as leader | 3.4 | 2.1 | 0.90 |
+| The front's disk, as follower | | 0.64 | 0.91 |
+| The front loses packets, as leader | 4.1 | 1.7 | 1.2 |
+| The front loses packets, as follower | 3.2 | 0.81 | 0.84 |
+
+Simulated clients spread over all nodes, and real ones had learnt to meet at the cell's front. Nobody else was writing
+shards, so no call showed the front's disk. A node now asks to be tried when its own log lags. The trials' records then
+showed that 23 ms of waiting for a processor acquitted a node whose sync had yet to end; the trial now goes on.
+
+Neither change explains why the lossy front did better, so **expect 3 to 4 s now and then**. Real TCP on a busy connection
+mends many losses in under 0.15 s, and the node then passes its trial. Simulated loss is harsher, and so easier to notice.
