@@ -18,6 +18,11 @@ func GetUpload(r kv.Reader, id vault.BackupID) *Upload {
 	return decode[Upload](r.Get(uploadTable.key().id(id)))
 }
 
+// Known reports whether the ID has been opened at this site, whatever has become of it since.
+func Known(r kv.Reader, id vault.BackupID) bool {
+	return r.Get(uploadTable.key().id(id)) != nil || r.Get(backupTable.key().id(id)) != nil
+}
+
 // Uploads yields the open uploads of both homes.
 func Uploads(r kv.Reader) iter.Seq[*Upload] {
 	return func(yield func(*Upload) bool) {

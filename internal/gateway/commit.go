@@ -107,7 +107,6 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
-	key := g.takeKey(u)
 	rights, err := g.rightsOf(u, request.Grants, joined)
 	if err != nil {
 		return commit, err
@@ -122,6 +121,10 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 		return commit, err
 	}
 	unheld, err := rights.Unheld(summary.Refs)
+	if err != nil {
+		return commit, err
+	}
+	key, wraps, err := g.storedKey(ctx, u)
 	if err != nil {
 		return commit, err
 	}
@@ -143,15 +146,11 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
-	wraps, err := key.writing.Wait(ctx)
-	if err != nil {
-		return commit, err
-	}
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
 		Refs: summary.Refs, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
-		Wraps: wraps, SealedManifest: keys.Seal(&key.key, u.id, plain),
+		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge,
 	}, err
 }

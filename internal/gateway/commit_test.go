@@ -111,7 +111,7 @@ func TestR4_RefsAheadFromAnotherTryAreStale(t *testing.T) {
 func commitUnheard(t *testing.T, g *Gateway, request *api.CommitRequest, root vault.Ref) {
 	u, err := g.upload(t.Context(), owner, request.Upload)
 	require.NoError(t, err)
-	wraps, err := g.takeKey(u).writing.Wait(t.Context())
+	_, wraps, err := g.storedKey(t.Context(), u)
 	require.NoError(t, err)
 	_, err = g.Twin.Commit(t.Context(), u.Upload, twin.Commit{Refs: refset.Of(root), Wraps: wraps, Files: 1})
 	require.NoError(t, err)

@@ -105,25 +105,26 @@ func (g *Gateway) prepare(u *upload) {
 	defer cancel()
 	u.turn <- struct{}{}
 	defer u.endTurn()
-	if _, err := g.joinLocked(ctx, u); err == nil && u.key == nil {
-		u.key = g.writeKey(u.id)
+	if u.key == nil {
+		u.key = &pendingKey{key: keys.NewKey(), began: time.Now()}
+		u.key.writing = g.Keys.WriteEarly(u.id, &u.key.key)
 	}
+	_, _ = g.joinLocked(ctx, u)
 }
 
-// takeKey returns a backup key whose shards are on their way to both sites. Each
+// storedKey returns a backup key whose shards are durable at both sites. Each
 // is handed out once. The upload must have joined.
-func (g *Gateway) takeKey(u *upload) *pendingKey {
+func (g *Gateway) storedKey(ctx context.Context, u *upload) (key vault.BackupKey, wraps [vault.Sites]*catalog.Wrap, err error) {
 	u.turn <- struct{}{}
-	defer u.endTurn()
 	early := u.key
 	u.key = nil
+	u.endTurn()
 	if early != nil && time.Since(early.began) < earlyKeyLife {
-		return early
+		if wraps, err = early.writing.Wait(ctx); err == nil || ctx.Err() != nil {
+			return early.key, wraps, err
+		}
 	}
-	return g.writeKey(u.id)
-}
-
-func (g *Gateway) writeKey(id vault.BackupID) *pendingKey {
-	key := keys.NewKey()
-	return &pendingKey{key: key, writing: g.Keys.Write(id, &key), began: time.Now()}
+	key = keys.NewKey()
+	wraps, err = g.Keys.Write(u.id, &key).Wait(ctx)
+	return key, wraps, err
 }

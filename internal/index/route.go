@@ -64,7 +64,7 @@ func (s *Service) limits(to hop) batch.Limits {
 	}
 	switch {
 	case to.stage == atOwner && len(s.peers.Map().Cells) == 1: // the hub's rows come in batches already
-		limits.Gap /= 3
+		limits.Gap /= 2
 	case to.site != s.peers.Self().SiteID():
 		limits.InFlight = 16
 	case to.stage < atRouter && s.peers.Map().Wide(): // there are thousands of such lanes

@@ -58,12 +58,13 @@ type Service struct {
 	slots   *slotFile
 	clients *yield.Meter
 
-	diskWrites *batch.Batcher[[]Slot, struct{}]
-	diskWipes  *batch.Batcher[[]secretName, struct{}]
-	writes     *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
-	rewrites   *batch.Batcher[namedKey, *catalog.Wrap]
-	reads      *batch.Batcher[wrapOf, Shards]
-	destroys   *batch.Batcher[wrapOf, error]
+	diskWrites  *batch.Batcher[[]Slot, struct{}]
+	diskWipes   *batch.Batcher[[]secretName, struct{}]
+	writes      *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
+	earlyWrites *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
+	rewrites    *batch.Batcher[namedKey, *catalog.Wrap]
+	reads       *batch.Batcher[wrapOf, Shards]
+	destroys    *batch.Batcher[wrapOf, error]
 
 	noticed    *idSet // their slots may not match the log
 	lacking    *idSet // this node has lost its shard
@@ -92,14 +93,22 @@ func New(config Config) (*Service, error) {
 	s := &Service{Config: config, slots: slots, clients: cmp.Or(config.Clients, yield.NewMeter()), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
 	s.diskWipes = batch.New(wipeLimits, s.wipeSlots)
-	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))
+	s.writes = s.newWriter(wrapCall)
+	s.earlyWrites = s.newWriter(wrapEarlyCall)
 	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))
 	s.reads = batch.New(readLimits, bounded(s.collect))
 	s.destroys = batch.New(destroyLimits, bounded(s.destroyEverywhere))
 	s.register()
+	wrapEarlyCall.Handle(s.Server, s.serveWrapEarly)
 	s.Log.Watch(rsm.Catalog, s.notice)
 	s.Log.Lead(s.watchMembers)
 	return s, nil
+}
+
+func (s *Service) newWriter(atTwin wire.Method[Blob, WrapReply]) *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap] {
+	return batch.New(writeLimits, bounded(func(ctx context.Context, keys []namedKey) ([][vault.Sites]*catalog.Wrap, error) {
+		return s.wrapAtBothSites(ctx, atTwin, keys)
+	}))
 }
 
 func bounded[In, Out any](run func(context.Context, []In) ([]Out, error)) func([]In) ([]Out, error) {

@@ -3,8 +3,10 @@ package testnet
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -69,10 +71,18 @@ func (l *sharedLog) Watch(machine rsm.Machine, see func([]byte)) {
 	l.watchers[machine] = append(l.watchers[machine], see)
 }
 
-func (l *sharedLog) Barrier(context.Context) error             { return nil }
-func (l *sharedLog) WaitApplied(context.Context, uint64) error { return nil }
-func (l *sharedLog) Voters() []vault.NodeID                    { return l.voters }
-func (l *sharedLog) Leader() (vault.NodeID, uint64)            { return l.leader, 1 }
+func (l *sharedLog) Barrier(context.Context) error  { return nil }
+func (l *sharedLog) Voters() []vault.NodeID         { return l.voters }
+func (l *sharedLog) Leader() (vault.NodeID, uint64) { return l.leader, 1 }
+
+func (l *sharedLog) WaitApplied(ctx context.Context, index uint64) error {
+	for l.Applied() < index {
+		if !retry.Sleep(ctx, time.Millisecond) {
+			return vault.Errorf(vault.Unavailable, "wait for entry %d: %w", index, context.Cause(ctx))
+		}
+	}
+	return nil
+}
 
 func (r *replica) Lead(job func(context.Context, uint64)) {
 	if r.self == r.leader {
