@@ -42,7 +42,7 @@ rewriting four segments at once.
 
 Timings on the development machine were useless for this work: other jobs kept its load average between 100 and 2,000.
 
-## What limits it now
+## What limited release 0.1.0
 
 CPU, spread thin. An ordinary night costs about 4 ms a backup: 1.1 ms in the client, of which half is its connection,
 and 2.9 ms on the nodes. More than half of the nodes' share is the transport, the kernel and the scheduler, and about
@@ -52,3 +52,60 @@ Latency is close behind. On a busy cluster the gateway's steps add up to 192 ms 
 commit 78), and 2,048 backups at once need under 197 ms to close in 5 s. So the aim needs both about 40% less CPU
 and one stage fewer. Untried: sending the intent with the pack, so that the twin decides on arrival; and letting only
 some replicas apply the catalog.
+
+## After 0.1.0
+
+### The cost ran by time, not by backup
+
+Half the night on half the cores cost the nodes 69 to 77 CPU-seconds, where the whole cost 119 to 139. Counting calls
+showed why. Each of 16 gateways sent a batch to each of its partners whenever a gap ended, however little it held:
+45,619 shard writes, 21,568 key writes and 30,648 key reads for 26,000 backups, each write with a sync. The profile had
+looked flat because this cost was spread over the transport, the kernel and the scheduler.
+
+| Design | Verdict |
+| --- | --- |
+| Wider gaps | Already as wide as the latency allows |
+| One tick for all calls between two nodes | Not built. It adds a wait at every hop. |
+| Every gateway forwards to one hub | Not built. The hub does the same work as a front, after one more copy and wait. |
+| A front turns connections away when it is full | Not built. It needs a mark in the TLS hello, and costs the full node most. |
+| **Clients begin at the first few nodes** (ebabb21) | Built. With one front, that half night cost 40 to 46 CPU-seconds and made 6,511, 2,379 and 3,543 of those calls. |
+
+One front is wrong for nodes with two cores, so the count follows the load: every replica sees the cell's commits in
+the log, and a Begin tells the client how many fronts they need. The word is a day old when it is used. If it is too
+low, the fronts are slow for one night and the count nearly triples for the next. A source with no word starts anywhere, so
+a first night gains nothing. Gaps stayed as they were, for cells whose backups are spread; a batch with enough
+requests leaves early, which bounds the overhead for each backup instead of for each second.
+
+### The night that took 19.7 s
+
+It was Pebble. A profile of a slow night 5 had 25 CPU-seconds of compaction, and its event log showed one that read
+every table of the state, on all sixteen replicas in the same second: about 2 GB onto the disk that the logs sync to.
+The state's large tables only grow at their ends and were meant never to be compacted. Two things spoilt that:
+
+- Founding a cell logged a range deletion over an empty half of the key space. Every later table overlapped it, and so went to level 0.
+- Refsets grow at one end for each generation, so one file for the table always overlapped the last.
+
+The deletion is now skipped when there is nothing to delete, files are cut where those on disk end, and what
+compaction remains rests while the cell is busy. Whether it fell inside night 5 had depended on the count of flushes,
+which is why only some runs showed it.
+
+A second periodic cost was the first scrub of key slots, 30 s after a start: 6.6 of 58 CPU-seconds in one half night,
+with the slot file locked meanwhile. It is now one paced pass that takes no lock.
+
+### Latency
+
+With 400 backups at once, so that the processors were not the limit, a backup took 146 ms. Timers showed the commit
+waiting for the key and not for the pack: the key's shards could not be written until the twin had opened the
+upload, a whole round trip later. Now both cross together and the twin holds the key back (8d5e015), which gave 123 ms.
+
+Acknowledging before the home logs the outcome would save about 7 ms more. It was not done: a listing just after
+could show an acknowledged backup as unconfirmed.
+
+### Smaller steps
+
+| Step | Why |
+| --- | --- |
+| A change of up to 32 KiB skips its Query (98425dc) | 96% of backups make three calls and not four. The patch night sends its patch in vain, and it is still stored once. |
+| Erasures share readings of the clocks | 31,716 calls became 3,780 in a half night |
+| News of a commit goes at once to a few waiting nodes, and to the rest with the next round | A front waited up to 5 ms at each of its steps through the log |
+| The state's filter knows each table's highest key | New IDs are beyond it, which spares two cache misses for each lookup |
