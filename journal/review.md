@@ -44,3 +44,30 @@ Nine copies of a wake-up became `wake`, five of a folder sync `folder`, and two 
 A scan for repeated lines found only declarations. Of the functions that no command reaches, one was dead; tests or
 the client's users need the rest. No product file is over 400 lines. The import rule left out many of
 the packages; it now gives each a layer, and treats a new one as the lowest. It caught five wrong imports that were planted to try it.
+
+## The second review: changes since 0.1.0
+
+Again by someone who had written none of them, on a shared machine whose load average was 200 to 900. Each of
+the first seven had a failing test before its fix.
+
+| Finding | What was done | Test |
+| --- | --- | --- |
+| Stalled restores held 76 to 108 MiB alone, and 126 beside other tests, against a limit of 106. The cache was the first guess. The heap profile showed twelve replies at 4 MiB, twice each: a full one is a little over 2 MiB, and pools had only powers of two. Replies encoded at once also all found the same room. | Large buffers come in eight sizes a doubling, and a reply is charged before it is encoded. Four runs held 38 to 65 MiB. | `TestRestoresThatStallHoldBoundedMemoryAndShutNobodyOut` |
+| A site that opened first logged an upload, and its twin, still comparing, ended it as one that it had forgotten. Forty backups at a founding hit this in every run. | A node's first Begin waits for one probe of the twin, which answers none until it is open. An upload that is open while the twin restarts can still be ended, and the error now says so. | `TestABackupBegunAsTheClusterIsFoundedSucceeds` |
+| With one site out of reach, a restore called the other's missing chunks lost. | It exits 5. It still restores the rest rather than wait, since that site may never return. | `TestAChunkIsNotCalledLostWhileTheOtherSiteMayHaveIt` |
+| `check` opens a chunk once, with the first key that it meets. A wrong one damaged every backup that shared the chunk. With that mended the test still failed 3 times in 5: a wrong key that came second was never tried. | It keeps two bytes of each first key. Where keys differ, each backup tries its own. | `TestAWrongKeyInOneTreeDamagesThatBackupAlone` |
+| A repeated commit could store key shards after an erasure. | See [key-slots.md](key-slots.md). | `TestR15_ShardsThatAnErasureOvertakesAreNeverStored` |
+| Renewals were not audited. | They are, at the site that signs. | `internal/enrol` |
+| `case redact` passed over locked backups itself, so no refusal was audited. | It asks for them. A lock may end meanwhile, so it confirms first. | `TestErasureRequests` |
+| The pacer of compactions sat in `folder`, which the client imports, and brought Pebble's file system with it: 364 packages against 270. | It moved to `node`. | `TestTheClientLinksNoStorageEngineOrConsensus` |
+| A twin of 0.1.0 does not echo an intent's round, so after its restart a new home could never have settled that change. | The home fills in the round that it asked with. No twin echoes it. | `internal/catalog`, `internal/sim` |
+| A restore test took the first renewal of a lease for the last check, and failed on a slow machine. | It runs in simulated time. | `TestLargeFilesComeBackWithEveryByteAndHole` |
+
+Looked at and left:
+- **Old and new replicas of one cell differ on rounds.** If the twin restarts whole while a change is undecided, an old replica settles a decision
+  that a new one passes over. Nothing tells a cell that all of its nodes are new, so the changelog says how to avoid it. This was read, not reproduced.
+- **A rolling upgrade** of 16 real nodes from 0.1.0 was stopped at seven points. At each, old and new clients restored each other's backups from
+  both sites, and a lock and an erasure went through. `check --read-data` and `audit verify` passed at the end.
+- **Loans and borrowed puts** were followed to their last user, and none is reused early. Direct writes' seams and the working certificates were read too.
+- **The race detector** reported no race. Its own runtime aborts in two tests of `twin` that simulate many days.
+- **Repeated lines** outside generated code were nearly all imports and declarations. No product function is unreachable but `client.ParseSpan`, which is for the client's users.
