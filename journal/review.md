@@ -69,5 +69,6 @@ Looked at and left:
 - **A rolling upgrade** of 16 real nodes from 0.1.0 was stopped at seven points. At each, old and new clients restored each other's backups from
   both sites, and a lock and an erasure went through. `check --read-data` and `audit verify` passed at the end.
 - **Loans and borrowed puts** were followed to their last user, and none is reused early. Direct writes' seams and the working certificates were read too.
-- **The race detector** reported no race. Its own runtime aborts in two tests of `twin` that simulate many days.
+- **The race detector** reported no race. Its own runtime aborts in two tests of `twin` that simulate many days, and crashed once in `node`.
+  That package did not finish in 14 minutes under it, so its tests of power loss, slow nodes and stalls under load were run without it.
 - **Repeated lines** outside generated code were nearly all imports and declarations. No product function is unreachable but `client.ParseSpan`, which is for the client's users.
