@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/rsm"
@@ -17,14 +18,16 @@ import (
 
 const (
 	mirrorGap = 500 * time.Millisecond
-	// likelyUncopied is how many of the last entries a change sends without asking what the twin has.
-	likelyUncopied = 4
+	// likelyUncopied is how many of the last entries are sent for each change without asking what the twin has.
+	likelyUncopied = 2
 	// trailPageBytes is small because a client holds a page of every cell's two trails.
 	trailPageBytes = 256 << 10
 
 	denialWindow = time.Minute
 	maxDenials   = 1000 // in one window
 )
+
+var trailLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond}
 
 // Audit adds an event to this site's audit trail. The leader copies it to the other site.
 func (s *Service) Audit(ctx context.Context, event *catalog.Event) error {
@@ -103,20 +106,24 @@ func (s *Service) serveTrail(ctx context.Context, _ *vault.Identity, request *ap
 
 // copyTrail gives the twin the trail as far as it goes now, so that a change's entry outlives this site
 // once the change is acknowledged. A twin that is away gets it later from the leader: the change is done.
-func (s *Service) copyTrail(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (s *Service) copyTrail(ctx context.Context) { _, _ = s.trailCopies.Do(ctx, struct{}{}, 1) }
+
+// copyTrailBatch sends the entries of all the changes that wait, once.
+func (s *Service) copyTrailBatch(waiting []struct{}) ([]struct{}, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	length := view(s, func(r kv.Reader) uint64 {
 		length, _ := catalog.TrailEnd(r, s.site)
 		return length
 	})
-	for held := length - min(length, likelyUncopied); held < length; {
+	for held := length - min(length, uint64(likelyUncopied*len(waiting))); held < length; {
 		value, err := s.relay(ctx, s.relays, view(s, func(r kv.Reader) *catalog.Command { return catalog.ToMirror(r, s.site, held) }))
 		if err != nil || catalog.Mirrored(value) == held {
-			return
+			break
 		}
 		held = catalog.Mirrored(value)
 	}
+	return waiting, nil
 }
 
 // mirrorTrail copies new entries of this site's audit trail to the twin.

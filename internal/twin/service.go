@@ -76,14 +76,15 @@ type Service struct {
 	site   vault.Site
 	cell   vault.CellID
 
-	relays    *batch.Batcher[*catalog.Command, *catalog.Result]
-	decisions *batch.Batcher[*catalog.Command, *catalog.Result]
-	behind    *batch.Batcher[[]byte, bool]
-	probes    [probeKinds]probers
-	calendar  calendar
-	changing  atomic.Int64
-	denials   denials
-	leading   atomic.Pointer[leader]
+	relays      *batch.Batcher[*catalog.Command, *catalog.Result]
+	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]
+	behind      *batch.Batcher[[]byte, bool]
+	probes      [probeKinds]probers
+	trailCopies *batch.Batcher[struct{}, struct{}]
+	calendar    calendar
+	changing    atomic.Int64
+	denials     denials
+	leading     atomic.Pointer[leader]
 }
 
 // New registers the service's calls and its work as leader.
@@ -96,6 +97,7 @@ func New(config Config) (*Service, error) {
 	for kind := range s.probes {
 		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}
 	}
+	s.trailCopies = batch.New(trailLimits, s.copyTrailBatch)
 	s.calendar.refreshes = batch.New(refreshLimits, s.refreshCalendar)
 
 	on := config.Server
