@@ -29,7 +29,7 @@ const (
 	rewriters = 4
 	// groupBytes is how much a rewrite copies at a time: little enough to stay in the processor's cache.
 	groupBytes = 256 << 10
-	// Restores and backups go first: each segment waits up to longestRest for a lull.
+	// Restores and backups go first: each segment waits for a lull, up to longestRest or a few times that.
 	longestRest   = 8 * time.Second
 	patientFactor = 8
 )
@@ -85,7 +85,9 @@ func (s *Store) Rewrite(ctx context.Context, keep Cuts, thorough bool) (clean bo
 	for range workers {
 		all.Go(func() error {
 			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
-				if !s.awaitLull(ctx, thorough) {
+				// Under load, all the rewriters together copy no more than one would.
+				share := 1 + float64((workers-1)*min(plans[i-1].staying, segmentBytes))/segmentBytes
+				if !s.awaitLull(ctx, thorough, share) {
 					break
 				}
 				if err := s.rewriteSegment(plans[i-1], keep); err != nil {
@@ -107,12 +109,12 @@ func (s *Store) Rewrite(ctx context.Context, keep Cuts, thorough bool) (clean bo
 
 // awaitLull reports whether the rewrite should go on, once the node is not busy or has been for
 // long. A routine rewrite gives way to a thorough one.
-func (s *Store) awaitLull(ctx context.Context, thorough bool) bool {
+func (s *Store) awaitLull(ctx context.Context, thorough bool, stretch float64) bool {
 	// At random, or every node's rewriters would start together and hold up the logs' syncs.
-	patience := longestRest/4 + rand.N(longestRest*3/4)
 	if s.Patient {
-		patience *= patientFactor
+		stretch = patientFactor
 	}
+	patience := time.Duration(stretch * float64(longestRest/4+rand.N(longestRest*3/4)))
 	for ; patience > 0 && s.Busy != nil && s.Busy() && s.Space().Free > 0 && (thorough || s.hurried.Load() == 0); patience -= yield.Lull {
 		if !retry.Sleep(ctx, yield.Lull) {
 			break

@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -82,7 +83,8 @@ type Store struct {
 // Open reads the whole store, so that damage is found before anything relies on it.
 // The error is Damaged if the files are wrong, as opposed to out of reach.
 func Open(config Config) (*Store, error) {
-	config.FlushBytes = cmp.Or(config.FlushBytes, defaultFlushBytes)
+	// Replicas see the same changes, and would all load their disks at the same moment.
+	config.FlushBytes = cmp.Or(config.FlushBytes, defaultFlushBytes+rand.N(defaultFlushBytes/2))
 	s := &Store{config: config, disk: make(chan struct{}, 1), fatal: make(chan struct{}, 1)}
 	s.failed, s.setErr = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
