@@ -96,10 +96,13 @@ func (r *replica) tick() {
 // flowing reports whether a wide cluster's leader can skip a tick, because its appends do a
 // heartbeat's work. Another tick is then sure to follow soon.
 func (r *replica) flowing() bool {
-	advanced := r.commit > r.commitAtTick
+	gap := flowingBeat / 2 // a round that is late is most likely waiting for a processor
+	if r.commit > r.commitAtTick {
+		gap = flowingBeat
+	}
 	r.commitAtTick = r.commit
 	r.doubted = r.doubted || r.commit < r.lastIndex
-	return advanced && r.doubted && len(r.reads) == 0 && time.Since(r.lastBeat) < flowingBeat && r.config.Peers.Map().Wide()
+	return r.doubted && len(r.reads) == 0 && time.Since(r.lastBeat) < gap && r.config.Peers.Map().Wide()
 }
 
 func (r *replica) tickLeader() {

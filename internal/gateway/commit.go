@@ -19,6 +19,8 @@ const maxManifestBytes = 64 << 10
 
 // commit fails as NotFound only if the upload has made no backup and never will (R5).
 func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
+	g.serving.Add(1)
+	defer g.serving.Add(-1)
 	reply, err := g.commitOpen(ctx, from, request)
 	// A client in doubt ends its upload and asks again, and this replica may not have heard of that.
 	if vault.KindOf(err) == vault.Stale && g.Log.Barrier(ctx) == nil && !g.isOpen(vault.BackupID(request.Upload)) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,8 +18,11 @@ const (
 	// the beat, on average. It halves if that took under half of what led to it.
 	judgeEvery = 300 * time.Millisecond
 	slowLog    = 25 * time.Millisecond
-	// With fewer Begins a second than this, there is nobody to wait for.
+	// With fewer Begins a second than this, and fewer calls under way, there is nobody to wait for.
+	// Begins alone would not do: a cluster that is overwhelmed gets few.
 	leastBegins = 3
+	// An upload waits a beat at most at each halt on its way, and mostHalted beats in all.
+	mostHalted = 2
 	// An upload with a larger call goes on alone.
 	smallCallBytes = 256 << 10
 )
@@ -69,7 +73,7 @@ func (t *traffic) observe(took time.Duration) {
 
 // admit counts a Begin and, if it is to travel in a convoy, holds it until that leaves.
 func (g *Gateway) admit(ctx context.Context) *seat {
-	if !g.Peers.Map().Wide() || g.traffic.begins.add(1) < leastBegins || g.fronts() > 1 {
+	if !g.Peers.Map().Wide() || max(g.traffic.begins.add(1), int(g.serving.Load())) < leastBegins || g.fronts() > 1 {
 		return nil
 	}
 	return g.traffic.board(ctx)
@@ -151,7 +155,8 @@ func (c *convoy) await(ctx context.Context, h halt, longest time.Duration) {
 // seat is one upload's place in a convoy. A nil seat never waits.
 type seat struct {
 	*convoy
-	at halt // the last that it has reached
+	at     halt // the last that it has reached
+	waited atomic.Int64
 }
 
 // keepStep holds a call until the rest of the convoy have come as far, or for its patience, and
@@ -170,7 +175,9 @@ func (s *seat) keepStep(ctx context.Context, h halt, bytes int) bool {
 	}
 	s.mu.Unlock()
 	if with {
-		s.await(ctx, h, s.patience)
+		began := time.Now()
+		s.await(ctx, h, min(s.patience, mostHalted*s.patience-time.Duration(s.waited.Load())))
+		s.waited.Add(int64(time.Since(began)))
 	}
 	return with
 }

@@ -29,19 +29,22 @@ func gatewayAmong(cells int) *Gateway {
 
 func TestFrontsFollowTheLoadAndBeginsWaitOnlyAtASoleFrontInAWideCluster(t *testing.T) {
 	for name, c := range map[string]struct {
-		cells, rate, fronts int
-		waits               bool
+		cells, rate, serving, fronts int
+		waits                        bool
 	}{
-		"one cell":        {cells: 1, rate: 100, fronts: 1},
-		"a lone backup":   {cells: 50, fronts: 1},
-		"a thin night":    {cells: 50, rate: 200, fronts: 1, waits: true},
-		"a crowded front": {cells: 50, rate: 1000, fronts: 2},
-		"a flood":         {cells: 1, rate: 100_000, fronts: 4},
+		"one cell":          {cells: 1, rate: 100, fronts: 1},
+		"a lone backup":     {cells: 50, fronts: 1},
+		"a thin night":      {cells: 50, rate: 200, fronts: 1, waits: true},
+		"a crowded front":   {cells: 50, rate: 1000, fronts: 2},
+		"a swamped front":   {cells: 1, rate: 100, serving: 500, fronts: 3},
+		"a starved cluster": {cells: 50, serving: 20, fronts: 1, waits: true},
+		"a flood":           {cells: 1, rate: 100_000, fronts: 4},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g, began := gatewayAmong(c.cells), time.Now()
 			g.traffic.beat = longestBeat
 			g.traffic.begins.add(c.rate)
+			g.serving.Store(int64(c.serving))
 			for home := range vault.Site(vault.Sites) {
 				id := vault.NewBackupID(0, home, 1, 1)
 				for range c.rate {
@@ -52,6 +55,7 @@ func TestFrontsFollowTheLoadAndBeginsWaitOnlyAtASoleFrontInAWideCluster(t *testi
 			require.Equal(t, c.waits, g.admit(t.Context()) != nil, name)
 			require.Equal(t, c.waits, time.Since(began) > 0, name)
 			time.Sleep(2 * time.Second)
+			g.serving.Store(0)
 			require.Equal(t, 1, g.fronts(), name)
 		})
 	}
@@ -76,7 +80,7 @@ func TestAConvoyKeepsInStepAndNobodyHoldsItLong(t *testing.T) {
 		"a slow client": {calls: [2][]call{{{time.Hour, atQuery}, {0, atPut}}, prompt}, finished: [2]time.Duration{time.Hour, longestBeat}},
 		"a dawdler": {
 			calls:    [2][]call{{{dawdle, atQuery}, {dawdle, atPut}, {dawdle, atCommit}, {dawdle, atLog}}, prompt},
-			finished: [2]time.Duration{4 * dawdle, 4 * dawdle},
+			finished: [2]time.Duration{4 * dawdle, 1400 * ms},
 		},
 		"a call twice":  {calls: [2][]call{{{0, atQuery}, {ms, atQuery}}, prompt}, finished: [2]time.Duration{ms, ms}},
 		"one that left": {calls: [2][]call{{{ms, halts}}, prompt}, finished: [2]time.Duration{ms, ms}},

@@ -10,6 +10,9 @@ import (
 // backupsPerThread is how many small backups a second keep one thread about a third busy.
 const backupsPerThread = 400
 
+// callsPerThread is how many Begins and Commits under way show that a front is behind.
+const callsPerThread = 100
+
 // tally counts events by the second.
 type tally struct {
 	mu         sync.Mutex
@@ -40,5 +43,7 @@ func (g *Gateway) countCommit(event []byte) {
 // fronts returns how many of the cell's nodes it takes to serve its small backups with room to
 // spare. The fewer share them, the larger every batch is, and the fewer the calls and syncs.
 func (g *Gateway) fronts() int {
-	return min(1+g.commits.add(0)/(backupsPerThread*g.threads), len(g.Peers.Members()))
+	byRate := 1 + g.commits.add(0)/(backupsPerThread*g.threads)
+	// Fronts that cannot keep up hold the rate down, which would call for fewer still. Their queues tell.
+	return min(byRate*(1+int(g.serving.Load())/(callsPerThread*g.threads)), len(g.Peers.Members()))
 }

@@ -8,6 +8,7 @@ package gateway
 import (
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -58,7 +59,8 @@ type Gateway struct {
 	sessions *lru.Cache[vault.BackupID, *session]
 	refsets  *lru.Cache[vault.BackupID, refset.Set]
 	traffic  traffic
-	commits  tally // of the backups that begin in this cell
+	serving  atomic.Int64 // Begins and Commits under way
+	commits  tally        // of the backups that begin in this cell
 	threads  int
 }
 

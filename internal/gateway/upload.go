@@ -22,6 +22,8 @@ const (
 )
 
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+	g.serving.Add(1)
+	defer g.serving.Add(-1)
 	seat := g.admit(ctx)
 	// The parent's key is fetched while the log is written.
 	var parent *catalog.Backup
