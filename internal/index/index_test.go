@@ -432,7 +432,8 @@ func TestARouterSparesThePopularChunksOwnerAndForgetsWhatIsDropped(t *testing.T)
 		time.Sleep(3 * time.Second)
 		asker := c.nodes[0].index
 		require.Equal(t, refs, asker.Lookup(t.Context(), ids))
-		require.NoError(t, asker.Drop(t.Context(), ids[10:], refs[10:]))
+		require.NoError(t, asker.Drop(t.Context(), ids[10:15], refs[10:15]))
+		require.NoError(t, c.nodes[1].index.Drop(t.Context(), ids[15:], refs[15:]))
 		require.Equal(t, make([]vault.Ref, 10), asker.Lookup(t.Context(), ids[10:]))
 
 		for _, n := range c.nodes[8:] { // all but the asker's cell and the router's
