@@ -72,8 +72,43 @@ A second reader found that allowance too wide. It kept an acknowledged erasure f
 now records the site that lost the log, only the twin's counts, and the script fails as it should. The whole-cell
 faults have not been run again under the narrower rule, and older records name no site, so they keep the wide one.
 
+## Small backups, the audit trail and 200 nodes
+
+Small backups now meet at a cell's first nodes and send a change without a query. Few of the load's backups had a
+parent, a cache and a small change at once, and no fault aimed at those nodes. So the check gained machines and six faults.
+A build that logged these paths showed, on 200 nodes with 150 machines, 14,093 puts without a query, of which 8,067
+held a stored chunk, and 2,192 convoys of 2 to 13 uploads. The machine was shared, with load averages of 70 to 900.
+
+Reading the manual again gave three promises that nothing checked under faults: receipts verify, the trail has every
+change and restore, and a machine reaches only its own backups. The first two failed.
+
+| Seen | Cause | Fix and test |
+| --- | --- | --- |
+| Acknowledged changes missing from the trail, in a run of 8 whole-cell faults. | Only the home recorded a change, and its leader copied the trail every half second. | A change copies the trail before it answers. `TestTheTrailKeepsAChangeWhoseHomeIsDestroyedAtOnce` |
+| Receipts with four signatures, 7 in 112 faults. | A development cluster's cut link failed a call after its reply was decoded, and the next try added to that reply. | A failed call empties its reply. `TestAReplyThatACutLosesIsNotAddedToTheNext` |
+
+Having the twin record each change too would close the trail's last gap, a change that is under way when its home is
+destroyed. But every change would then be listed twice. That gap, and the last second's restores and expiries, are in the
+manual's limits, and the check excuses them. Its first version let a lost restore use up a later one's entry, and blamed the later one.
+
+Two allowances were narrowed. A lost log excuses only backups of that cell, where it had excused the whole site's.
+Damage during a repair is no longer excused, since such reads now fail as unavailable.
+
+| After both fixes | Faults | Requests | Violations | Needless errors |
+| --- | --- | --- | --- | --- |
+| 16 nodes, seeds 9105, 9106 and 9108 | 280 | 582,960 | 1 | 0 |
+| 200 nodes, seeds 9107 and 9110 | 24 | 113,571 | 0 | 0 |
+
+The violation lost nothing. A home listed a running commit as unconfirmed, lost seven of its eight disks, and the client
+was rightly told that no backup was made. The model allows such a listing only if the client is told "unknown".
+
+The planted bugs were planted again. With seed 1 and 16 faults they gave 71, 43, 8, 7 and 51 violations.
+
 ## Left as it is
 
+- A first node that is stopped for a quarter of a second at a time stalled backups for up to 3.2 s, about as long as it stuttered.
+- Once, 200 nodes took 205 s to heal after all were killed, at a load average of several hundred. One site's nodes began
+  to serve three minutes after the other's; the one whose log was read had logged nothing until then. Four more such faults took 14 to 32 s each.
 - One disk capped at 20 operations a second made some backups take up to 14 s, and 30% packet loss at one node up to
   7 s. No client saw an error. Such a node is now [set aside](slow-nodes.md).
 - With the default upload timeout, the check reported `gc` as hung. Its load kills clients in mid-backup, cleanup waits
