@@ -19,7 +19,7 @@ twice each way on a quiet machine, showed why not:
 ext4 lets one buffered writer into an inode at a time, and the others spin. Behind a mutex they sleep, and their cores
 go to decrypting. Folders get the same mutex for the same reason. `O_DIRECT` is the fastest here, and is not used:
 it needs `fallocate`, so the holes must be known first, and it ties a restore to the disk's speed, which on this
-virtual disk is an unusual 5 GB/s. It is the next thing to try: the one writer is now the limit.
+virtual disk is an unusual 5 GB/s. [Later](large-file-limits.md#the-restore-missed-narrowly) it was taken up for large files.
 
 Writes of 1 MiB instead of 256 KiB gave 0.90, 1.25, 1.34 and 1.82 s against 1.07, 1.10, 2.01 and 1.31 s, alternately:
 no clear gain, for 70 MB more memory. Not kept.
@@ -37,7 +37,7 @@ With 16 nodes, default chunks and the nodes' files in the page cache:
 
 The profile of the 70,020 files is flat: 24% is the kernel making files, 12% zstd, 11% writing and 7% hashing.
 The last row is poor. It is nearly all kernel time, one folder takes one change at a time, and each of
-those files is also renamed out of the staging. It was not taken apart further.
+those files is also renamed out of the staging. It was [taken apart later](command-times.md#a-million-files-in-one-folder).
 
 `/usr` (149,415 entries, 5.4 GiB) peaked at 300 MB while the machine was overloaded, although the live heap in
 similar runs is 60 to 80 MB. The command now sets the same soft memory limit as a backup does.

@@ -14,8 +14,7 @@ No run made an index lookup, and every byte matched.
 
 The last run had a load average over 300 and a lowered priority, so its wall times say little. Its CPU, with the load
 generator's, was 43.5 s fresh and 58.5 s aged. The stand-in's ratio is noise: its CPU rose from 1.6 to 2.1 s.
-The fresh storm passed 2 GB/s at 2 GiB, and the aged one did not (1.3 to 1.4 GB/s). **10 GB has not been run**: it needs
-about 35 GB of disk.
+The fresh storm passed 2 GB/s at 2 GiB, and the aged one did not (1.3 to 1.4 GB/s). The runs at 10 GB are [below](#at-10-gb).
 
 ## Why an aged backup costs more
 After 30 nights a server's chunks lie in about as many packs, between chunks that later nights replaced. In the
@@ -72,7 +71,7 @@ caches were emptied between rounds. Nodes' processor seconds in three rounds eac
 Neither helps, and neither is kept. The fresh storm cost 3.1 to 3.8 s there and read about 550 MiB. With the usual
 30-second cache it often reads under 400 MB, so the benchmark's later rounds are probably not cold on the nodes, and
 part of its ratio may be the cache's doing. Replies are no longer joined before they are sent, which was about a
-twentieth of the nodes' profile. **The aged targets remain open:** the rest of that profile is a third system calls
+twentieth of the nodes' profile. The rest of that profile is a third system calls
 and a sixth copying.
 
 ## Who may be critical
@@ -81,3 +80,33 @@ Any credential could mark its restore critical, so a few taken-over laptops coul
 gateway now grants it to the restore role alone (`TestOnlyTheRestoreRoleMakesARestoreCritical`). Others are served
 at the ordinary priority and told so: refusing them would fail a script in the middle of a disaster. A role of its
 own was not added, since the people who rank restores are those who hold this one.
+
+## At 10 GB
+On a quiet machine, and with the nodes' chunk caches now emptied before each round, as well as the page cache.
+Replies were by then lent instead of allocated, and a client opened a further gateway only for each fourth read.
+
+| One storm each | Fresh, s | Aged, s | Ratio | Nodes' CPU, s | Pack reads a MiB | Bytes read a byte |
+| --- | --- | --- | --- | --- | --- | --- |
+| Shards read one after another | 3.89 | 6.49 | 1.67 | 40, 72 | 1.9, 5.1 | 0.55, 0.88 |
+| Asked for together, and no kernel read-ahead | 3.42 | 5.94 | 1.74 | 39, 70 | 1.8, 5.0 | 0.52, 0.85 |
+
+The nodes ask for 9 GB, but the kernel read 12, because this disk's read-ahead is 8 MiB. We guessed that those bytes were the
+limit. The second cluster was restarted for each variant, and restored by 200 processes:
+
+| | Seconds | GB from the disk | Thousands of reads |
+| --- | --- | --- | --- |
+| One shard after another | 6.37, 6.72 | 12.3, 11.9 | 217, 217 |
+| The same with no kernel read-ahead | 8.96, 6.77 | 6.8, 5.7 | 274, 218 |
+| A request's shards asked for together (kept) | 5.82, 5.10 | 10.0, 9.3 | 206, 193 |
+| The same with no kernel read-ahead | 5.78, 6.01 | 6.8, 7.6 | 198, 221 |
+| Always whole shards, with no kernel read-ahead | 5.63 | 11.5 | 109 |
+
+Halving the bytes gained nothing, and halving the reads little. What helped was not waiting for each read before asking
+for the next. Whole 2 MiB stretches in huge pages, tried at 2 GB on a shared machine, doubled the system time.
+What remains is the work for each of 200,000 shard reads, which nearly doubles the nodes' CPU; clients and nodes together
+use 116 s of the 32 cores.
+
+These restarts also showed that a node scrubs from its start, which after a disaster is just when restores need the
+disk. A busy node's scrub now rests like its other upkeep.
+
+Critical restores ended 0.05 to 0.28 s later than alone, which is 1.06 to 1.53 times as long, and always before all others.

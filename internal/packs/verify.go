@@ -146,6 +146,8 @@ func (s *Service) keepScrubbed(ctx context.Context) {
 				return
 			}
 			s.warn(ctx, "scrubbing failed", s.scrub(h.Key))
+			// Nodes start again after a disaster, which is when restores need the disks.
+			s.clients.Rest(ctx, time.Duration(h.Bytes+scrubSeek)*time.Second/scrubRate)
 		}
 	}
 }

@@ -15,6 +15,13 @@ import (
 // maxOpenFiles bounds the segments that a Reader keeps open.
 const maxOpenFiles = 16
 
+// The disk is asked ahead for all of a shard that is small, or of which one slot in
+// wholeShardPart is wanted. Of the others it is asked for the head, which holds the table.
+const (
+	wholeShardBytes, wholeShardPart = 64 << 10, 3
+	shardHeadBytes                  = 16 << 10
+)
+
 var everySlot = refset.Slots(nil).WithRange(0, vault.MaxSlots)
 
 // Reader reads shards for one goroutine, and keeps their segments open until Close.
@@ -53,18 +60,42 @@ func (r *Reader) Read(key Key, want refset.Slots, idsOnly bool) ([]byte, error) 
 	}
 }
 
+func (r *Reader) open(seg *segment) (file vfs.File, err error) {
+	if file = r.files[seg]; file != nil {
+		return file, nil
+	}
+	if len(r.files) >= maxOpenFiles {
+		r.Close()
+	}
+	if file, err = r.store.FS.Open(r.store.path(seg.number)); err == nil {
+		r.files[seg] = file
+	}
+	return file, err
+}
+
+// expect starts the disk on a shard of which so many slots will be read. The read reports any failure.
+func (r *Reader) expect(key Key, slots int) {
+	r.store.mu.RLock()
+	p, ok := r.store.shards[key]
+	r.store.mu.RUnlock()
+	if !ok {
+		return
+	}
+	length := int64(p.length)
+	if length > wholeShardBytes && slots*wholeShardPart < int(p.slots) {
+		length = shardHeadBytes
+	}
+	if file, err := r.open(p.segment); err == nil {
+		_ = file.Prefetch(int64(p.offset), length)
+	}
+}
+
 func (r *Reader) readAt(key Key, p place, want refset.Slots, idsOnly bool) (raw []byte, sound bool, err error) {
-	file := r.files[p.segment]
-	if file == nil {
-		if len(r.files) >= maxOpenFiles {
-			r.Close()
-		}
-		if file, err = r.store.FS.Open(r.store.path(p.segment.number)); errors.Is(err, fs.ErrNotExist) {
-			return nil, false, nil
-		} else if err != nil {
-			return nil, false, vault.Errorf(vault.Unavailable, "reading %s: %v", key, err)
-		}
-		r.files[p.segment] = file
+	file, err := r.open(p.segment)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, vault.Errorf(vault.Unavailable, "reading %s: %v", key, err)
 	}
 	r.store.reads.Add(1)
 	raw, rotten, err := pack.Select(r.into, io.NewSectionReader(countedFile{file, r.store}, int64(p.offset), int64(p.length)), want, idsOnly)

@@ -44,13 +44,28 @@ func (s *Store) Serve(on wire.Registrar) {
 	patchMethod.Handle(on, s.servePatch)
 }
 
+// expectAll lets the disk work on the gets side by side: an aged backup takes a little from
+// each of many shards. It passes over malformed ones, which are refused in their turn.
+func (r *Reader) expectAll(gets []*Get) {
+	r.Close()
+	for _, get := range gets {
+		id, err := vault.ID16[vault.PackID](get.Pack)
+		if want, _, slotsErr := refset.Slots(nil).Read(get.Slots); err == nil && slotsErr == nil {
+			r.expect(Key{id, uint8(get.Index)}, want.Len())
+		}
+	}
+}
+
 func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*bufferedReply, error) {
 	reader := s.NewReader()
 	defer reader.Close()
 	reply, size := &bufferedReply{}, 0
 	reply.Shards, reader.into = make([][]byte, 0, len(request.Gets)), &reply.buffer
 	var want refset.Slots
-	for _, get := range request.Gets {
+	for i, get := range request.Gets {
+		if rest := request.Gets[i:]; i%maxOpenFiles == 0 && len(rest) > 1 && !get.IdsOnly {
+			reader.expectAll(rest[:min(len(rest), maxOpenFiles)])
+		}
 		id, err := vault.ID16[vault.PackID](get.Pack)
 		if err != nil {
 			return nil, err

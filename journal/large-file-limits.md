@@ -1,0 +1,86 @@
+# One large file: what the machine allows
+
+Three targets concern a 2 GiB image, of which each site stores 1.5 GB: a first backup in 1.2 s, a restore in 0.9 s,
+and an erasure with its cleanup in 0.3 s. Earlier work had guessed at their limits from the product alone. This time a
+small program first did only the disk's part of each. All figures are from quiet 32-core machines with ext4 (no
+journal, mounted with `discard`) on one virtual disk, three runs each, unless they say otherwise.
+
+## The first backup: missed
+
+| The disk alone: 3 GiB in 192 files, 48 writers | Seconds |
+| --- | --- |
+| A sync after each shard of 380 KB | 1.61 to 1.72 |
+| The same, preallocated | 1.52 to 1.62 |
+| The same with `O_DIRECT` | 1.84 to 1.91 |
+| A sync after four shards | 1.18 to 1.37 |
+| One sync for each file | 1.04 to 1.19 |
+
+The product makes about 5,000 such syncs, and uses 46 processor seconds, which is 1.45 s of the 32 cores. So each of
+the two alone rules out 1.2 s. A batch takes about 105 ms: 13 for its query, 17 to seal, and 70 for its put, of which
+35 are the slowest of six shards' syncs and 15 the log. About 30 batches fit in the client's memory.
+
+| Attempt | Seconds |
+| --- | --- |
+| 0.1.0, six runs | 2.36 to 3.29 |
+| One sync at a time on each node, not three | 2.36 to 2.55 |
+| Batches of half the size | 2.52 to 2.83 |
+| 32 threads for each node, not 8 | 2.58 to 2.65 |
+| 180 MiB of buffers, not 108 | 2.14 to 2.37 |
+| 400 MiB | 1.91 to 2.11 |
+| Sealing while the query is out, and puts received into memory that is used again (kept), nine runs | 2.34 to 2.54 |
+| The same with 132 MiB of buffers | 2.31 to 2.47 |
+
+The kept change is within the noise: the time that a batch no longer waits for its query, it waits for the disk. The
+backup after 3% of the pages change has gone from 0.86 to 0.92 s to between 0.71 and 0.83. With 156 MiB of buffers the client peaked at 297 MB, which is too
+near its 300. The nodes' profile is flat: checking chunks 17%, writing to the network 18%, reading from it 15%,
+writing and syncing shards 11%, checksums 6%.
+
+What remains is the disk's 1.2 to 1.6 s for three times the data, and the client's memory, which costs a fifth.
+
+## The restore: missed narrowly
+
+| The disk alone: 2 GiB into one file, synced | Seconds | Processor seconds |
+| --- | --- | --- |
+| Buffered behind a mutex, 290 KB at a time (0.1.0) | 1.01 to 1.05 | 1.5 |
+| The same in aligned pieces of 2 MiB | 0.64 to 0.72 | 0.8 |
+| `O_DIRECT` after `fallocate`, 32 at once | 0.72 to 1.12 | 0.2 |
+| `O_DIRECT` without `fallocate`, so one at a time | 1.03 to 1.24 | 0.3 |
+
+Both fast ways need whole blocks, and chunks end anywhere. Aligned buffered writes are a little faster here, but they
+need 2 GiB of fresh pages. On a virtual machine that had not touched that memory yet, whole restores took 4.6 to 6.4 s
+where later ones took 1.3. Direct writes need none, and a restore's cache is of no use to anybody, so they are used.
+
+- The holes must be known before room is reserved, so the file's list of chunks is read twice. It is 0.1% of the data.
+- A block that two batches share is written by whichever comes second. Blocks beside holes and at the end are written
+  the ordinary way after the last direct write, so the two kinds never meet.
+- Only a file system that states its alignment gets direct writes. A resumed restore uses none.
+
+Nodes spent 13% of a restore in page faults and 10% in the allocator, since each byte passed through three fresh
+buffers. Replies are now lent and returned. That is safe to try on this path, because the client hashes all that it gets.
+
+| The whole restore | Seconds |
+| --- | --- |
+| 0.1.0, six runs | 1.29, 1.34, 1.47, 3.31, 6.21, 6.39 |
+| Buffered writes of 2 MiB, not aligned | 1.17, 2.44, 4.57 |
+| Direct writes and lent replies (kept), six runs | 1.04 to 1.24 |
+
+What remains is the disk, which alone takes 0.7 to 1.1 s. The processors are half idle.
+
+## Erasure and cleanup: missed
+
+We expected that the erased backup's packs could simply be unlinked, and segments that are wholly dead are. But here a
+later backup keeps 92% of the chunks, and the dead ones lie in every segment. The two cycles take about 0.1 s, with no
+idle wait; the rest is the rewrite.
+
+| The disk alone: 192 files of 16 MiB, with 14,400 dead stretches of 16 KB | Seconds | Frees the space |
+| --- | --- | --- |
+| Copy what lives and remove the old file, as the product does | 1.44 to 1.55 | Yes |
+| Of that, removing the files, which discards their blocks | 0.51 to 0.59 | |
+| Copy over the file that was emptied last, and remove only the last one | 1.04 to 1.32 | Yes |
+| Punch out each stretch | 1.47 to 1.51 | Yes |
+| Write zeros over each stretch | 0.37 to 0.40 | No |
+
+The product takes 1.2 to 2.0 s, and 1.5 to 1.8 s with one rewriter on each node instead of four. No way reaches 0.3 s.
+Zeroing comes near, but `gc --wait` would then free nothing. Writing over emptied files saves a quarter. It was not
+built into the store: it would give up the rule that stored bytes are never overwritten, and needs a truncation that
+the file system of the crash tests lacks.
