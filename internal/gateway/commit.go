@@ -56,6 +56,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		return nil, err
 	}
 	g.sessions.Remove(u.id)
+	g.noteBackupTime(u.began)
 	return &api.CommitReply{Backup: backup}, nil
 }
 

@@ -30,13 +30,14 @@ func gatewayAmong(cells int) *Gateway {
 func TestFrontsFollowTheLoadAndBeginsWaitOnlyAtASoleFrontInAWideCluster(t *testing.T) {
 	for name, c := range map[string]struct {
 		cells, rate, serving, fronts int
+		took                         time.Duration
 		waits                        bool
 	}{
 		"one cell":          {cells: 1, rate: 100, fronts: 1},
 		"a lone backup":     {cells: 50, fronts: 1},
 		"a thin night":      {cells: 50, rate: 200, fronts: 1, waits: true},
 		"a crowded front":   {cells: 50, rate: 1000, fronts: 2},
-		"a swamped front":   {cells: 1, rate: 100, serving: 500, fronts: 3},
+		"a swamped front":   {cells: 1, rate: 200, took: 2 * time.Second, fronts: 3},
 		"a starved cluster": {cells: 50, serving: 20, fronts: 1, waits: true},
 		"a flood":           {cells: 1, rate: 100_000, fronts: 4},
 	} {
@@ -45,6 +46,9 @@ func TestFrontsFollowTheLoadAndBeginsWaitOnlyAtASoleFrontInAWideCluster(t *testi
 			g.traffic.beat = longestBeat
 			g.traffic.begins.add(c.rate)
 			g.serving.Store(int64(c.serving))
+			for range 1000 {
+				g.noteBackupTime(time.Now().Add(-c.took))
+			}
 			for home := range vault.Site(vault.Sites) {
 				id := vault.NewBackupID(0, home, 1, 1)
 				for range c.rate {

@@ -10,8 +10,8 @@ import (
 // backupsPerThread is how many small backups a second keep one thread about a third busy.
 const backupsPerThread = 400
 
-// callsPerThread is how many Begins and Commits under way show that a front is behind.
-const callsPerThread = 100
+// underWayPerThread is how many small backups one thread should have under way.
+const underWayPerThread = 80
 
 // tally counts events by the second.
 type tally struct {
@@ -43,7 +43,16 @@ func (g *Gateway) countCommit(event []byte) {
 // fronts returns how many of the cell's nodes it takes to serve its small backups with room to
 // spare. The fewer share them, the larger every batch is, and the fewer the calls and syncs.
 func (g *Gateway) fronts() int {
-	byRate := 1 + g.commits.add(0)/(backupsPerThread*g.threads)
-	// Fronts that cannot keep up hold the rate down, which would call for fewer still. Their queues tell.
-	return min(byRate*(1+int(g.serving.Load())/(callsPerThread*g.threads)), len(g.Peers.Members()))
+	rate := g.commits.add(0)
+	// Slow nodes hold the rate down, which would call for fewer fronts still. The backups under way do not fall with it.
+	underWay := int(int64(rate) * g.backupTime.Load() / int64(time.Second))
+	return min(1+max(rate/backupsPerThread, underWay/underWayPerThread)/g.threads, len(g.Peers.Members()))
+}
+
+// noteBackupTime keeps a running mean of the time from Begin to Commit. An update that is lost in a race does not matter.
+func (g *Gateway) noteBackupTime(began time.Time) {
+	const memory, longest = 64, 4 * time.Second
+	if mean := g.backupTime.Load(); !began.IsZero() {
+		g.backupTime.Store(mean + (int64(min(time.Since(began), longest))-mean)/memory)
+	}
 }

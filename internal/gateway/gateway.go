@@ -54,14 +54,15 @@ type Config struct {
 // Gateway is one node's door for clients.
 type Gateway struct {
 	Config
-	codec    *chunk.Codec
-	grants   *GrantSigner
-	sessions *lru.Cache[vault.BackupID, *session]
-	refsets  *lru.Cache[vault.BackupID, refset.Set]
-	traffic  traffic
-	serving  atomic.Int64 // Begins and Commits under way
-	commits  tally        // of the backups that begin in this cell
-	threads  int
+	codec      *chunk.Codec
+	grants     *GrantSigner
+	sessions   *lru.Cache[vault.BackupID, *session]
+	refsets    *lru.Cache[vault.BackupID, refset.Set]
+	traffic    traffic
+	serving    atomic.Int64 // Begins and Commits under way
+	backupTime atomic.Int64 // a time.Duration
+	commits    tally        // of the backups that begin in this cell
+	threads    int
 }
 
 // New registers the gateway's calls.

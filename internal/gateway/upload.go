@@ -48,7 +48,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		MapVersion: current.Version,
 		Fronts:     uint32(g.fronts()),
 	}
-	u.seat = seat
+	u.seat, u.began = seat, asked
 	go g.prepare(u)
 	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
 		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {
