@@ -165,7 +165,7 @@ func (u *upload) renew() {
 	}
 	ctx, cancel := context.WithTimeout(u.ctx, leastPatience)
 	defer cancel()
-	reply, err := api.Renew.Call(ctx, u.route.Harmless(), &api.RenewRequest{Upload: u.id[:]})
+	reply, err := api.Renew.Call(ctx, u.route.Queuing(floodPatience).Harmless(), &api.RenewRequest{Upload: u.id[:]})
 	switch kind := vault.KindOf(err); {
 	case kind == vault.NotFound || kind == vault.Denied:
 		u.fail(u.lost(err))

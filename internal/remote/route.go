@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -21,12 +20,8 @@ const (
 	Grace = 10 * time.Second
 	// busyPatience applies while the nodes answer that they are only busy.
 	busyPatience = time.Minute
-	// hedgeAfter is how long a silent node is waited for before others are dialled too.
-	hedgeAfter = 400 * time.Millisecond
-	// A hedge that comes lateHedge late is left out: this process is short of CPU, and the answer may be here unread.
-	lateHedge = 100 * time.Millisecond
-	// A client that is queuing dials one more node at the hedges 2, 4 and 8, and then at every eighth.
-	slowestHedge = 8
+	// A route that is queuing goes on for up to longestQueue while some node gives signs of life.
+	longestQueue = 5 * time.Minute
 	// triesPerSite is how many failures in a row send a call to the other site.
 	triesPerSite = 2
 )
@@ -130,6 +125,12 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 			return err
 		}
 		unknown = unknown || vault.KindOf(err) == vault.Unknown
+		if r.queuing > 0 && crowded(err) {
+			r.patience = max(r.patience, r.queuing)
+			if !troubledSince.IsZero() && r.cluster.heardWithin(r.candidates(r.cluster.Map()), r.queuing/2) {
+				r.patience = max(r.patience, min(time.Since(troubledSince)+r.queuing/2, longestQueue))
+			}
+		}
 		if troubledSince.IsZero() {
 			troubledSince = began
 		} else if time.Since(troubledSince) >= max(busyPatience, r.patience) {
@@ -141,9 +142,6 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		if vault.KindOf(err) == vault.Busy {
 			failures = 0
 			return err
-		}
-		if wire.Mute(err) {
-			r.patience = max(r.patience, r.queuing)
 		}
 		if failures++; failures == 1 {
 			failingSince = began
@@ -201,82 +199,4 @@ func (r Route) candidates(m *site.Map) []*site.Node {
 		}
 	}
 	return nodes
-}
-
-// connect returns the first of the nodes to complete a connection. It dials the next
-// when one fails, and twice as many whenever all those being dialled stay silent.
-//
-// One that is queuing is among thousands. If a stall made each dial every node, the handshakes
-// would outlast it. So it adds nodes ever more slowly, and takes a mute one that has answered after all.
-func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool) (*site.Node, error) {
-	if len(nodes) == 0 {
-		return nil, vault.Errorf(vault.Unavailable, "the cluster's map lists no node to ask")
-	}
-	if first := c.pool.At(nodes[0].Address, nodes[0].NodeID()); first.HeardWithin(shunFor) && !first.Down() {
-		return nodes[0], nil
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(wire.ErrNotNeeded)
-	type outcome struct {
-		index int
-		err   error
-	}
-	outcomes := make(chan outcome, len(nodes))
-	dialled := 0
-	dial := func(count int) {
-		for end := min(dialled+count, len(nodes)); dialled < end; dialled++ {
-			go func(i int) { outcomes <- outcome{i, c.pool.Connect(ctx, nodes[i].Address, nodes[i].NodeID())} }(dialled)
-		}
-	}
-	hedge := time.NewTicker(hedgeAfter)
-	defer hedge.Stop()
-	var failure error
-	dial(1)
-	var mute []*site.Node
-	for failed, hedges := 0, 0; failed < len(nodes); {
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case due := <-hedge.C:
-			if at := slices.IndexFunc(mute, func(n *site.Node) bool { return !c.pool.At(n.Address, n.NodeID()).Down() }); at >= 0 {
-				return mute[at], nil
-			}
-			if time.Since(due) >= lateHedge {
-				continue
-			}
-			if hedges++; !queuing || hedges == 1 {
-				dial(dialled + 1)
-			} else if hedges%slowestHedge == 0 || slowestHedge%hedges == 0 {
-				dial(1)
-			}
-		case result := <-outcomes:
-			if result.err == nil {
-				c.passOver(nodes[:result.index], nodes[result.index])
-				return nodes[result.index], nil
-			}
-			if ctx.Err() != nil {
-				return nil, context.Cause(ctx)
-			}
-			// A refusal says more than silence does.
-			if failed++; failure == nil || vault.Transient(failure) && !vault.Transient(result.err) {
-				failure = result.err
-			}
-			if queuing && wire.Mute(result.err) && hedges > 0 {
-				mute = append(mute, nodes[result.index])
-			} else {
-				dial(1)
-			}
-		}
-	}
-	return nil, fmt.Errorf("no node of the cluster can be used: %w", failure)
-}
-
-// passOver remembers that the winner connected before the nodes that were ahead of it.
-func (c *Cluster) passOver(ahead []*site.Node, winner *site.Node) {
-	for _, node := range ahead {
-		c.shunNode(node)
-	}
-	if len(ahead) > 0 && ahead[0].Site != winner.Site {
-		c.shunSite(ahead[0].SiteID())
-	}
 }

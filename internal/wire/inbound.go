@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	// A peer must speak within helloTimeout. The rest of its handshake may take longer: in a
+	// flood either end waits for a processor, and to drop it would waste the work done so far.
+	helloTimeout     = 10 * time.Second
+	handshakeTimeout = 30 * time.Second
 	// silenceTimeout ends a connection that sends nothing. A caller that waits keeps pinging.
 	silenceTimeout = 2 * time.Minute
 	// lingerTime lets a peer read why it is being turned away before a reset can overtake that.
@@ -33,6 +36,7 @@ type inbound struct {
 	receiving stopwatch
 
 	// The reader's.
+	spoke    bool
 	inBody   bool
 	lastSign time.Time // when the deadline last moved
 	method   [maxMethodBytes]byte
@@ -48,7 +52,7 @@ func (s *Server) serveConn(conn net.Conn) {
 	c.tls = tls.Server(&c.socket, s.config.TLS)
 	defer c.end()
 
-	_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	err := c.handshake()
 	s.handshakes.Add(-1)
 	if err != nil { // otherwise the session ticket leaves with the first answer
@@ -99,6 +103,10 @@ func identify(conn *tls.Conn, who Identify) (peer *vault.Identity, resumed bool,
 
 // heard runs whenever bytes arrive.
 func (c *inbound) heard() {
+	if c.from == nil && !c.spoke {
+		c.spoke = true
+		_ = c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	}
 	if c.from == nil || time.Since(c.lastSign) < tickInterval {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -25,6 +26,7 @@ type outbound struct {
 	load     atomic.Int32 // len(waiting)
 	ended    atomic.Bool
 	heard    atomic.Bool // since the last tick
+	queuing  atomic.Bool // see Pool.Queue
 
 	// Guarded by mu.
 	waiting     map[uint32]*pending
@@ -64,7 +66,11 @@ func dial(remote *Remote, lane int) *outbound {
 
 func (c *outbound) run(ctx context.Context) {
 	if err := c.connect(ctx); err != nil {
-		c.fail(ending{cause: err, state: refusing, nothingRan: true})
+		end := ending{cause: err, state: refusing, nothingRan: true}
+		if errors.Is(err, vault.Busy) {
+			end.state = healthy
+		}
+		c.fail(end)
 		return
 	}
 	c.remote.heard()
@@ -83,7 +89,9 @@ func (c *outbound) queuedBytes() int {
 func (c *outbound) connect(ctx context.Context) error {
 	config := &c.remote.pool.config
 	conn, err := config.Network.Dial(ctx, c.remote.address)
-	if err != nil {
+	if errors.Is(err, syscall.EMFILE) { // that passes, and is no fault of the node's
+		return vault.Rekind(vault.Busy, c.unreachable(err))
+	} else if err != nil {
 		return c.unreachable(err)
 	}
 	c.mu.Lock()

@@ -73,14 +73,27 @@ func (p *Pool) At(address string, node vault.NodeID) *Remote {
 // Connect returns once the node is connected, or cannot be. If ctx ends first, the dial goes on,
 // unless the cause is ErrNotNeeded and no call waits for it.
 func (p *Pool) Connect(ctx context.Context, address string, node vault.NodeID) error {
+	return p.connect(ctx, address, node, false)
+}
+
+// Queue is Connect that waits far longer for a node that has taken the connection. If a node's
+// queue were longer than its clients' wait, it would only shake hands with those that have left.
+func (p *Pool) Queue(ctx context.Context, address string, node vault.NodeID) error {
+	return p.connect(ctx, address, node, true)
+}
+
+func (p *Pool) connect(ctx context.Context, address string, node vault.NodeID, queuing bool) error {
 	c, err := p.At(address, node).connection(0, false)
 	if err != nil {
 		return err
 	}
+	if queuing {
+		c.queuing.Store(true)
+	}
 	select {
 	case <-c.dialled:
 		if errors.Is(c.dialErr, errStale) && ctx.Err() == nil { // another caller dropped it
-			return p.Connect(ctx, address, node)
+			return p.connect(ctx, address, node, queuing)
 		}
 		return c.dialErr
 	case <-ctx.Done():

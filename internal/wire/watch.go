@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"runtime"
 	"time"
 )
 
@@ -60,10 +61,16 @@ func (c *outbound) tickAfter(wait time.Duration) {
 	}
 }
 
+// CatchUp lets the goroutines that are ready run first. One that a timer wakes goes ahead of
+// them, so in a busy process it is on time, and would take an unread answer for silence.
+func CatchUp() { runtime.Gosched() }
+
 func (c *outbound) tick() {
+	fired := time.Now()
+	CatchUp()
 	c.mu.Lock()
 	w := &c.watch
-	late := time.Since(w.due)
+	late := fired.Sub(w.due)
 	if c.closed || late < 0 { // the timer was set again as it fired
 		c.mu.Unlock()
 		return
@@ -81,7 +88,7 @@ func (c *outbound) tick() {
 		w.ticking = false
 		c.tickAfter(idleTimeout)
 		c.mu.Unlock()
-	case w.silence >= patience+lastChance,
+	case w.silence >= patience+c.lastChance(),
 		w.silence >= patience && c.socket.Conn == nil,
 		w.silence >= patience && c.heavy: // only closing frees a caller who is stuck in a write
 		c.failLocked(c.silenceEnding())
@@ -108,6 +115,14 @@ func (c *outbound) patience() time.Duration {
 		return tickInterval
 	}
 	return max(c.remote.patience()-c.watch.hearsay, tickInterval)
+}
+
+// lastChance is longer for a handshake that keeps its place. See Pool.Queue.
+func (c *outbound) lastChance() time.Duration {
+	if !c.established && c.queuing.Load() {
+		return handshakeTimeout - DefaultPatience - maxExtraPatience
+	}
+	return lastChance
 }
 
 func (c *outbound) tellDoubt() {
