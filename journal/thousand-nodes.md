@@ -88,9 +88,33 @@ In that run the busiest cell took 1.18 times the mean of Begins and 1.11 of inde
 
 **Single partitions miss the aim of twice the mean:** 75 of 16,384 at one site were over it, and the busiest took 2,872 rows against 131. A router already asks once for a chunk that many look up together. What remains is probably the first night's race, in which every upload under way publishes the same popular chunk; rows were not counted by kind.
 
+## Self-clocked convoys, which lost
+
+From here the model is 260 nodes on an eight-core virtual machine, with a tenth of the night and 532 at once. Those machines' speed varied by more than two from minute to minute, so calls are the figure to trust. A convoy now waits at named halts, adds one before its commit is logged, and drops a straggler for good.
+
+| Departure | Calls a backup, night 2 | Of them, the index's | Night 2, s |
+|---|---|---|---|
+| A beat that follows the load, as before (8 runs) | 25 to 26 | 6.2 to 6.7 | 6.9 to 8.7 |
+| When the convoy ahead reaches its last halt (4) | 25 to 31 | 8.0 to 9.5 | 6.3 to 11.0 |
+| When it has finished (4) | 27 to 29 | 8.3 to 8.9 | 6.9 to 8.5 |
+| Every 700 ms, each front at its own phase (2) | 25, 26 | 8.9, 9.4 | 7.4, 9.1 |
+| Every 750 ms, all together (2) | 19, 21 | 4.0, 4.5 | 7.7, 9.5 |
+
+11. The guess was that a convoy which leaves when the last is through needs no controller, and grows as CPU runs short. It held about eight, since the time went in run queues and not at the gate, and fronts out of phase share nothing in the index. It was never landed. The common beat stays, with the halts. Its usual top is 700 ms: 2,048 at once then allow a night of 18 s, where 1.2 s allowed 30.
+12. **Every batch of a convoy split in two.** With one thread, the scheduler came back to the batch before all twenty had joined. Yielding until nobody more joins cut the calls to store keys from about 1.5 a backup to 0.8 to 1.0.
+13. **Cleanup's night cost up to two thirds more.** Each of a hundred cells had its erasures arrive singly, and every node got to rewrite its one or two segments inside the window. Erasures now start on a beat, and rewrites wait longer. The model could not show a gain from either through its noise.
+
+## The whole night collapses
+
+The first two tries at all 52,000 on 1,000 nodes (9dc4921, 7405aeb) **failed in night 1**, with a fraction of the backups done, a load average of 3,700 in the second, and cells that lost their leaders. Each cause made more work out of slowness:
+
+14. **Everyone dialled everyone.** A first night's claims went from each gateway to each cell, and a doubt of a node in another cell made forty more dial it. Claims and index rows now go through the cell's front to one router, and such doubts stay where they are. This was found by reading, and it was not enough.
+15. **Trials of slow nodes.** A call that lags starts a trial of 48 probes, and on a starved machine every call lags. A trace of 380 nodes showed 140 probes and 17 pleas a backup. Rationed, they are 1 to 4.
+16. **Convoys stopped when they were needed most.** They formed only at three Begins a second, and a starved front got 2.8. Calls under way now count too, and under overload the beat goes on to 2.8 s.
+
 ## Left to try
 
-- Fewer heartbeats from a leader that is slow and not cut off.
-- A convoy still makes about twice as many log entries as its six steps need.
+- A convoy still makes about twice as many log entries as its steps need.
+- Lookups and publishes in one message would halve the index's calls.
 - A router is one process, and gets no more of a saturated machine than any other.
 - A paused front delays every new backup of its cell by the client's 400 ms hedge, where it used to delay one in ten.

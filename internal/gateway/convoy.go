@@ -18,6 +18,9 @@ const (
 	// the beat, on average. It halves if that took under half of what led to it.
 	judgeEvery = 300 * time.Millisecond
 	slowLog    = 25 * time.Millisecond
+	// Only a log that takes a third of the beat sends it further, up to overloadBeat. Convoys would
+	// break up otherwise, and each backup would cost several times as much when least is to be had.
+	overloadBeat = 4 * longestBeat
 	// With fewer Begins a second than this, and fewer calls under way, there is nobody to wait for.
 	// Begins alone would not do: a cluster that is overwhelmed gets few.
 	leastBegins = 3
@@ -61,6 +64,12 @@ func (t *traffic) observe(took time.Duration) {
 		return
 	}
 	switch mean := t.logTime / time.Duration(t.logged); {
+	case t.beat >= longestBeat && mean > t.beat/3:
+		t.beat = min(2*t.beat, overloadBeat)
+	case t.beat > longestBeat:
+		if mean < t.beat/12 {
+			t.beat /= 2
+		}
 	case mean > max(slowLog, t.beat/16):
 		t.beat = min(max(2*t.beat, shortestBeat), longestBeat)
 	case mean < max(slowLog, t.beat/32)/2:

@@ -124,7 +124,8 @@ func TestTheBeatFollowsTheLoad(t *testing.T) {
 		}
 		require.Zero(t, beatAfter(time.Millisecond))
 		require.Equal(t, longestBeat, beatAfter(slowLog+time.Millisecond))
-		require.Equal(t, longestBeat, beatAfter(time.Second))
+		require.Equal(t, longestBeat, beatAfter(longestBeat/4))
+		require.Equal(t, overloadBeat, beatAfter(time.Second))
 		require.Equal(t, longestBeat, beatAfter(slowLog-time.Millisecond))
 		require.Zero(t, beatAfter(time.Millisecond))
 	})
