@@ -195,6 +195,7 @@ func TestAnAnswerThatWaitsToBeReadIsNotSilence(t *testing.T) {
 	cluster := threeNodes(t, loopback{})
 	require.NoError(t, cluster.pool.Connect(t.Context(), "a:1", 1))
 	starve(t, 1200*time.Millisecond)
+	runtime.Gosched()
 	require.NoError(t, exchange(t, cluster.pool.At("a:1", 1)))
 }
 

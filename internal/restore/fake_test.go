@@ -33,6 +33,8 @@ const (
 
 // gateways are real servers with real certificates, in front of backups held in memory.
 type gateways struct {
+	late atomic.Bool // leases have run out when they arrive
+
 	t       testing.TB
 	store   *treetest.Store
 	network *wire.Memory
@@ -90,14 +92,19 @@ func (g *gateways) find(s vault.Site, method string, id []byte) (vault.Pointer, 
 }
 
 func (g *gateways) serve(server *wire.Server, s vault.Site) {
-	const leaseFor = int64(30 * time.Second)
+	leaseFor := func() int64 {
+		if g.late.Load() {
+			return 0
+		}
+		return int64(30 * time.Second)
+	}
 	api.Open.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.OpenRequest) (*api.OpenReply, error) {
 		root, err := g.find(s, api.Open.Name, r.Backup)
-		return &api.OpenReply{Backup: &api.Backup{Id: r.Backup}, Manifest: &api.Manifest{Root: root.Append(nil)}, Lease: 1, LeaseFor: leaseFor}, err
+		return &api.OpenReply{Backup: &api.Backup{Id: r.Backup}, Manifest: &api.Manifest{Root: root.Append(nil)}, Lease: 1, LeaseFor: leaseFor()}, err
 	})
 	api.Lease.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.LeaseRequest) (*api.LeaseReply, error) {
 		_, err := g.find(s, api.Lease.Name, r.Backup)
-		return &api.LeaseReply{LeaseFor: leaseFor}, err
+		return &api.LeaseReply{LeaseFor: leaseFor()}, err
 	})
 	api.Read.Handle(server, func(ctx context.Context, _ *vault.Identity, r *api.ReadRequest) (*api.ReadReply, error) {
 		if _, err := g.find(s, api.Read.Name, r.Backup); err != nil {

@@ -200,6 +200,21 @@ func TestR15_WithoutALastCheckNothingIsPlaced(t *testing.T) {
 	})
 }
 
+func TestR15_ARestoreWaitsAMinuteForLeasesThatComeInTime(t *testing.T) {
+	for lateFor, want := range map[time.Duration]vault.Kind{45 * time.Second: 0, 2 * time.Minute: vault.Unavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateways(t)
+			g.late.Store(true)
+			defer time.AfterFunc(lateFor, func() { g.late.Store(false) }).Stop()
+			err := g.client("").Read(t.Context(), g.save(g.file("a", []byte("secret"))), client.ReadOptions{}, func(*client.Entry, io.Reader) error {
+				assert.False(t, g.late.Load(), "read without a lease")
+				return nil
+			})
+			require.Equal(t, want, vault.KindOf(err), "%v", err)
+		})
+	}
+}
+
 func TestARestoreCarriesOnAtTheOtherSite(t *testing.T) {
 	g := newGateways(t)
 	big := random(3, 8<<20)

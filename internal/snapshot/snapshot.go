@@ -5,6 +5,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ import (
 const (
 	// patience is how long work that has begun waits for the cluster.
 	patience = 15 * time.Second
+	// latePatience applies while leases are granted, but too late to use: the cluster is only busy.
+	latePatience = time.Minute
 	// releaseTimeout is short, since a lease that is not given back only runs out.
 	releaseTimeout   = 250 * time.Millisecond
 	renewalsPerLease = 3
@@ -161,7 +164,21 @@ func (s *Snapshot) keep(every time.Duration) {
 // Confirm checks, linearizably, that the backup is still there, and renews the
 // lease. If that cannot be done, the snapshot stops for good.
 func (s *Snapshot) Confirm() error {
-	err := s.chunks.Route.Do(s.ctx, func(site vault.Site, node wire.Caller) error {
+	began := time.Now()
+	err := s.renew()
+	for errors.Is(err, errLate) && time.Since(began) < latePatience {
+		err = s.renew()
+	}
+	if err != nil {
+		s.stop(vault.Errorf(vault.KindOf(err), "renew the lease on backup %s: %w", s.chunks.ID, err))
+	}
+	return context.Cause(s.ctx)
+}
+
+var errLate = vault.Errorf(vault.Unavailable, "it ran out before the answer came")
+
+func (s *Snapshot) renew() error {
+	return s.chunks.Route.Do(s.ctx, func(site vault.Site, node wire.Caller) error {
 		if err := s.enter(s.ctx, site, node); err != nil {
 			return err
 		}
@@ -171,14 +188,10 @@ func (s *Snapshot) Confirm() error {
 			return s.noticeErasure(err)
 		}
 		if s.granted(site, sent, &lease{id, time.Duration(reply.LeaseFor), node}); !s.held() {
-			return vault.Errorf(vault.Unavailable, "it ran out before the answer came")
+			return errLate
 		}
 		return nil
 	})
-	if err != nil {
-		s.stop(vault.Errorf(vault.KindOf(err), "renew the lease on backup %s: %w", s.chunks.ID, err))
-	}
-	return context.Cause(s.ctx)
 }
 
 func (s *Snapshot) held() bool { return int64(clock.Boot()) < s.heldUntil.Load() }
