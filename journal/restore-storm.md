@@ -109,4 +109,4 @@ use 116 s of the 32 cores.
 These restarts also showed that a node scrubs from its start, which after a disaster is just when restores need the
 disk. A busy node's scrub now rests like its other upkeep.
 
-Critical restores ended 0.05 to 0.28 s later than alone, which is 1.06 to 1.53 times as long, and always before all others.
+At this size critical restores ended 0.05 to 0.28 s later than alone, which is 1.06 to 1.53 times as long, and always before all others.
