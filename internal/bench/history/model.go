@@ -118,6 +118,15 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 			perhaps(loss.Start, func(s *state) bool { return s.undecided && remove(s) })
 		}
 	}
+	// A home may list a commit as unconfirmed, and lose its log before the twin hears of it. The commit
+	// then fails, and by the time that the client is told so, nobody lists it.
+	for _, loss := range l.losses {
+		if b := l.backup; b.Answer == "unavailable" && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
+			add(b.Start, b.End, advance(absent, offered))
+			add(max(b.Start, loss.LostAt), b.End, func(s *state) bool { return s.phase == offered && advance(offered, absent)(s) })
+			break
+		}
+	}
 	if l.backup.Keep > 0 {
 		perhaps(l.backup.Start+l.backup.Keep, remove, advance(removing, gone))
 	}
