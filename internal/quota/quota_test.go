@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/testnet"
@@ -53,4 +54,28 @@ func TestUploadsThatNeverCommitCannotFillTheCluster(t *testing.T) {
 		time.Sleep(wasteFor + time.Second)
 		require.NoError(t, s.Admit(begin("laptop"), 1000))
 	})
+}
+
+func TestASourceAtItsQuotaMaySendOnlyASlightPartAndCommitNothing(t *testing.T) {
+	const limit = 100 * slightPart
+	s := newService(t, &site.Quota{Sources: "*", Bytes: limit})
+	s.config.Size = func(context.Context, refset.Set) (uint64, error) { return 0, nil }
+	log := func(command *catalog.Command) {
+		_, err := s.config.Log.Propose(t.Context(), rsm.Catalog, command.Encode())
+		require.NoError(t, err)
+	}
+	var u *catalog.Upload
+	for serial := range uint64(2) {
+		if u != nil {
+			full := &catalog.Backup{Files: 1, Wraps: []*catalog.Wrap{{}, {}}, Charge: &catalog.Charge{Whole: limit}}
+			log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: full}}})
+		}
+		id := vault.NewBackupID(0, 0, 1, serial)
+		u = &catalog.Upload{Id: id[:], Source: "laptop"}
+		log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: u}}})
+	}
+	require.NoError(t, s.Admit(u, 100))
+	require.ErrorIs(t, s.Admit(u, 1), vault.Full)
+	_, err := s.Charge(t.Context(), u, nil, nil)
+	require.ErrorIs(t, err, vault.Full)
 }

@@ -16,6 +16,8 @@ const (
 	// Uploads that came to nothing may have sent wasteAllowed quotas in wasteFor, by when cleanup has caught up.
 	wasteAllowed = 4
 	wasteFor     = time.Hour
+	// Until a source has sent one part in slightPart of its quota, only its commit adds up what it stores.
+	slightPart = 1 << 16
 )
 
 type sender struct {
@@ -24,6 +26,7 @@ type sender struct {
 	counted time.Time
 	// As of counted, and since then for open.
 	stored, open, wasted uint64
+	added                bool // stored has been added up
 }
 
 type sent struct {
@@ -51,7 +54,10 @@ func (s *Service) Admit(u *catalog.Upload, bytes int) error {
 	defer from.mu.Unlock()
 	fits := func() bool { return from.stored+from.open+uint64(bytes) <= limit }
 	if time.Since(from.counted) > recountAfter || !fits() {
-		s.recount(u.Source, from)
+		s.recount(from)
+	}
+	if !from.added && from.open+from.wasted+uint64(bytes) > limit/slightPart {
+		from.stored, from.added = s.usage(u.Source).Bytes, true
 	}
 	switch {
 	case !fits():
@@ -67,10 +73,10 @@ func (s *Service) Admit(u *catalog.Upload, bytes int) error {
 	return nil
 }
 
-func (s *Service) recount(source string, from *sender) {
+func (s *Service) recount(from *sender) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	from.counted, from.stored, from.open, from.wasted = time.Now(), usage(state, source).Bytes, 0, 0
+	from.counted, from.added, from.stored, from.open, from.wasted = time.Now(), false, 0, 0, 0
 	for id, upload := range from.uploads {
 		switch {
 		case catalog.GetUpload(state, id) != nil:
