@@ -124,6 +124,8 @@ func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
 		{"0-1 backup done; 2-3 hold done; 4-5 release done; 6-7 erase done", "hold", 2},
 		{"0-1 backup done; 2-3 restore not-found", "expire", 0},
 		{"0-1 backup done; 2-3 restore not-found", "restore", 1},
+		{"0-1 backup done; 2-3 restore not-found; 4-5 fault done wipe", "", 0},
+		{"0-1 fault done wipe; 2-3 backup done; 4-5 restore not-found", "", 1},
 		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe", "", 0},
 		{"0-1 backup done; 2-3 restore done; 40-50 fault done wipe", "", 1},
 		{"0-1 backup done; 2-3 lock done; 4-5 fault done wipe", "", 1},

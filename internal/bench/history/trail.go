@@ -44,7 +44,7 @@ func (r *run) audited(ctx context.Context) error {
 
 // unaudited returns the requests that were done and have no entry, and the restores that found a saved
 // backup gone which the trail shows neither erased nor expired. Nobody waits for the copy of an expiry,
-// so that holds only in cells that never lost a log. It uses the trail up.
+// so that holds only for backups begun since their cell last lost a log. It uses the trail up.
 func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 	lost := losses(events)
 	saved, ended := map[client.BackupID]bool{}, map[client.BackupID]bool{}
@@ -55,8 +55,8 @@ func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 		kind := entry{e.ID, e.Verb}
 		switch {
 		case e.Verb == verbBackup:
-			saved[e.ID] = e.Answer == done
-		case e.Verb == verbRestore && e.Answer == notFound && saved[e.ID] && !ended[e.ID] && len(lossesOf(lost, e.ID)) == 0:
+			saved[e.ID] = e.Answer == done && !slices.ContainsFunc(lossesOf(lost, e.ID), func(f *Event) bool { return e.Start < f.End })
+		case e.Verb == verbRestore && e.Answer == notFound && saved[e.ID] && !ended[e.ID]:
 			missing = append(missing, e)
 		case e.Answer != done || e.ID == client.BackupID{}:
 		case slices.ContainsFunc(lossesOf(lost, e.ID), func(f *Event) bool { return mayBeLost(e, f) }):
