@@ -21,7 +21,7 @@ const (
 )
 
 // sizeLimits weighs requests in packs.
-var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond}
+var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond, Enough: 24}
 
 var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.RoleNode)
 
