@@ -88,8 +88,8 @@ A backup now adds nodes singly, at growing intervals, and takes a silent node th
 | No stop, but 24 writers syncing for 3 s | 2.5 and 3.4 s | 33 and 49 s |
 
 This may be what happened that night; nothing was recorded that could prove it. After a stop, a leader sometimes
-takes a voter for dead and swaps it for a learner, which costs two log entries. **Not explained:** on these contested cores the
-first night's slowest backups take 10 to 38 s, with or without a stop.
+takes a voter for dead and swaps it for a learner, which costs two log entries. On these contested cores the
+first night's slowest backups took 10 to 38 s, with or without a stop: see [floods of handshakes](floods.md).
 
 ## Uploads whose client is gone
 
@@ -118,11 +118,8 @@ Four generators ran 5,120 backups at once each, on twelve cores that they shared
 | 1 | "it does not answer", within 45 s | A call that had been sent lost the mark of a silent node, so it had 10 s of patience and not a minute. |
 | 2 | Broken connections, and silence after a minute | Two failures 10 s apart used up that patience, and the minute counted from the start of a call, not from its first failure. |
 | 3 | "the cluster ended the upload" | See above. |
-| 4 and 5 | "it does not answer", at two generators of the four | **Not found.** Perhaps a whole minute of silence: in run 4 the nodes got about four cores. |
+| 4 and 5 | "it does not answer", at two generators of the four | Not found at the time. We guessed at a whole minute of silence, wrongly. |
 
 Run 5 also left out of a client's minute the time that a node had spent on a call before it broke. That did not help, and was dropped.
 
-So **ten times the load has not yet passed without a failed backup.** The rest held in runs 4 and 5, at loads of about 200 to 300. No node passed
-330 MB or 4,800 open files, there was no election, and no node was set aside. A restore of 2 MB ran about every three seconds: all 110 were
-right, with medians of 1.1 and 0.8 s and none over 2.5 s, while the median backup of a first night took 16 to 103 s. The generators that survived
-committed all of both nights; in run 5 they also verified them.
+[Floods of handshakes](floods.md) has the causes, and the runs that passed.

@@ -26,6 +26,7 @@ type ailing struct {
 	before func(ctx context.Context, address string) error
 	queue  time.Duration // how long a node takes to turn to a connection
 	dials  atomic.Int64
+	conns  sync.Map // the latest, by address
 }
 
 func (a *ailing) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -38,6 +39,7 @@ func (a *ailing) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.conns.Store(address, conn)
 	return &queued{conn, ctx, time.Now().Add(a.queue)}, nil
 }
 
@@ -133,6 +135,22 @@ func TestABackupWaitsPastAMinuteOnlyWhileNodesShowLife(t *testing.T) {
 			require.Equal(t, want, vault.KindOf(err), "%v", err)
 		})
 	}
+}
+
+func TestBrokenConnectionsDoNotEndABackupAfterAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, began := new(ailing), time.Now()
+		require.NoError(t, asBackup(threeNodes(t, network)).At(1).Do(t.Context(), func(_ vault.Site, node wire.Caller) error {
+			if time.Since(began) > 2*time.Minute {
+				return nil
+			}
+			time.Sleep(40 * time.Second)
+			conn, _ := network.conns.Load("c:1")
+			require.NoError(t, conn.(net.Conn).Close())
+			synctest.Wait()
+			return vault.Unknown
+		}))
+	})
 }
 
 func TestAClientStillGivesUpOnAClusterThatIsDown(t *testing.T) {

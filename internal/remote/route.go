@@ -131,9 +131,10 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 				r.patience = max(r.patience, min(time.Since(troubledSince)+r.queuing/2, longestQueue))
 			}
 		}
+		inCrush := broken && r.queuing > 0 // a flood breaks connections, and the next try shows whether nodes are there
 		if troubledSince.IsZero() {
 			troubledSince = began
-		} else if time.Since(troubledSince) >= max(busyPatience, r.patience) {
+		} else if troubled := time.Since(troubledSince); troubled >= max(busyPatience, r.patience) && (!inCrush || troubled >= longestQueue) {
 			if givenUp = err; unknown {
 				givenUp = vault.Rekind(vault.Unknown, err)
 			}
@@ -145,8 +146,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		}
 		if failures++; failures == 1 {
 			failingSince = began
-		} else if (!broken || r.queuing == 0) && // a flood breaks connections, and the next try shows whether nodes are there
-			time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
+		} else if !inCrush && time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
 			givenUp = err
 			return nil
 		}
