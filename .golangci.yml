@@ -62,12 +62,13 @@ linters:
         product:
           files: ["!$test", "!**/e2e/**", "!**/internal/testnet/**", "!**/internal/sim/**", "!**/internal/*test/**", "!**/internal/*/*test/**"]
           deny:
+            - { pkg: "github.com/lockvault/lockvault/internal/disktest", desc: "only tests import it" }
             - { pkg: "github.com/lockvault/lockvault/internal/testnet", desc: "only tests import it" }
             - { pkg: "github.com/stretchr/testify", desc: "only tests import it" }
         # A layer's packages may be imported only from itself and from the layers that it lists.
         # A package in no layer is at the bottom, beside vault.
         tools:
-          files: ["!$test", &tools "!**/{internal/{bench,dashboard,demo,dev,install,report,sim,testnet},cmd/lockvault,e2e}/**.go"]
+          files: ["!$test", &tools "!**/{internal/{bench,dashboard,demo,dev,disktest,install,report,sim,testnet},cmd/lockvault,e2e}/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/bench
             - pkg: github.com/lockvault/lockvault/internal/dashboard

@@ -10,11 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -244,7 +244,7 @@ func TestR16_OldAndEmptyDisksRejoinARunningCell(t *testing.T) {
 		for i, h := range c.hosts {
 			old := h.copyDisk()
 			if c.write(1 + 20*i); i%3 == 2 {
-				old = vfs.NewCrashableMem()
+				old = disktest.New()
 			}
 			c.crash(h)
 			h.fs = old
@@ -302,7 +302,7 @@ func TestR16_EmptyDisksNeverFoundOverAHistory(t *testing.T) {
 		c.crash(c.hosts...)
 		last := c.hosts[5]
 		for _, h := range c.hosts[:5] {
-			h.fs = vfs.NewCrashableMem()
+			h.fs = disktest.New()
 		}
 		c.start(c.hosts[:5]...)
 		c.requireStalled()
@@ -311,7 +311,7 @@ func TestR16_EmptyDisksNeverFoundOverAHistory(t *testing.T) {
 
 		c.crash(last)
 		old := last.fs
-		last.fs = vfs.NewCrashableMem()
+		last.fs = disktest.New()
 		c.start(last)
 		c.acked.Clear()
 		c.verify()

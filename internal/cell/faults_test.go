@@ -14,12 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/disktest"
 )
 
 var seeds = flag.Int("seeds", 6, "how many seeds TestR16_RandomFaultsLoseNothing runs")
 
 // spoil flips a bit in, or truncates, one of the files in a folder.
-func spoil(t *testing.T, random *rand.Rand, fs *vfs.MemFS, dir string) {
+func spoil(t *testing.T, random *rand.Rand, fs *disktest.Disk, dir string) {
 	names, err := fs.List(dir)
 	require.NoError(t, err)
 	slices.Sort(names)
@@ -99,7 +100,7 @@ func randomFaults(t *testing.T, tune func(*Config)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			scenario(t, []int{8, 8, 6, 10}[seed%4], tune, func(t *testing.T, c *cluster) {
-				n := &nemesis{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), backups: map[*host]*vfs.MemFS{}}
+				n := &nemesis{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), backups: map[*host]*disktest.Disk{}}
 				defer c.load()()
 				for range 40 {
 					n.strike(t)
@@ -116,7 +117,7 @@ func randomFaults(t *testing.T, tune func(*Config)) {
 type nemesis struct {
 	*cluster
 	random  *rand.Rand
-	backups map[*host]*vfs.MemFS
+	backups map[*host]*disktest.Disk
 	spoiled *host
 }
 
@@ -163,7 +164,7 @@ func (n *nemesis) spoilDisk(t *testing.T, h *host) {
 	n.crash(h)
 	switch way := n.random.IntN(4); {
 	case way == 0:
-		h.fs = vfs.NewCrashableMem()
+		h.fs = disktest.New()
 	case way == 1 || n.backups[h] == nil:
 		spoil(t, n.random, h.fs, "/data/cell/"+[]string{logFolder, stateFolder}[n.random.IntN(2)])
 	default:

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
@@ -50,7 +51,7 @@ type cluster struct {
 
 type host struct {
 	node    *site.Node
-	fs      *vfs.MemFS
+	fs      *disktest.Disk
 	side    atomic.Int32 // hosts on different sides cannot talk
 	process atomic.Pointer[process]
 }
@@ -70,7 +71,7 @@ type process struct {
 func newCluster(t testing.TB, nodes int, tune func(*Config)) *cluster {
 	c := &cluster{t: t, tune: tune}
 	for i := range nodes {
-		c.hosts = append(c.hosts, &host{node: &site.Node{Id: uint32(i + 1)}, fs: vfs.NewCrashableMem()})
+		c.hosts = append(c.hosts, &host{node: &site.Node{Id: uint32(i + 1)}, fs: disktest.New()})
 	}
 	c.setMembers(c.hosts...)
 	t.Cleanup(func() { c.crash(c.hosts...) })
@@ -131,7 +132,7 @@ func (p *process) whileOpen(read func()) {
 	}
 }
 
-func (h *host) copyDisk() *vfs.MemFS { return h.fs.CrashClone(vfs.CrashCloneCfg{}) }
+func (h *host) copyDisk() *disktest.Disk { return h.fs.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (h *host) cell() *Cell { return h.process.Load().cell }
 

@@ -7,10 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/disktest"
 )
 
 func TestNewFoldersSurviveAPowerCut(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := disktest.New()
 	require.NoError(t, Make(disk, "/srv/node/shards"))
 	_, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat("/srv/node/shards")
 	require.NoError(t, err)

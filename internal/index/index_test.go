@@ -17,6 +17,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/clock"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/index"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/packdir"
@@ -43,7 +44,7 @@ type node struct {
 	*member
 	cluster *cluster
 	index   *index.Service
-	disk    *vfs.MemFS
+	disk    *disktest.Disk
 	stop    func()
 }
 
@@ -53,7 +54,7 @@ func newCluster(tb testing.TB, cells, nodesPerCell int) *cluster {
 	c := &cluster{tb: tb, net: testnet.New(tb.Context(), cells, nodesPerCell, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
 	c.siteMap.Store(c.net.Map)
 	for _, member := range c.net.Nodes {
-		n := &node{member: member, cluster: c, disk: vfs.NewCrashableMem()}
+		n := &node{member: member, cluster: c, disk: disktest.New()}
 		c.nodes = append(c.nodes, n)
 		n.start()
 		tb.Cleanup(func() { n.stop() })
@@ -273,7 +274,7 @@ func TestAnEmptyOrOldDiskIsRefilledFromTheOtherSite(t *testing.T) {
 		settle()
 		old := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
 		ids, refs := c.store(4000)
-		for _, disk := range []*vfs.MemFS{old, vfs.NewCrashableMem()} {
+		for _, disk := range []*disktest.Disk{old, disktest.New()} {
 			c.nodes[1].stop()
 			c.nodes[1].disk = disk
 			c.nodes[1].start()
@@ -453,7 +454,7 @@ func TestALargeRefillComesInPages(t *testing.T) {
 			c.store(vault.MaxSlots)
 		}
 		c.nodes[0].stop()
-		c.nodes[0].disk = vfs.NewCrashableMem()
+		c.nodes[0].disk = disktest.New()
 		c.nodes[0].start()
 		settle()
 		c.requireCounts(20*vault.MaxSlots, 0)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/keys"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/rsm"
@@ -30,7 +31,7 @@ var master = [32]byte{1}
 type world struct {
 	*testing.T
 	net      *testnet.Net
-	disks    []*vfs.MemFS
+	disks    []*disktest.Disk
 	services []*keys.Service
 	id       vault.BackupID
 	key      vault.BackupKey
@@ -59,7 +60,7 @@ func withUpload(t *testing.T, test func(w *world)) {
 		w := &world{T: t, id: vault.NewBackupID(0, 0, 1, 1), key: keys.NewKey()}
 		w.net = testnet.New(ctx, 1, perCell, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})
 		for _, node := range w.net.Nodes {
-			disk := vfs.NewCrashableMem()
+			disk := disktest.New()
 			service, err := keys.New(keys.Config{
 				Peers: node, Server: node, Log: watchedLog{node.Log, w}, FS: disk, Dir: "/keys", Logger: slog.New(slog.DiscardHandler), Master: master,
 			})
@@ -85,8 +86,9 @@ func (w *world) write() [vault.Sites]*catalog.Wrap {
 	return wraps
 }
 
-func (w *world) commit() {
-	wraps := w.write()
+func (w *world) commit() { w.commitWith(w.write()) }
+
+func (w *world) commitWith(wraps [vault.Sites]*catalog.Wrap) {
 	backup := &catalog.Backup{Source: "a", Files: 1, Wraps: wraps[:], SealedManifest: keys.Seal(&w.key, w.id, []byte("root"))}
 	w.log(0, &catalog.Command{Id: w.id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: backup, Refs: &catalog.Parts{}}}})
 	var decide []*catalog.Command

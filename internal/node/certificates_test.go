@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/pki"
 	"github.com/lockvault/lockvault/internal/settings"
 	"github.com/lockvault/lockvault/internal/site"
@@ -70,7 +70,7 @@ func TestNodesCertificatesRenewThemselves(t *testing.T) {
 		t.Log("after being off past expiry, with an old disk or an empty one")
 		away := []*machine{c.site(0)[1], c.site(0)[2], c.site(1)[1], c.site(1)[2]}
 		c.cutPower(away, 0, random)
-		away[0].disk, away[2].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		away[0].disk, away[2].disk = disktest.New(), disktest.New()
 		time.Sleep(10 * time.Second) // for new leaders
 		c.moveDate(3*year, same)
 		c.start(away)
@@ -79,7 +79,7 @@ func TestNodesCertificatesRenewThemselves(t *testing.T) {
 		t.Log("when a whole site comes back with only its first configs")
 		c.cutPower(c.site(1), 0, random)
 		for _, m := range c.site(1) {
-			m.disk = vfs.NewCrashableMem()
+			m.disk = disktest.New()
 		}
 		c.start(c.site(1))
 		c.requireCurrent(c.machines)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -46,7 +47,7 @@ type cluster struct {
 
 type machine struct {
 	config  *config.Node
-	disk    *vfs.MemFS
+	disk    *disktest.Disk
 	process *process
 }
 
@@ -90,7 +91,7 @@ func newClusterOf(t *testing.T, shape shape) *cluster {
 	for _, n := range m.Nodes {
 		cfg, err := secrets.Node(n.NodeID(), "/data")
 		require.NoError(t, err)
-		c.machines = append(c.machines, &machine{config: cfg, disk: vfs.NewCrashableMem()})
+		c.machines = append(c.machines, &machine{config: cfg, disk: disktest.New()})
 	}
 	c.start(c.machines)
 	return c

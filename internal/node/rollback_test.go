@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/disktest"
 )
 
 // Three nodes of a cell of eight answer, but never have a leader. So would a whole cell that is slow to start.
@@ -33,7 +34,7 @@ func rollBackBesideAWeakTwin(t *testing.T, delay time.Duration) {
 		return saved.ID
 	}
 	doomed, kept := save("doomed"), save("kept")
-	var images []*vfs.MemFS
+	var images []*disktest.Disk
 	c.cutPower(east, 100, random)
 	for _, m := range east {
 		images = append(images, m.disk.CrashClone(vfs.CrashCloneCfg{}))

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/disktest"
 )
 
 func TestTheTrailKeepsAChangeWhoseHomeIsDestroyedAtOnce(t *testing.T) {
@@ -29,7 +29,7 @@ func TestTheTrailKeepsAChangeWhoseHomeIsDestroyedAtOnce(t *testing.T) {
 
 		c.cutPower(east, 100, rand.New(rand.NewPCG(1, 1)))
 		for _, m := range east {
-			m.disk = vfs.NewCrashableMem()
+			m.disk = disktest.New()
 		}
 		c.start(east)
 		admin = c.client("")

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/clock"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packdir"
@@ -101,7 +102,7 @@ func newCluster(tb testing.TB, cells int, options ...func(*testNode)) *cluster {
 	tb.Helper()
 	c := &cluster{TB: tb, net: testnet.New(tb.Context(), cells, cellNodes, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
 	for _, peer := range c.net.Nodes {
-		n := &testNode{peer: peer, log: laggingLog{Log: peer.Log}, disk: vfs.NewCrashableMem(), dir: "/data/shards"}
+		n := &testNode{peer: peer, log: laggingLog{Log: peer.Log}, disk: disktest.New(), dir: "/data/shards"}
 		for _, option := range options {
 			option(n)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -125,7 +126,7 @@ func TestPowerLossEverywhereKeepsWhatWasSaved(t *testing.T) {
 		small, large := c.store(0, 5, 100), c.store(9, 40, 32<<10)
 		c.net.Cut.Store(true)
 		for _, n := range c.nodes {
-			disk := n.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+			disk := n.disk.(*disktest.Disk).CrashClone(vfs.CrashCloneCfg{})
 			n.halt()
 			n.disk = disk
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
@@ -72,7 +73,7 @@ func (c *cluster) rot(nodes ...int) {
 func (c *cluster) wipe(nodes ...int) {
 	for _, i := range nodes {
 		c.nodes[i].halt()
-		c.nodes[i].disk = vfs.NewCrashableMem()
+		c.nodes[i].disk = disktest.New()
 	}
 	for _, i := range nodes {
 		c.start(i)
@@ -207,7 +208,7 @@ func TestR16_EmptyAndRolledBackDisksAreRefilled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		all := []stored{c.store(0, 10, 500)}
-		old := c.nodes[2].disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		old := c.nodes[2].disk.(*disktest.Disk).CrashClone(vfs.CrashCloneCfg{})
 		for range 10 {
 			all = append(all, c.store(0, 10, 500))
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/settings"
@@ -24,7 +25,7 @@ import (
 
 type node struct {
 	*settings.Service
-	disk *vfs.MemFS
+	disk *disktest.Disk
 	seen atomic.Uint64 // the version last given to OnChange
 }
 
@@ -35,7 +36,7 @@ func simulate(t *testing.T, test func(t *testing.T, net *testnet.Net, nodes []*n
 		net := testnet.New(t.Context(), 3, 2, map[rsm.Machine]rsm.Apply{rsm.Settings: settings.Apply})
 		var nodes []*node
 		for _, member := range net.Nodes {
-			n := &node{disk: vfs.NewCrashableMem()}
+			n := &node{disk: disktest.New()}
 			var err error
 			n.Service, err = settings.New(settings.Config{
 				Peers: member, Server: member, Log: member.Log, FS: n.disk, Dir: "settings", Logger: slog.New(slog.DiscardHandler),

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -90,7 +91,7 @@ func diskWith(t *testing.T, segment []byte) vfs.FS {
 
 func TestPowerLossAtAnyStepLosesNothingAcknowledged(t *testing.T) {
 	type crash struct {
-		disk  *vfs.MemFS
+		disk  *disktest.Disk
 		acked int
 	}
 	var (
@@ -98,7 +99,7 @@ func TestPowerLossAtAnyStepLosesNothingAcknowledged(t *testing.T) {
 		crashes []crash
 		acked   atomic.Int32
 	)
-	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	disk, random := disktest.New(), rand.New(rand.NewPCG(1, 2))
 	s := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -32,7 +33,7 @@ func pairs(r kv.Reader, from, to []byte) (all []string) {
 }
 
 func TestVersionsMatchAModelThroughFlushesAndPowerLoss(t *testing.T) {
-	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	fs, random := disktest.New(), rand.New(rand.NewPCG(1, 2))
 	store, err := Open(config(fs))
 	require.NoError(t, err)
 	key := func() []byte { return fmt.Append(nil, random.IntN(200)) }
@@ -157,7 +158,7 @@ func TestR16_RotFoundWhileRunningFailsTheStoreAndGivesNoAnswer(t *testing.T) {
 }
 
 func TestR16_RotInAnyTableIsFoundAtOpen(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := disktest.New()
 	store, err := Open(config(fs))
 	require.NoError(t, err)
 	for _, keep := range []bool{true, false} { // the abandoned stage is on disk, and no scan reads it

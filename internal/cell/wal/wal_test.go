@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/disktest"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -41,7 +42,7 @@ func reopen(t testing.TB, fs vfs.FS) (log *Log, numbers []uint64) {
 }
 
 func TestAppendedRecordsSurvivePowerLossAndTrimming(t *testing.T) {
-	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	fs, random := disktest.New(), rand.New(rand.NewPCG(1, 2))
 	log, _ := reopen(t, fs)
 	for n := uint64(1); n <= 150; n++ {
 		require.NoError(t, log.Append(n, numbered(n, random.IntN(1<<20))))
