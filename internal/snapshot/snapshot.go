@@ -166,7 +166,7 @@ func (s *Snapshot) keep(every time.Duration) {
 func (s *Snapshot) Confirm() error {
 	began := time.Now()
 	err := s.renew()
-	for errors.Is(err, errLate) && time.Since(began) < latePatience {
+	for errors.Is(err, errLate) && s.ctx.Err() == nil && time.Since(began) < latePatience {
 		err = s.renew()
 	}
 	if err != nil {
