@@ -109,3 +109,27 @@ could show an acknowledged backup as unconfirmed.
 | Erasures share readings of the clocks | 31,716 calls became 3,780 in a half night |
 | News of a commit goes at once to a few waiting nodes, and to the rest with the next round | A front waited up to 5 ms at each of its steps through the log |
 | The state's filter knows each table's highest key | New IDs are beyond it, which spares two cache misses for each lookup |
+
+### What did not help
+
+One or two full-size runs of each on a machine that ran nothing else, though its host's speed drifted by a tenth and more.
+The generator does the same work in every run, so the nodes' CPU is given as a multiple of its own.
+
+| Attempt | Night 2 | Night 5 | Verdict |
+| --- | --- | --- | --- |
+| None | 6.5 s, 1.98 | 7.9 s, 2.79 | |
+| A profile-guided build | 6.7 s, 2.11 | 8.3 s, 2.82 | No gain, and a cold build takes twice as long |
+| Huge pages for the heaps, by `madvise` | 6.5 s, 2.08 | 14.2 s, 2.80 | No gain. The guess was that address translation made the cache misses dear. |
+| Both | 6.4 s, 2.00 | 8.0 s, 2.88 | |
+| Fronts that are not the first members, which tend to lead | 6.9 s, 2.13 | 7.7 s, 2.75 | No difference |
+
+That 14.2 s, with a p99 of 5.4 s, was a second kind of stall: syncs took up to twenty times as long. The likely cause is that
+cleanup's four rewriters on each node had run out of patience together; it was not traced. Under load they now
+copy no more than one would, and replicas flush their state at different sizes.
+
+On a slower machine, batches twice as large cut the nodes' multiple on night 2 from 2.31 and 2.12 to 2.04, and to 1.91
+with 8 ms between the log's rounds. The windows did not follow clearly, and each wait is on a backup's path, so
+the sizes stayed. One front with 16 threads and followers with 3 gave 2.16.
+
+The first rule for the count of fronts spiralled down on small nodes, and its first mend swung between nights: a
+cheap night with one front called for four on the next. [A thousand nodes](thousand-nodes.md) has the rule that held.

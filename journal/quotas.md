@@ -26,3 +26,6 @@ the parent only.
 
 The load moved the baseline by half, and the first pair ran minutes apart, so only the second pair compares like with like, and it only says that the cost is
 within the noise. In its profile, adding up each source's backups is 3.8% of the nodes' samples.
+
+A full-size night with a quota on every source put the share at 6.4% of the nodes' samples, since a source was added up twice: at its first Put and at its
+commit. A small upload now skips the first. The one that remains was 5.1% on another night, mostly for keeping the catalog's list of backups by source in order.
