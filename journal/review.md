@@ -1,6 +1,6 @@
 # An independent review
 
-Someone who had written none of the code read the storage, log, transport, index, credential, backup and restore
+A model that had written none of the code read the storage, log, transport, index, credential, backup and restore
 packages against raft, Pebble, reedsolomon, zstd, crypto/tls and the system calls, then every default and caveat.
 The catalog, the two-site protocol and cleanup were left to the simulation. The machine was shared and overloaded.
 
@@ -47,7 +47,7 @@ the packages; it now gives each a layer, and treats a new one as the lowest. It 
 
 ## The second review: changes since 0.1.0
 
-Again by someone who had written none of them, on a shared machine whose load average was 200 to 900. Each of
+Again by a model that had written none of them, on a shared machine whose load average was 200 to 900. Each of
 the first seven had a failing test before its fix.
 
 | Finding | What was done | Test |
@@ -72,3 +72,20 @@ Looked at and left:
 - **The race detector** reported no race. Its own runtime aborts in two tests of `twin` that simulate many days, and crashed once in `node`.
   That package did not finish in 14 minutes under it, so its tests of power loss, slow nodes and stalls under load were run without it.
 - **Repeated lines** outside generated code were nearly all imports and declarations. No product function is unreachable but `client.ParseSpan`, which is for the client's users.
+
+## The third review: fronts, early keys, floods and the key scrub
+
+It found no bug. Three things had no test, and each new one was checked by taking out the code that it guards.
+
+| Guards | Test | What it took |
+| --- | --- | --- |
+| The copy of a borrowed Put that is answered ahead | `TestR1_APutThatIsAnsweredAheadKeepsItsBytes` | Without the copy, the first version failed 2 runs of 5, and 6 of 8 with slow syncs. On one processor, and with a second upload counted as a failure, it fails 10 of 10. |
+| The cut of flushed tables, and the deletion that is skipped | `TestTablesThatOnlyGrowStayOutOfCompactions` | See below. |
+| The scrub of key slots | `TestTheScrubFinds...` in `keys` | A rotted slot and a missing one take different paths, so each has a test. |
+
+The first version of the second test grew one table at two ends from an empty store, and failed. The first flush makes
+one file that spans both ends, so later files at the inner end overlap it and go to level 0, to be compacted.
+That costs only time, and was left. The test now grows each table at its last end.
+
+A test of `cell` once hung for good. Pebble's in-memory file system takes its read lock twice in `Link`, `Lock` and
+`ReuseForWrite`, so a `CrashClone` between the two stops both. `disktest` makes it wait for those calls.
