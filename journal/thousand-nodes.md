@@ -1,6 +1,6 @@
 # A thousand nodes on one machine
 
-The aims: ready in 30 s; idle at 25 MB a node and 2 cores in all; and the full night in 20 s. The first two are met. **The night is not: three tenths of it take 16 to 27 s, and the whole has not been run.** Figures are from 1,000 processes in 100 cells of 10 unless they say otherwise, on 32 cores that were shared with other heavy work, one run each.
+The aims: ready in 30 s; idle at 25 MB a node and 2 cores in all; and the full night in 20 s. The first two are met. **The night is not: the first takes 250 s and the second 71 s.** Figures are from 1,000 processes in 100 cells of 10 unless they say otherwise, on 32 cores that were shared with other heavy work, one run each.
 
 ## Idle
 
@@ -112,7 +112,22 @@ The first two tries at all 52,000 on 1,000 nodes (9dc4921, 7405aeb) **failed in 
 15. **Trials of slow nodes.** A call that lags starts a trial of 48 probes, and on a starved machine every call lags. A trace of 380 nodes showed 140 probes and 17 pleas a backup. Rationed, they are 1 to 4.
 16. **Convoys stopped when they were needed most.** They formed only at three Begins a second, and a starved front got 2.8. Calls under way now count too, and under overload the beat goes on to 2.8 s.
 
+At 9cdde1d the cluster no longer collapses, and is far from the aim. The machine waited 402 s for its host's processors in this run.
+
+| Night | Window | p99 | Nodes' CPU a backup |
+|---|---|---|---|
+| 1 | 250 s | 43 s | 121 ms |
+| 2 | 71 s | 6.1 s | 33 ms |
+
+The run was stopped in night 3 for lack of time. That is dearer than the 58 and 26 ms of three tenths of a night at 82eae78. It is not known whether the size, the host or a change since is the cause. The model on 380 nodes and 12 cores took 32 ms for night 1, so it misses something. A beat of 2.8 s may also hold itself there: night 2's median was 2.6 s.
+
+Half a night with cleanup, a history check and 50 nodes killed for 40 s took 95 s, and no backup failed. Its restores were stopped for lack of time. The history check ended in a dump of its goroutines, of which the cause was not kept, so it gave no verdict. An earlier one, at 9dc4921 with 50 nodes killed but after the night had failed, found no violation in 11,855 requests.
+
+17. **Popular chunks.** On the patch night, a partition took about 130 lookups against a mean of 5 rows. A router now repeats a hit for 5 s. Over the run above the busiest partition took 531 rows against a mean of 313. The race to publish remains, and so do the drops of its losers, which that run did not reach.
+
 ## Left to try
+
+- A trace of calls on the real thousand, which no run has had since 82eae78.
 
 - A convoy still makes about twice as many log entries as its steps need.
 - Lookups and publishes in one message would halve the index's calls.
