@@ -157,22 +157,40 @@ func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) error {
 		if w.Complete() {
 			continue
 		}
-		if p := s.record(w.Pack); p == nil || p.Lost {
+		p := s.record(w.Pack)
+		if p == nil {
 			continue
 		}
-		twin := site.Twin(s.config.Peers)
-		if wire.Down(twin) {
+		if wire.Down(site.Twin(s.config.Peers)) {
 			return nil
 		}
-		asking, cancel := context.WithTimeout(ctx, twinPatience)
-		_, err := describeMethod.Call(asking, twin, &DescribeRequest{Pack: w.Pack[:]})
-		if cancel(); err == nil {
+		switch has, err := s.twinHas(ctx, p, w); {
+		case has:
 			return vault.Errorf(vault.Unavailable, "pack %s is being repaired from the other site", w.Pack)
-		} else if vault.KindOf(err) != vault.NotFound {
+		case err != nil && vault.KindOf(err) != vault.NotFound:
 			return nil
 		}
 	}
 	return nil
+}
+
+// twinHas reports whether the twin may have a slot that the want lacks. A pack is marked lost for any one
+// chunk, even one that the twin has merely reclaimed first, so there each slot is asked for.
+func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, twinPatience)
+	defer cancel()
+	if !p.Lost {
+		_, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: w.Pack[:]})
+		return err == nil, err
+	}
+	var lacking []vault.Ref
+	for slot := range w.Slots.All() {
+		if w.Shards.Holding(slot) < vault.DataShards {
+			lacking = append(lacking, vault.Ref{Pack: w.Pack, Slot: slot})
+		}
+	}
+	chunks, err := s.readCell(ctx, s.self.SiteID().Other(), s.self.CellID(), lacking, Background)
+	return slices.ContainsFunc(chunks, func(c pack.Chunk) bool { return c.Sealed != nil }), err
 }
 
 // Pull copies from the twin one of this cell's packs that this site lacks, without its reclaimed
