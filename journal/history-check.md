@@ -100,12 +100,64 @@ Damage during a repair is no longer excused, since such reads now fail as unavai
 | 200 nodes, seeds 9107 and 9110 | 24 | 113,571 | 0 | 0 |
 
 The violation lost nothing. A home listed a running commit as unconfirmed, lost seven of its eight disks, and the client
-was rightly told that no backup was made. The model allows such a listing only if the client is told "unknown".
+was rightly told that no backup was made. The model allowed such a listing only if the client was told "unknown".
+The model was wrong: a home must list a running commit, and cannot know afterwards what a lost log held. It now accepts one
+that is unconfirmed, at a home that loses its log during the request, and gone by the answer. A second reader agreed, and the same record passes.
+That reader also found that one lost log excused every expiry of its cell from the trail. It now excuses only backups begun before the fault ended.
 
 The planted bugs were planted again. With seed 1 and 16 faults they gave 71, 43, 8, 7 and 51 violations.
 
+## A whole pack blamed for one dead chunk
+
+Once in 1,008 faults (71a77ed, seed 9202), a restore tied to one site reported damage five seconds after four of that site's
+disks were emptied. The backup later restored from each site alone. The nodes' logs showed the pack marked lost for one chunk
+0.3 s before that answer, and unmarked 20 s later, while cleanup ran.
+
+Each site reclaims by itself. A repair that asks the twin for a chunk which the twin has already reclaimed gets nothing, and marks
+the pack lost. A read took that mark to mean that no chunk of the pack would come back. The logs do not name the slot, but
+`TestAChunkThatTheTwinHasIsNotLostWithTheRestOfItsPack` gets the same mark and answer that way. A read of a marked pack now asks
+the twin for the slots that it lacks, and is unavailable if the twin has one (47abf40).
+
+## Earlier runs
+
+| Where | Faults | Requests | Untrue answers | Data lost, locks freed or erasures undone |
+| --- | --- | --- | --- | --- |
+| One shared 32-core AMD EPYC: 31 runs on 16 to 48 nodes | 1,410 | 1,022,090 | 10 | 0 |
+| The same machine, near the release: 10 runs on 16 and 32 nodes | 1,000 | 192,250 | 0 | 0 |
+| The same machine, the release itself: 3 runs | 103 | 28,212 | 0 | 0 |
+| The same machine, with small backups, audit and access checked: 3 runs on 16 nodes and 2 on 200 | 304 | 696,531 | 0 | 0 |
+| 16 one-core virtual machines in two sites, and one for the clients: 2 runs | 38 | 170,773 | 1 | 0 |
+| The same with slow disks and links, and the default upload timeout: 1 run | 6 | 64,669 | 0 | 0 |
+| 16 two-core virtual machines in two sites, and one for the clients: 2 runs | 20 | 143,819 | 1 | 0 |
+
+The runs span several versions. The untrue answers had four causes, which are fixed and listed above;
+one run, of 10 faults and 71,039 requests, came after the last fix and passed.
+
+One run of the 304 faults failed on a backup that was listed as unconfirmed and then refused, as its home lost its log. Four
+earlier runs, of 168 faults, found two bugs in the audit trail and in receipts, which are fixed.
+
+The first two-core run also failed on a `gc` that waited out the default upload timeout. The second had a timeout of 5 s.
+
+One of the local runs dealt no faults, and had a node replaced, a cell added and a dead site replaced under its load. The separate
+machines were set up with `lockvault init`, and checked with `--config` and `--for`. They went through power losses
+that drop unsynced writes (a node, a site, everything), partitions between and inside the sites, packet loss, slow disks,
+clocks ten years ahead, a destroyed machine, and a site that came back with empty disks.
+
+These are the longest backups on the one-core machines, with 48 clients and 20 ms between the sites. The median was 0.2 to 0.3 s.
+
+| Fault | Times | Longest backup |
+| --- | --- | --- |
+| A leader is killed | 6 | 0.5 to 0.9 s |
+| A leader is paused | 6 | 1.2 to 2.1 s |
+| A node loses power, is cut off or is destroyed | 4 | 1.4 to 1.6 s |
+| A node loses 30% of its packets | 7 | 0.8 to 4.1 s; 0.8 and 1.2 s in the latest version |
+| A node's disk does 20 operations a second | 6 | 0.6 to 3.4 s; 0.9 s twice in the latest version |
+| All that a node sends is 0.3 s late | 1 | 1.6 s |
+
 ## Left as it is
 
+- The false mark above remains. `status` counts the pack under `lost_packs` until its own site reclaims the chunk too, and nodes that had
+  not begun to repair it wait for that, or for 10 minutes. Not marking it needs shards that may lack a slot which the directory still keeps.
 - A first node that is stopped for a quarter of a second at a time stalled backups for up to 3.2 s, about as long as it stuttered.
 - Once, 200 nodes took 205 s to heal after all were killed, at a load average of several hundred. One site's nodes began
   to serve three minutes after the other's; the one whose log was read had logged nothing until then. Four more such faults took 14 to 32 s each.
