@@ -133,3 +133,23 @@ the sizes stayed. One front with 16 threads and followers with 3 gave 2.16.
 
 The first rule for the count of fronts spiralled down on small nodes, and its first mend swung between nights: a
 cheap night with one front called for four on the next. [A thousand nodes](thousand-nodes.md) has the rule that held.
+
+### Where it stands
+
+Each pair ran alternately on seeds that nothing was tuned to.
+
+| Night 5, s | Old | 71ca845 |
+| --- | --- | --- |
+| The baseline, on a machine that ran nothing else | stopped at 150 s with no chunk reclaimed, 19.8, 21.0 | 8.3, 8.7, 7.7 |
+| Release 0.1.0, on a faster machine with two cores partly in other use | 8.0, 8.6, 10.1 | 6.2, 7.0, 6.1 |
+
+In the second pair the first night took 11.4, 11.0 and 14.0 s before and 11.9, 15.9 and 13.2 s after: no gain, and perhaps a loss. A
+first night also stalls now and then, with a p99 of 7 to 10 s in two runs that each followed a build. That is not explained.
+
+The limit is still CPU, about 4 ms a backup on the slower machine. In a profile of night 5 on 150 CPU-seconds, connections and
+handshakes at both ends took 29, applying and storing the catalog on sixteen replicas 30, other calls and the scheduler 36, and the
+client's own work 16. Nothing left is over a tenth. The next design to try is a catalog that only some replicas apply; key
+slots, shard trimming and claims all read the local copy today, so it is a large change.
+
+With a quota on every source the window is a fifth to a quarter longer, far more than the quota code's 5% of the nodes' profile.
+Each commit also reads pack tables from other nodes, and waits for them. Charging from sizes in the grants would avoid that.
