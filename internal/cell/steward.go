@@ -36,7 +36,11 @@ func (r *replica) watchDisk() {
 	if r.commit < r.unwritten {
 		r.commitTicks++
 	}
-	if r.unwrittenTicks > giveUpTicks+slowDiskFactor*r.commitTicks || r.slow(r.id) {
+	usual := r.commitTicks
+	if usual > doubtTicks { // all are slow, and a leader's disk has the longest queue
+		usual *= slowDiskFactor
+	}
+	if r.unwrittenTicks > giveUpTicks+slowDiskFactor*usual || r.slow(r.id) {
 		r.abdicate()
 	}
 }

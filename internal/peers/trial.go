@@ -156,7 +156,7 @@ func (p *Peers) failsTrial(id vault.NodeID) bool {
 			worsts[i] = fellow.worst()
 		}
 		slices.Sort(worsts)
-		switch failing := suspect.worst() > lagAfter+slowFactor*max(worsts[yardsticks/2], late); {
+		switch failing := suspect.worst() > allowance(worsts[yardsticks/2], late); {
 		case !failing && over:
 			return false
 		case !failing || finished <= yardsticks/2:
@@ -172,6 +172,15 @@ func (p *Peers) failsTrial(id vault.NodeID) bool {
 		}
 	}
 	return false
+}
+
+// allowance is how long a suspect's probe may take. Where the usual one lags too, all are slow, and
+// the node with the most work has the longest queue: that alone can be several times the usual wait.
+func allowance(usual, late time.Duration) time.Duration {
+	if usual > lagAfter {
+		usual *= slowFactor
+	}
+	return lagAfter + slowFactor*max(usual, late)
 }
 
 // probing is one node's probes, one after another. It ends at the first that fails.
