@@ -168,3 +168,5 @@ These are the longest backups on the one-core machines, with 48 clients and 20 m
   ended; the next `gc` returned 322 s after that end. The limit is unchanged, so the check needs a cluster with a short timeout.
   With 5 s, the fix above, and the same seed and faults, 71,039 requests gave no violation, and all 21 calls of `gc` finished.
   Such uploads are now [ended sooner](stalls-and-overload.md#uploads-whose-client-is-gone).
+
+At 50f4733, which has that fix, all eighteen seeds ran again: 1,008 faults and 959,060 requests, with no violation.
