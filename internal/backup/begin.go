@@ -13,12 +13,8 @@ import (
 // withdrawn: that upload would hold cleanup up until it timed out.
 func (u *upload) ask(ctx context.Context, route remote.Route, request *api.BeginRequest) (reply *api.BeginReply, err error) {
 	var unanswered [vault.Sites]bool
-	again := false
-	err = route.Queuing(floodPatience).Graceful(remote.Grace).Harmless().Do(ctx, func(at vault.Site, node wire.Caller) (err error) {
-		if again {
-			u.retries.Add(1)
-		}
-		again = true
+	patient := route.Queuing(floodPatience).Graceful(remote.Grace).Harmless()
+	err = u.do(ctx, patient, func(at vault.Site, node wire.Caller) (err error) {
 		reply, err = api.Begin.Call(ctx, node, request)
 		unanswered[at] = err != nil && (vault.Transient(err) || ctx.Err() != nil)
 		return err
@@ -31,9 +27,6 @@ func (u *upload) ask(ctx context.Context, route remote.Route, request *api.Begin
 		default:
 			withdraw(ctx, there, request)
 		}
-	}
-	if vault.KindOf(err) == vault.Busy {
-		err = vault.Rekind(vault.Unavailable, err)
 	}
 	return reply, err
 }

@@ -91,19 +91,27 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 func call[Request, Reply any](
 	ctx context.Context, u *upload, route remote.Route, method wire.Method[Request, Reply], request *Request,
 ) (reply *Reply, err error) {
+	err = u.do(ctx, route, func(_ vault.Site, node wire.Caller) (err error) {
+		reply, err = method.Call(ctx, node, request)
+		return err
+	})
+	return reply, err
+}
+
+// do is route.Do that counts its retries. A cluster that stays busy counts as unavailable.
+func (u *upload) do(ctx context.Context, route remote.Route, try func(vault.Site, wire.Caller) error) error {
 	again := false
-	err = route.Do(ctx, func(_ vault.Site, node wire.Caller) (err error) {
+	err := route.Do(ctx, func(at vault.Site, node wire.Caller) error {
 		if again {
 			u.retries.Add(1)
 		}
 		again = true
-		reply, err = method.Call(ctx, node, request)
-		return err
+		return try(at, node)
 	})
 	if vault.KindOf(err) == vault.Busy {
-		err = vault.Rekind(vault.Unavailable, err)
+		return vault.Rekind(vault.Unavailable, err)
 	}
-	return reply, err
+	return err
 }
 
 func (u *upload) patient() remote.Route {
