@@ -23,8 +23,10 @@ that cheap enough for 10,000 backups a second: twelve shard writes and four read
   logged wrap until each node next examined them (`TestR14_ARepairThatAnErasureOvertakesLogsNoKey`).
 - **A holder remembers what it was told to destroy.** A repeat of a commit that was overtaken by both the first try and an erasure had
   the same window, about half a second. A barrier at the gateway would have cost every backup a round. The erasure already visits every
-  node, so each keeps the last 8,192 IDs and stores no shard of them (`TestR15_ShardsThatAnErasureOvertakesAreNeverStored`). A node that
-  restarts in between, or was silent at the erasure, has only the examination.
+  node, so each stores no shard of an ID that it was told to destroy (`TestR15_ShardsThatAnErasureOvertakesAreNeverStored`).
+  At first it kept the last 8,192 IDs in memory, which a restart or a wave of erasures lost. Now it asks its replica, which
+  has caught up before a restarted node takes any call, and keeps in memory only the IDs that the replica has yet to see removed.
+  A node that was silent at the erasure counts as one of the two shards that may remain.
 
 The first version made all 16 nodes read each new backup's record, to see whether they held a stray shard: 4.3 of
 317 CPU-seconds in the baseline's profile. The commit's event now carries the secret that stays open, so a node that

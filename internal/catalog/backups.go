@@ -47,6 +47,12 @@ func GetBackup(r kv.Reader, id vault.BackupID) *Backup {
 // GetTombstone returns what is left of an ID that has ended, or nil.
 func GetTombstone(r kv.Reader, id vault.BackupID) *Tombstone { return storedBackup(r, id).GetGone() }
 
+// WasRemoved reports whether the ID was a backup, and has been erased or has expired. That is final.
+func WasRemoved(r kv.Reader, id vault.BackupID) bool {
+	b := storedBackup(r, id)
+	return b.GetGone() != nil && b.Sequence > FirstSequence
+}
+
 // Backups yields every backup in the order of their IDs. It leaves Unconfirmed unset.
 func Backups(r kv.Reader) iter.Seq[*Backup] {
 	return func(yield func(*Backup) bool) {

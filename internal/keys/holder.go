@@ -3,6 +3,7 @@ package keys
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -109,8 +110,7 @@ func (s *Service) serveDestroy(ctx context.Context, _ *vault.Identity, request *
 
 func (s *Service) wipeSlots(requests [][]secretName) ([]struct{}, error) {
 	names := slices.Concat(requests...)
-	s.slots.bar(names)
-	return make([]struct{}, len(requests)), s.slots.destroy(names)
+	return make([]struct{}, len(requests)), errors.Join(s.slots.bar(names), s.slots.destroy(names))
 }
 
 func (s *Service) serveWrap(ctx context.Context, _ *vault.Identity, request *Blob) (*WrapReply, error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -61,10 +62,7 @@ func withUpload(t *testing.T, test func(w *world)) {
 		w.net = testnet.New(ctx, 1, perCell, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})
 		for _, node := range w.net.Nodes {
 			disk := disktest.New()
-			service, err := keys.New(keys.Config{
-				Peers: node, Server: node, Log: watchedLog{node.Log, w}, FS: disk, Dir: "/keys", Logger: slog.New(slog.DiscardHandler), Master: master,
-			})
-			require.NoError(t, err)
+			service := w.open(node, disk)
 			running.Go(func() { service.Run(ctx) })
 			w.disks, w.services = append(w.disks, disk), append(w.services, service)
 		}
@@ -73,6 +71,22 @@ func withUpload(t *testing.T, test func(w *world)) {
 		w.log(1, catalog.ToJoin(upload))
 		test(w)
 	})
+}
+
+// open starts a service, which takes over the node's calls.
+func (w *world) open(node *testnet.Node, disk vfs.FS) *keys.Service {
+	service, err := keys.New(keys.Config{
+		Peers: node, Server: node, Log: watchedLog{node.Log, w}, FS: disk, Dir: "/keys", Logger: slog.New(slog.DiscardHandler), Master: master,
+	})
+	require.NoError(w, err)
+	return service
+}
+
+// erase logs the backup's removal at the first site, and destroys its shards there.
+func (w *world) erase(b *catalog.Backup) {
+	gone := &catalog.Backup{Sequence: catalog.FirstSequence + 1, Gone: &catalog.Tombstone{}}
+	w.log(0, &catalog.Command{Id: b.Id, Op: &catalog.Command_Adopt{Adopt: &catalog.Adopt{Backup: gone}}})
+	require.NoError(w, w.services[0].Destroy(w.Context(), w.id, b.Wraps[0]))
 }
 
 func (w *world) log(s vault.Site, command *catalog.Command) {
@@ -296,15 +310,32 @@ func TestR15_DestroyCountsTheShardsOfEverySecret(t *testing.T) {
 }
 
 func TestR15_ShardsThatAnErasureOvertakesAreNeverStored(t *testing.T) {
-	withUpload(t, func(w *world) {
-		w.commit()
-		b := w.backup()
-		gone := &catalog.Backup{Sequence: catalog.FirstSequence + 1, Gone: &catalog.Tombstone{}}
-		w.log(0, &catalog.Command{Id: b.Id, Op: &catalog.Command_Adopt{Adopt: &catalog.Adopt{Backup: gone}}})
-		require.NoError(w, w.services[0].Destroy(w.Context(), w.id, b.Wraps[0]))
-		w.write() // as a repeat of the commit does, on a node that has heard of neither
-		require.Empty(w, w.durableSlots())
-	})
+	for name, erase := range map[string]func(*world){
+		"holders that run on": func(w *world) { w.erase(w.backup()) },
+		"holders that restart": func(w *world) {
+			w.erase(w.backup())
+			for at, node := range w.net.Nodes[:perCell] {
+				require.NoError(w, w.open(node, w.disks[at]).Reconcile(w.Context()))
+			}
+		},
+		"holders whose log lags behind many erasures": func(w *world) {
+			require.NoError(w, w.services[0].Destroy(w.Context(), w.id, w.wrap()))
+			var others errgroup.Group
+			for i := range uint64(10_000) {
+				others.Go(func() error { return w.services[0].Destroy(w.Context(), vault.NewBackupID(0, 0, 2, i), nil) })
+			}
+			require.NoError(w, others.Wait())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withUpload(t, func(w *world) {
+				w.commit()
+				erase(w)
+				w.write() // as a repeat of the commit does, on a node that has heard of neither
+				require.Empty(w, w.durableSlots())
+			})
+		})
+	}
 }
 
 func TestR14_ARepairThatAnErasureOvertakesLogsNoKey(t *testing.T) {
@@ -313,9 +344,7 @@ func TestR14_ARepairThatAnErasureOvertakesLogsNoKey(t *testing.T) {
 		b, commands := w.backup(), 0
 		w.proposed = func() {
 			if commands++; commands == 1 { // the fresh secret is open, and its shards are yet to be written
-				gone := &catalog.Backup{Sequence: catalog.FirstSequence + 1, Gone: &catalog.Tombstone{}}
-				w.log(0, &catalog.Command{Id: b.Id, Op: &catalog.Command_Adopt{Adopt: &catalog.Adopt{Backup: gone}}})
-				require.NoError(w, w.services[0].Destroy(w.Context(), w.id, b.Wraps[0]))
+				w.erase(b)
 			}
 		}
 		require.ErrorIs(w, w.services[0].Rewrite(w.Context(), b), vault.NotFound)

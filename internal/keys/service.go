@@ -86,7 +86,7 @@ type wrapOf struct {
 
 // New opens the node's slots. Call Reconcile before the node answers anything.
 func New(config Config) (*Service, error) {
-	slots, err := openSlotFile(config.FS, config.Dir)
+	slots, err := openSlotFile(config.FS, config.Dir, &bar{config.Log, map[vault.BackupID]struct{}{}})
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -22,8 +21,6 @@ const (
 	// The file grows by this many zeroed slots, so that most syncs change no metadata.
 	growSlots = 512
 	noSlot    = math.MaxUint32
-	// maxBarred bounds the removed backups that are remembered. The log sees to a shard that comes later still.
-	maxBarred = 8192
 )
 
 var freeSlot [SlotSize]byte
@@ -34,8 +31,8 @@ type slotFile struct {
 	file vfs.File
 	// writing holds a token from choosing slots until they are synced. Unlike a mutex, it lets simulated time pass.
 	writing chan struct{}
-	closed  bool                                     // guarded by writing
-	barred  *simplelru.LRU[vault.BackupID, struct{}] // guarded by writing
+	closed  bool // guarded by writing
+	barred  *bar // guarded by writing
 
 	mu    sync.RWMutex
 	first map[vault.BackupID]uint32 // heads a list of the backup's slots
@@ -54,7 +51,7 @@ type secretName struct {
 	secret uint64
 }
 
-func openSlotFile(fs vfs.FS, dir string) (*slotFile, error) {
+func openSlotFile(fs vfs.FS, dir string, barred *bar) (*slotFile, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -62,8 +59,7 @@ func openSlotFile(fs vfs.FS, dir string) (*slotFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &slotFile{writing: make(chan struct{}, 1), file: file}
-	f.barred, _ = simplelru.NewLRU[vault.BackupID, struct{}](maxBarred, nil) // it fails only for a size below one
+	f := &slotFile{writing: make(chan struct{}, 1), file: file, barred: barred}
 	if err := errors.Join(folder.Sync(fs, dir), folder.Sync(fs, fs.PathDir(dir)), f.load()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open key slots in %s: %w", dir, err), file.Close())
 	}
@@ -190,22 +186,17 @@ func (f *slotFile) destroy(names []secretName) error {
 }
 
 // bar makes store leave out the shards of backups that are removed for good, as if it had wiped them at once.
-// A repeat of a commit may still be sending some when the erasure is acknowledged (R15).
-func (f *slotFile) bar(names []secretName) {
+func (f *slotFile) bar(names []secretName) error {
 	f.writing <- struct{}{}
 	defer func() { <-f.writing }()
-	for _, name := range names {
-		f.barred.Add(name.backup, struct{}{})
-	}
+	return f.barred.add(names)
 }
 
 // store writes the shards, durably.
 func (f *slotFile) store(slots []Slot) error {
 	f.writing <- struct{}{}
 	defer func() { <-f.writing }()
-	if barred := func(slot Slot) bool { return f.barred.Contains(slot.Backup) }; slices.ContainsFunc(slots, barred) {
-		slots = slices.DeleteFunc(slices.Clone(slots), barred)
-	}
+	slots = f.barred.sift(slices.Clone(slots))
 	if err := f.reserve(len(slots)); err != nil {
 		return err
 	}

@@ -1,0 +1,49 @@
+package keys
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/rsm"
+	"github.com/lockvault/lockvault/internal/vault"
+)
+
+// maxBarred bounds the removals that a node knows of ahead of its replica.
+const maxBarred = 1 << 16
+
+// bar keeps out the shards of removed backups. A repeat of a commit may still be sending
+// some when the erasure is acknowledged (R15).
+//
+// The replica knows the removals, and after a restart has caught up before any shard
+// arrives (R16). So only those that it has yet to apply are kept here.
+type bar struct {
+	log   rsm.Log
+	ahead map[vault.BackupID]struct{}
+}
+
+// add fails if the replica is so far behind that the node cannot vouch for these backups.
+func (b *bar) add(names []secretName) error {
+	b.log.View(func(state kv.Reader) {
+		maps.DeleteFunc(b.ahead, func(id vault.BackupID, _ struct{}) bool { return catalog.GetTombstone(state, id) != nil })
+	})
+	if len(b.ahead) >= maxBarred {
+		return vault.Errorf(vault.Unavailable, "this node's log is %d erasures behind", len(b.ahead))
+	}
+	for _, name := range names {
+		b.ahead[name.backup] = struct{}{}
+	}
+	return nil
+}
+
+// sift drops the barred shards.
+func (b *bar) sift(slots []Slot) []Slot {
+	b.log.View(func(state kv.Reader) {
+		slots = slices.DeleteFunc(slots, func(slot Slot) bool {
+			_, ahead := b.ahead[slot.Backup]
+			return ahead || catalog.WasRemoved(state, slot.Backup)
+		})
+	})
+	return slots
+}
