@@ -46,6 +46,31 @@ Four planted bugs each fail the suite: no floor, a poll one answer short, no `fd
 
 Two flaws were found by reading. A proposal that was applied inside a snapshot never got its result, because the leader dropped its repeats. And Pebble's fatal error during `Open` hung the start.
 
+## A whole cell on old disks
+
+The poll cannot see this, so the cell [compares itself with its twin](rebuild.md), and serves reads alone while it cannot.
+Its leader polled for the twin's return, through connections that remember a node as down for a second, or five after a lost
+handshake. In that gap the cell restored erased backups. One node of the twin also passed on only backups, not revocations,
+cases or the trail. And the cell said "no such backup" of one that it had forgotten, which an erasure request counts as done.
+
+| Option | Verdict |
+| --- | --- |
+| Poll faster | Shortens the gap and leaves it. |
+| A returning twin announces itself before it serves | A link that returns tells nobody. |
+| The node that is asked adopts from the twin itself | Its commands could land after the leader has opened the cell, amid new changes. |
+| The node that is asked dials the twin anew, and waits until its leader has adopted that much | Built. Calls share a look. It costs a second a call while the twin is silent, and only in a cell that has restarted without it. |
+
+Such a cell also refuses to begin a change or to search for a patient's files, and says that a backup is gone only if it holds
+the tombstone. `TestR16_TheFirstAnswerAfterTheTwinsReturnIsCurrent` asks five questions at the instant of four kinds of return.
+0.2.0 gave a stale answer in 19 of the 20.
+
+**What is left cannot be closed.** Take two histories. In the first, east is imaged while it is down, west is destroyed, and
+east starts. In the second, east runs on after the image, a backup is erased, west is cut off, and east starts from the image.
+East's disks and all that it hears are the same in both, so it acts the same. Promise 1 requires it to restore that backup in the
+first. Only a memory outside the disks could tell them apart: a third site, a hardware counter, or a person who confirms each
+start. The design has no third site, an image of a virtual machine includes its counter, and waiting for a person would stop
+restores after the likeliest disaster, a power cut with the link down.
+
 ## Known limits
 
 - Two unnoticed rollbacks among the five that answer can lose commits. No poll can see that.

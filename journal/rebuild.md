@@ -105,6 +105,5 @@ not come yet. Both now wait for the backfill, and in the second run the two inde
 
 ## Left open
 
-- A rolled-back cell that can reach no node of its twin serves what it has: promise 1 demands that. It notices
-  the twin's return by polling, so it goes on for up to about a second after it.
+- A rolled-back cell that can reach no node of its twin restores what it has. [old-disks.md](old-disks.md#a-whole-cell-on-old-disks) shows why.
 - A superseded site stops only once it hears from the survivor.

@@ -45,6 +45,7 @@ type services struct {
 	index    *index.Service
 	packs    *packs.Service
 	twin     *twin.Service
+	enrol    *enrol.Service
 	status   *status.Service
 }
 
@@ -92,7 +93,7 @@ func (n *node) openCell() (err error) {
 
 func (n *node) openSettings() (err error) {
 	n.settings, err = settings.New(settings.Config{
-		Peers: n.peers, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
+		Peers: n.peers, Server: wary{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)
@@ -108,7 +109,9 @@ func (n *node) openSettings() (err error) {
 }
 
 func (n *node) openRebuild() error {
-	n.rebuild = rebuild.New(rebuild.Config{Peers: n.peers, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings})
+	n.rebuild = rebuild.New(rebuild.Config{
+		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
+	})
 	n.gated = n.rebuild.Gated()
 	return nil
 }
@@ -153,14 +156,14 @@ func (n *node) openStorage() (err error) {
 
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
+		Peers: n.gated, Server: wary{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		UpdateMap: n.settings.Update,
 	}); err != nil {
 		return err
 	}
 	n.server.OnDenied(n.twin.AuditDenial)
 	cleaner, err := cleanup.New(cleanup.Config{
-		Peers: n.gated, Server: n.server, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
+		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
 	})
 	if err != nil {
 		return err
@@ -170,7 +173,7 @@ func (n *node) openCatalog() (err error) {
 		return cleaner.Cycles(ctx, n.peers.Self().SiteID(), cleanup.CyclesToReclaim)
 	})
 	shaper := reshape.New(reshape.Config{
-		Peers: n.gated, Server: n.server, Log: n.rebuild.Settled(), Logger: n.logger,
+		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger,
 		Settings: n.settings, Rebuild: n.rebuild, Enlist: cleaner.Enlist, Audit: n.twin.Audit,
 	})
 	n.reporters = append(n.reporters, shaper.Report)
@@ -184,12 +187,12 @@ func (n *node) openEnrolment() error {
 	if err != nil {
 		return err
 	}
-	credentials, err := enrol.New(enrol.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger,
+	n.enrol, err = enrol.New(enrol.Config{
+		Peers: n.gated, Server: wary{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
 	})
 	if err == nil {
-		n.server.Screen(credentials.Admit)
+		n.server.Screen(n.enrol.Admit)
 	}
 	return err
 }
@@ -200,13 +203,13 @@ func (n *node) openGateway() error {
 		return err
 	}
 	quotas, err := quota.New(quota.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
+		Peers: n.gated, Server: wary{n}, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
 	})
 	if err != nil {
 		return err
 	}
 	door, err := gateway.New(gateway.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, Logger: n.logger,
+		Peers: n.gated, Server: wary{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning),
 	})
@@ -215,11 +218,11 @@ func (n *node) openGateway() error {
 	}
 	n.gateway.Store(door)
 	cases.Register(cases.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
+		Peers: n.gated, Server: wary{n}, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),
 	})
 	check.Register(check.Config{
-		Server: n.server, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs,
+		Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background),
 	})
 	return nil

@@ -114,15 +114,27 @@ func (c *cluster) clientOn(siteName string, network wire.Network) *client.Client
 }
 
 func (c *cluster) start(machines []*machine) {
+	c.prepare(machines)
+	c.run(machines)
+}
+
+// prepare gives the machines processes that have yet to run.
+func (c *cluster) prepare(machines []*machine) {
+	for _, m := range machines {
+		m.process = &process{Network: &c.network, stop: func() {}, ended: make(chan error, 1)}
+	}
+}
+
+func (c *cluster) run(machines []*machine) {
 	logger := slog.New(slog.DiscardHandler)
 	if *nodeLogs {
 		logger = slog.New(slog.NewTextHandler(c.t.Output(), nil))
 	}
 	for _, m := range machines {
 		ctx, stop := context.WithCancel(context.Background())
-		p := &process{Network: &c.network, stop: stop, ended: make(chan error, 1)}
+		p := m.process
+		p.stop = stop
 		host := node.Host{FS: errorfs.Wrap(c.mount(m.disk), p.diskDelay()), Network: p, Logger: logger, ClientBytes: c.clientBytes}
-		m.process = p
 		go func() { p.ended <- node.RunOn(ctx, m.config, host) }()
 	}
 }
@@ -193,6 +205,16 @@ func split(some, others []*machine) {
 		for _, b := range others {
 			a.process.apart.Store(b.config.Self().Address, true)
 			b.process.apart.Store(a.config.Self().Address, true)
+		}
+	}
+}
+
+// join undoes a split.
+func join(some, others []*machine) {
+	for _, a := range some {
+		for _, b := range others {
+			a.process.apart.Delete(b.config.Self().Address)
+			b.process.apart.Delete(a.config.Self().Address)
 		}
 	}
 }

@@ -59,6 +59,7 @@ type Peers struct {
 	server   *wire.Server
 	local    *localCaller
 	pools    [vault.Sites]*wire.Pool
+	dialling wire.PoolConfig
 	link     link
 	view     atomic.Pointer[view]
 	setting  sync.Mutex // orders SetMap
@@ -108,8 +109,11 @@ func New(config Config) *Peers {
 		p.serveProbes(p.slowness.TryDisk)
 		accuse.Handle(config.Server, p.serveAccusation)
 	}
+	p.dialling = wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify}
+	watched := p.dialling
+	watched.OnDoubt = p.spreadDoubt
 	for s := range p.pools {
-		p.pools[s] = wire.NewPool(wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify, OnDoubt: p.spreadDoubt})
+		p.pools[s] = wire.NewPool(watched)
 	}
 	p.link.set(false, false)
 	p.SetMap(config.Map)

@@ -26,26 +26,51 @@ const (
 	commandsAtOnce = 256
 )
 
-// compare adopts all in which the twin is ahead. Each step may be repeated, by any leader.
-func (st *starter) compare(ctx context.Context) error {
-	outline, err := call(ctx, outlineCall, st.twin(), &Nothing{})
-	if err != nil {
+// calls read the twin's state, with its quorum or from one node's disk.
+type calls struct {
+	outline   wire.Method[Nothing, Outline]
+	trail     wire.Method[TrailRequest, CopyReply]
+	summaries wire.Method[Page, Page]
+	copies    wire.Method[CopyRequest, CopyReply]
+	registry  wire.Method[RegistryRequest, RegistryReply]
+}
+
+var quorumCalls = calls{outlineCall, trailCall, summariesCall, copyCall, registryCall}
+
+// witness is the twin, or one of its nodes, and what it said first.
+type witness struct {
+	at wire.Caller
+	*calls
+	*Outline
+}
+
+func (w *witness) begin(ctx context.Context) (err error) {
+	if w.Outline, err = call(ctx, w.outline, w.at, &Nothing{}); err != nil {
 		return err
 	}
-	if len(outline.Uploads) != len(outline.Checkpoints) || len(outline.TrailLengths) != vault.Sites || len(outline.TrailHashes) != vault.Sites {
+	if len(w.Uploads) != len(w.Checkpoints) || len(w.TrailLengths) != vault.Sites || len(w.TrailHashes) != vault.Sites {
 		return vault.Errorf(vault.Failed, "the twin's outline is malformed")
+	}
+	return nil
+}
+
+// compare adopts all in which the twin is ahead. Each step may be repeated, by any leader.
+func (st *starter) compare(ctx context.Context) error {
+	from := &witness{at: st.twin(), calls: &quorumCalls}
+	if err := from.begin(ctx); err != nil {
+		return err
 	}
 	st.setStage(Stage_CLOSED)
 	defer func() { st.lastHeard = time.Now() }()
 	if err := st.Log.Barrier(ctx); err != nil {
 		return err
 	}
-	st.behind = st.behind || outline.Established && !view(st.Service, established)
+	st.behind = st.behind || from.Established && !view(st.Service, established)
 	// Uploads end before the records are read, so that none can become a backup unseen.
-	for _, step := range []func(context.Context, *Outline) error{
+	for _, step := range []func(context.Context, *witness) error{
 		st.refreshMap, st.copyTrails, st.abandonUploads, st.copyRecords, st.copyRegistries, st.noteLack,
 	} {
-		if err := step(ctx, outline); err != nil {
+		if err := step(ctx, from); err != nil {
 			return err
 		}
 	}
@@ -56,8 +81,8 @@ func (st *starter) compare(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) refreshMap(ctx context.Context, _ *Outline) error {
-	return s.Settings.Refresh(ctx, s.twin())
+func (s *Service) refreshMap(ctx context.Context, from *witness) error {
+	return s.Settings.Refresh(ctx, from.at)
 }
 
 // adopt logs commands that the twin has made, in order.
@@ -75,22 +100,22 @@ func (s *Service) adopt(ctx context.Context, commands []*catalog.Command) error 
 	return err
 }
 
-func (s *Service) copyTrails(ctx context.Context, outline *Outline) error {
+func (s *Service) copyTrails(ctx context.Context, from *witness) error {
 	for origin := range vault.Site(vault.Sites) {
-		length := outline.TrailLengths[origin]
+		length := from.TrailLengths[origin]
 		after := view(s, func(r kv.Reader) uint64 {
 			if origin != s.Peers.Self().SiteID() {
 				held, _ := catalog.TrailEnd(r, origin)
 				return held
 			}
-			if hash := sha256.Sum256(catalog.TrailEntry(r, origin, length)); bytes.Equal(hash[:], outline.TrailHashes[origin]) {
+			if hash := sha256.Sum256(catalog.TrailEntry(r, origin, length)); bytes.Equal(hash[:], from.TrailHashes[origin]) {
 				return length
 			}
 			return 0 // this site's own trail is short, or went on from an old state
 		})
 		for after < length {
 			s.tell("Its cell is copying the audit trail from its twin: %d of %d entries.", after, length)
-			reply, err := call(ctx, trailCall, s.twin(), &TrailRequest{Origin: uint32(origin), After: after})
+			reply, err := call(ctx, from.trail, from.at, &TrailRequest{Origin: uint32(origin), After: after})
 			if err == nil {
 				err = s.adopt(ctx, reply.Commands)
 			}
@@ -105,16 +130,16 @@ func (s *Service) copyTrails(ctx context.Context, outline *Outline) error {
 
 // abandonUploads ends, at their homes, the uploads of which this cell knows less than its twin.
 // It may have promised them epochs and slots that it has forgotten.
-func (s *Service) abandonUploads(ctx context.Context, outline *Outline) error {
+func (s *Service) abandonUploads(ctx context.Context, from *witness) error {
 	var byHome [vault.Sites][]byte
-	for i, raw := range outline.Uploads {
+	for i, raw := range from.Uploads {
 		id, err := vault.ID16[vault.BackupID](raw)
 		if err != nil {
 			return err
 		}
 		if view(s, func(r kv.Reader) bool {
 			u := catalog.GetUpload(r, id)
-			return !catalog.Ended(r, id) && (u == nil || u.Checkpoints < outline.Checkpoints[i])
+			return !catalog.Ended(r, id) && (u == nil || u.Checkpoints < from.Checkpoints[i])
 		}) {
 			byHome[id.Home()] = append(byHome[id.Home()], raw...)
 		}
@@ -129,18 +154,7 @@ func (s *Service) abandonUploads(ctx context.Context, outline *Outline) error {
 	return nil
 }
 
-// records is where a catalog is read from.
-type records struct {
-	at        wire.Caller
-	summaries wire.Method[Page, Page]
-	copies    wire.Method[CopyRequest, CopyReply]
-}
-
-func (st *starter) copyRecords(ctx context.Context, _ *Outline) error {
-	return st.copyFrom(ctx, records{st.twin(), summariesCall, copyCall})
-}
-
-func (st *starter) copyFrom(ctx context.Context, from records) error {
+func (st *starter) copyRecords(ctx context.Context, from *witness) error {
 	compared, copied := 0, 0
 	for after := new(Page); ; {
 		page, err := call(ctx, from.summaries, from.at, after)
@@ -179,7 +193,7 @@ func (st *starter) copyFrom(ctx context.Context, from records) error {
 	return nil
 }
 
-func (s *Service) copySome(ctx context.Context, from records, ids []byte) error {
+func (s *Service) copySome(ctx context.Context, from *witness, ids []byte) error {
 	for request := (&CopyRequest{Ids: ids}); len(request.Ids) > 0; {
 		reply, err := call(ctx, from.copies, from.at, request)
 		if err == nil {
@@ -194,13 +208,13 @@ func (s *Service) copySome(ctx context.Context, from records, ids []byte) error 
 }
 
 // copyRegistries merges in the credentials and erasure cases, which cell 0 keeps.
-func (s *Service) copyRegistries(ctx context.Context, outline *Outline) error {
-	if s.Peers.Self().Cell != 0 || !outline.Established {
+func (s *Service) copyRegistries(ctx context.Context, from *witness) error {
+	if s.Peers.Self().Cell != 0 || !from.Established {
 		return nil
 	}
 	for machine := range registries {
 		for request := (&RegistryRequest{Machine: uint32(machine)}); ; {
-			reply, err := call(ctx, registryCall, s.twin(), request)
+			reply, err := call(ctx, from.registry, from.at, request)
 			if err != nil {
 				return err
 			}
@@ -235,7 +249,7 @@ func (s *Service) merge(ctx context.Context, machine rsm.Machine, commands [][]b
 }
 
 // noteLack logs it if keys or packs must be fetched, and tells the site's other cells, whose backups may use those packs.
-func (st *starter) noteLack(ctx context.Context, _ *Outline) error {
+func (st *starter) noteLack(ctx context.Context, _ *witness) error {
 	missing, err := st.missingPacks(ctx)
 	if err != nil || len(missing)+len(st.keyless()) == 0 {
 		return err

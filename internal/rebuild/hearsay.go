@@ -1,7 +1,10 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,17 +27,25 @@ const (
 )
 
 var (
-	appliedCall        = wire.NewMethod[Nothing, Standing](HearsayFamily+".applied", vault.RoleNode)
-	heardSummariesCall = wire.NewMethod[Page, Page](HearsayFamily+".summaries", vault.RoleNode)
-	heardCopyCall      = wire.NewMethod[CopyRequest, CopyReply](HearsayFamily+".copy", vault.RoleNode)
+	appliedCall  = wire.NewMethod[Nothing, Standing](HearsayFamily+".applied", vault.RoleNode)
+	hearsayCalls = calls{
+		outline:   wire.NewMethod[Nothing, Outline](HearsayFamily+".outline", vault.RoleNode),
+		trail:     wire.NewMethod[TrailRequest, CopyReply](HearsayFamily+".trail", vault.RoleNode),
+		summaries: wire.NewMethod[Page, Page](HearsayFamily+".summaries", vault.RoleNode),
+		copies:    wire.NewMethod[CopyRequest, CopyReply](HearsayFamily+".copy", vault.RoleNode),
+		registry:  wire.NewMethod[RegistryRequest, RegistryReply](HearsayFamily+".registry", vault.RoleNode),
+	}
 )
 
 func (s *Service) registerHearsay() {
 	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
 		return &Standing{Applied: s.Log.Applied()}, nil
 	})
-	heardSummariesCall.Handle(s.Server, fromSnapshot(s, serveSummaries))
-	heardCopyCall.Handle(s.Server, fromSnapshot(s, serveCopy))
+	hearsayCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
+	hearsayCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
+	hearsayCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))
+	hearsayCalls.copies.Handle(s.Server, fromSnapshot(s, serveCopy))
+	hearsayCalls.registry.Handle(s.Server, fromSnapshot(s, serveRegistry))
 }
 
 // fromSnapshot answers from all that this node has applied.
@@ -50,13 +61,21 @@ func fromSnapshot[Request, Reply any](
 
 // readAlone serves reads, once the cell has all that the twin's nodes within reach have to tell.
 func (st *starter) readAlone(ctx context.Context) error {
-	if from, applied := st.furthestAtTwin(ctx); applied > st.heardUpTo {
+	known := func(id vault.NodeID) (wire.Caller, func()) { return st.Peers.Node(id), func() {} }
+	heard := st.heardUpTo.Load()
+	words := slices.DeleteFunc(st.askTwinsNodes(ctx, known), func(w word) bool { return w.applied <= heard })
+	for _, w := range words {
 		st.setStage(Stage_CLOSED)
-		if err := st.copyFrom(ctx, records{st.Peers.Node(from), heardSummariesCall, heardCopyCall}); err != nil {
-			st.failedToTell[from]++
+		err := st.hear(ctx, w.from)
+		if err == nil {
+			break
+		} else if !st.givesUpOn(ctx, w.from) {
 			return err
 		}
-		st.heardUpTo = applied
+		st.Logger.Warn("a node of the twin cannot tell all that it has", "twin", w.from, "error", err)
+	}
+	if len(words) > 0 {
+		st.heardUpTo.Store(words[0].applied)
 	}
 	if st.Stage() == Stage_READING {
 		return nil
@@ -64,25 +83,46 @@ func (st *starter) readAlone(ctx context.Context) error {
 	return st.enter(ctx, Stage_READING)
 }
 
-func (st *starter) furthestAtTwin(ctx context.Context) (from vault.NodeID, applied uint64) {
+// hear adopts what one node of the twin has. A step that fails does not keep back the others.
+func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
+	from := &witness{at: st.Peers.Node(id), calls: &hearsayCalls}
+	if err := from.begin(ctx); err != nil {
+		return errors.Join(err, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
+	}
+	return errors.Join(st.refreshMap(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from))
+}
+
+// givesUpOn counts a failure against a node of the twin, unless this cell or the link may be to blame.
+func (st *starter) givesUpOn(ctx context.Context, id vault.NodeID) bool {
+	if !wire.Down(st.Peers.Node(id)) && st.Log.Barrier(ctx) == nil {
+		st.failedToTell[id]++
+	}
+	return st.failedToTell[id] >= hearsayTries
+}
+
+// word is how far one node of the twin has applied its log.
+type word struct {
+	from    vault.NodeID
+	applied uint64
+}
+
+// askTwinsNodes returns a word for each, the furthest first. One that does not answer is at 0.
+func (s *Service) askTwinsNodes(ctx context.Context, reach func(vault.NodeID) (wire.Caller, func())) []word {
 	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
 	defer cancel()
-	var mu sync.Mutex
+	self := s.Peers.Self()
+	nodes := s.Peers.Map().Members(self.SiteID().Other(), self.CellID())
+	words := make([]word, len(nodes))
 	var all sync.WaitGroup
-	self := st.Peers.Self()
-	for _, node := range st.Peers.Map().Members(self.SiteID().Other(), self.CellID()) {
-		if st.failedToTell[node.NodeID()] >= hearsayTries {
-			continue
-		}
+	for i, node := range nodes {
 		all.Go(func() {
-			standing, _ := appliedCall.Call(ctx, st.Peers.Node(node.NodeID()), &Nothing{}) // it is asked again
-			mu.Lock()
-			defer mu.Unlock()
-			if standing.GetApplied() > applied {
-				from, applied = node.NodeID(), standing.Applied
-			}
+			to, done := reach(node.NodeID())
+			defer done()
+			standing, _ := appliedCall.Call(ctx, to, &Nothing{})
+			words[i] = word{node.NodeID(), standing.GetApplied()}
 		})
 	}
 	all.Wait()
-	return from, applied
+	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(b.applied, a.applied) })
+	return words
 }

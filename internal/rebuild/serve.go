@@ -90,7 +90,8 @@ func (s *Service) serveStanding(ctx context.Context, _ *vault.Identity, request 
 		}
 	}
 	_, term := s.Log.Leader()
-	return &Standing{Stage: s.Stage(), Term: term, Applied: s.Log.Applied(), Whole: s.Whole(), Complete: view(s, s.complete)}, nil
+	heard := s.heardUpTo.Load() // before Applied, which then covers it
+	return &Standing{Stage: s.Stage(), Term: term, Heard: heard, Applied: s.Log.Applied(), Whole: s.Whole(), Complete: view(s, s.complete)}, nil
 }
 
 func (s *Service) servePull(ctx context.Context, _ *vault.Identity, request *Page) (*Nothing, error) {
@@ -126,6 +127,10 @@ func (s *Service) serveOutline(ctx context.Context, state kv.Reader, _ *Nothing)
 			return nil, err
 		}
 	}
+	return outlineOf(ctx, state, nil)
+}
+
+func outlineOf(_ context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
 	outline := &Outline{Established: established(state)}
 	for u := range catalog.Uploads(state) {
 		outline.Uploads, outline.Checkpoints = append(outline.Uploads, u.Id), append(outline.Checkpoints, u.Checkpoints)

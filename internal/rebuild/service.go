@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/batch"
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/clock"
 	"github.com/lockvault/lockvault/internal/kv"
@@ -32,6 +33,7 @@ const callTimeout = time.Minute
 // Config is what a Service needs.
 type Config struct {
 	Peers    site.Peers
+	Afresh   func(vault.NodeID) (to wire.Caller, done func()) // reaches a node even if it is known to be down
 	Server   wire.Registrar
 	Log      rsm.Log // with Apply as its rsm.Rebuild machine
 	Clock    *clock.Wall
@@ -64,15 +66,18 @@ type Service struct {
 	joined    atomic.Bool            // the node has caught up with its own cell
 	wasBehind atomic.Bool            // as leader, it found the twin ahead
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
+	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
 	twinCame  wake.Bell              // the twin has called
 	lacks     wake.Bell              // there may be keys or packs to fetch
 
+	looks   *batch.Batcher[struct{}, uint64]
 	changed wake.All // the stage has
 }
 
 // New registers the service's calls, which a node admits from its start.
 func New(config Config) *Service {
 	s := &Service{Config: config, twinCame: wake.NewBell(), lacks: wake.NewBell()}
+	s.looks = batch.New(lookLimits, s.look)
 	s.register()
 	s.Log.Watch(rsm.Packdir, func(event []byte) {
 		if len(event) == 0 || event[0] == packdir.LackChanged {

@@ -27,7 +27,6 @@ type starter struct {
 	level     bool      // the catalog has been compared
 	behind    bool      // and the twin's was ahead
 
-	heardUpTo    uint64 // the index in the twin's log up to which its nodes' word has been adopted
 	failedToTell map[vault.NodeID]int
 }
 
@@ -71,16 +70,21 @@ func (st *starter) follow(ctx context.Context, from vault.NodeID, standing *Stan
 	if standing.Stage == st.Stage() || st.Stage() >= Stage_OPEN && standing.Stage < st.Stage() {
 		return vault.Errorf(vault.Unavailable, "node %d is no further on", from)
 	}
-	if err := st.Log.Barrier(ctx); err != nil {
-		return err
-	}
-	if _, term := st.Log.Leader(); term != standing.Term || st.Log.Applied() < standing.Applied {
-		return vault.Errorf(vault.Unavailable, "node %d is in another term of the log", from)
-	}
-	if err := st.Settings.Refresh(ctx, st.Peers.Node(from)); err != nil {
+	if err := st.levelWith(ctx, from, standing); err != nil {
 		return err
 	}
 	return st.enter(ctx, standing.Stage)
+}
+
+// levelWith returns once this node has the state and the map of a cellmate.
+func (s *Service) levelWith(ctx context.Context, from vault.NodeID, standing *Standing) error {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	if _, term := s.Log.Leader(); term != standing.Term || s.Log.Applied() < standing.Applied {
+		return vault.Errorf(vault.Unavailable, "node %d is in another term of the log", from)
+	}
+	return s.Settings.Refresh(ctx, s.Peers.Node(from))
 }
 
 func (st *starter) enter(ctx context.Context, stage Stage) error {

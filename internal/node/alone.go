@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/enrol"
+	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/rebuild"
+	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wire"
+)
+
+// A cell that has started without its twin may be on old disks, and must restore all the same (R16).
+// So it looks for the twin before each answer, and gives none that would confirm something.
+
+// needsTwin holds the calls that begin a change, or that one is decided on.
+var needsTwin = map[string]bool{
+	api.Begin.Name: true, api.Lock.Name: true, api.PlaceHold.Name: true, api.Release.Name: true, api.Erase.Name: true,
+	api.Search.Name: true, api.Redact.Name: true, api.OpenCase.Name: true, api.ChangeCase.Name: true,
+}
+
+// wary is the Registrar of the services that answer clients.
+type wary struct{ *node }
+
+func (w wary) Register(route wire.Route) {
+	// Reads and leases go on with a restore that has been opened.
+	asksAnew := route.Roles != vault.RoleNode && route.Name != api.Read.Name && route.Name != api.Lease.Name
+	if serve := route.Serve; asksAnew || route.Name == enrol.FindMethod {
+		route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
+			if w.rebuild.Stage() >= rebuild.Stage_OPEN {
+				return serve(ctx, from, request)
+			}
+			alone, err := w.rebuild.Vouch(ctx)
+			if err == nil {
+				err = w.enrol.Admit(from, route.Name) // the twin may have told of a revocation
+			}
+			if err != nil {
+				return nil, err
+			}
+			if alone && needsTwin[route.Name] {
+				return nil, w.errAlone("can change or confirm nothing")
+			}
+			reply, err := serve(ctx, from, request)
+			if alone && w.deniesUnsurely(request, reply, err) {
+				return nil, w.errAlone("has no record of that, and cannot tell whether it has lost one")
+			}
+			return reply, err
+		}
+	}
+	w.server.Register(route)
+}
+
+// deniesUnsurely reports whether an answer says that a backup of this cell, or its erasure, does not exist, with no tombstone to show for it.
+func (w wary) deniesUnsurely(request, reply wire.Message, err error) (unsure bool) {
+	var id vault.BackupID
+	var unnamed error
+	switch request := request.(type) {
+	case *api.ListRequest:
+		if err != nil || request.Erased || len(reply.(*api.ListReply).Backups) > 0 {
+			return false
+		}
+		id, unnamed = vault.ParseBackupID(request.IdPrefix)
+	case interface{ GetBackup() []byte }:
+		if vault.KindOf(err) != vault.NotFound {
+			return false
+		}
+		id, unnamed = vault.ID16[vault.BackupID](request.GetBackup())
+	default:
+		return false
+	}
+	if unnamed == nil && id.Cell() == w.peers.Self().CellID() {
+		w.cell.View(func(state kv.Reader) { unsure = catalog.GetTombstone(state, id) == nil })
+	}
+	return unsure
+}
+
+func (w wary) errAlone(so string) error {
+	return vault.Errorf(vault.Unavailable, "%s has not reached the other site since its cell started, so it %s", w.peers.Self().Name, so)
+}
