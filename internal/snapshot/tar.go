@@ -2,7 +2,8 @@ package snapshot
 
 import (
 	"archive/tar"
-	"bufio"
+	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -24,43 +25,75 @@ var tarTypes = map[tree.Kind]byte{
 // GNU tar's way to put any attribute's name into a record's key.
 var tarKeyEscapes = strings.NewReplacer("%", "%25", "=", "%3D")
 
+// tarFailure stands where a header should, and makes tar fail. It would take a missing end marker for the end.
+var tarFailure = fmt.Appendf(nil, "%-512s", "The restore failed, so this archive is incomplete.")
+
 // WriteTar writes the selection as a POSIX (pax) archive. The archive gets its end
-// marker only after the last check.
+// marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
-	buffered := bufio.NewWriterSize(out, tarBufferBytes)
-	archive := tar.NewWriter(buffered)
+	w := &tarWriter{out: out, total: s.Size(selection), progress: progress}
+	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
-	contents := &counted{Writer: archive, total: s.Size(selection), progress: progress}
 	err := s.Stream(withHardLinks(s.Entries(selection, false)), func(e *tree.Entry, content io.Reader) error {
 		if e.Implied {
 			return nil
 		}
-		if err := archive.WriteHeader(tarHeader(e)); err != nil {
-			return fmt.Errorf("archive %q: %w", e.Path, err)
+		if err := w.begin(e); err != nil {
+			return err
 		}
-		_, err := io.CopyBuffer(contents, content, buffer)
+		_, err := io.CopyBuffer(w, content, buffer)
 		return err
 	})
 	if err == nil {
-		err = archive.Close()
+		err = w.archive.Close()
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = w.pending.WriteTo(out)
+	} else if w.betweenEntries {
+		_, _ = out.Write(tarFailure) // err says more
 	}
-	return buffered.Flush()
+	return err
 }
 
-type counted struct {
-	io.Writer
+// tarWriter passes an archive on in pieces that end either between two entries, or short of a file's last byte.
+type tarWriter struct {
+	archive        *tar.Writer // writes to pending
+	pending        bytes.Buffer
+	out            io.Writer
+	betweenEntries bool // where out stands
+
 	done, total uint64
 	progress    func(done, total uint64) // may be nil
 }
 
-func (c *counted) Write(data []byte) (int, error) {
-	if c.done += uint64(len(data)); c.progress != nil {
-		c.progress(c.done, c.total)
+func (w *tarWriter) begin(e *tree.Entry) error {
+	if err := cmp.Or(w.archive.Flush(), w.passOn(true)); err != nil {
+		return err
 	}
-	return c.Writer.Write(data)
+	if err := w.archive.WriteHeader(tarHeader(e)); err != nil {
+		return fmt.Errorf("archive %q: %w", e.Path, err)
+	}
+	return nil
+}
+
+// Write adds to the content of the entry that was begun.
+func (w *tarWriter) Write(data []byte) (int, error) {
+	if err := w.passOn(false); err != nil {
+		return 0, err
+	}
+	if w.done += uint64(len(data)); w.progress != nil {
+		w.progress(w.done, w.total)
+	}
+	return w.archive.Write(data)
+}
+
+func (w *tarWriter) passOn(betweenEntries bool) error {
+	if w.pending.Len() < tarBufferBytes {
+		return nil
+	}
+	_, err := w.pending.WriteTo(w.out)
+	w.betweenEntries = betweenEntries && err == nil
+	return err
 }
 
 func withHardLinks(entries iter.Seq2[*tree.Entry, error]) iter.Seq2[*tree.Entry, error] {
