@@ -99,6 +99,7 @@ func (r *replica) do(f func()) bool {
 	if r.stopped {
 		return false
 	}
+	defer r.stopOnPanic()
 	f()
 	for r.startRound(); r.raft.HasReady(); r.startRound() {
 		r.dispatch(r.raft.Ready())
@@ -106,6 +107,15 @@ func (r *replica) do(f func()) bool {
 	r.flushLinks()
 	r.schedule()
 	return true
+}
+
+// stopOnPanic keeps Raft from being stepped again after a broken invariant: the server recovers from a handler's panic.
+func (r *replica) stopOnPanic() {
+	if cause := recover(); cause != nil {
+		r.stopped = true
+		r.stop(fmt.Errorf("this node's replica of the cell's log has hit an internal error: %v", cause))
+		panic(cause)
+	}
 }
 
 func (r *replica) end() {
