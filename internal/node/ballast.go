@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,13 @@ func (b *ballast) path() string { return b.fs.PathJoin(b.dir, ballastName) }
 func (b *ballast) release() {
 	if b.fs.Remove(b.path()) == nil {
 		b.logger.Error("the disk is full, and the node is now using its last reserve: free some space", "dir", b.dir)
+	}
+}
+
+// releaseAfter takes the error that has stopped the node. vfs.OnDiskFull does not see those of SyncData.
+func (b *ballast) releaseAfter(err error) {
+	if errors.Is(err, syscall.ENOSPC) {
+		b.release()
 	}
 }
 

@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/node"
+	"github.com/lockvault/lockvault/internal/wire"
 )
 
 // sharedDisk is one that another program can fill. It then has only the room of a removed ballast.
@@ -29,6 +34,28 @@ func (d sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes / 100}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
+}
+
+// Some file systems find out only at the sync that they are full.
+func TestTheBallastGoesWhenASyncFindsTheDiskFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOf(t, shape{})
+		c.close()
+		disk := vfs.NewMem()
+		require.NoError(t, disk.MkdirAll("/data", 0o700))
+		ballast, err := disk.Create("/data/ballast", vfs.WriteCategoryUnspecified)
+		require.NoError(t, errors.Join(err, ballast.Close()))
+		full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "/log/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		host := node.Host{FS: full, Network: new(wire.Memory), Logger: slog.New(slog.DiscardHandler)}
+		require.ErrorIs(t, node.RunOn(t.Context(), c.machines[0].config, host), syscall.ENOSPC)
+		_, err = disk.Stat("/data/ballast")
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	})
 }
 
 func TestDisksFilledByAnotherProgramStopOnlyNewBackups(t *testing.T) {

@@ -84,6 +84,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	if !cfg.Dev { // a thousand of those share one disk
 		reserve = &ballast{fs: host.FS, dir: cfg.DataDir, logger: host.Logger}
 		host.FS = vfs.OnDiskFull(host.FS, reserve.release)
+		defer func() { reserve.releaseAfter(err) }()
 	}
 	n := &node{host: host, config: cfg, logger: host.Logger.With("node", cfg.Self().Name)}
 	accepting, dialling, err := cfg.TLS(func() int64 { return n.roll.Load().siteMap.GetCredentials().GetDate() })
