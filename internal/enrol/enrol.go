@@ -53,11 +53,14 @@ type Config struct {
 }
 
 // Service answers the credential calls. Its Admit must screen every call to the node.
-type Service struct{ config Config }
+type Service struct {
+	config Config
+	date   dateTimer
+}
 
 // New registers the service's calls and its leader's job.
 func New(config Config) (*Service, error) {
-	s := &Service{config}
+	s := &Service{config: config}
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
 	api.Enrol.Handle(config.Server, bounded(s.enrol))
 	api.RenewCredential.Handle(config.Server, bounded(s.renew))
@@ -67,6 +70,8 @@ func New(config Config) (*Service, error) {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
 		if self.SiteID() == decidingSite {
+			s.date.noteNewMap()
+			config.Log.Watch(rsm.Settings, func([]byte) { s.date.noteNewMap() })
 			config.Log.Lead(s.keepDate)
 		}
 	}

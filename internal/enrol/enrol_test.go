@@ -44,8 +44,11 @@ type peers struct {
 
 func (p peers) Map() *site.Map { return p.f.current.Load() }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, net: testnet.New(t.Context(), 2, 1, map[rsm.Machine]rsm.Apply{rsm.Enrol: Apply})}
+func newFixture(t *testing.T) *fixture { return newFixtureFor(t.Context(), t) }
+
+// newFixtureFor has leaders whose reigns end with ctx.
+func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
+	f := &fixture{T: t, net: testnet.New(ctx, 2, 1, map[rsm.Machine]rsm.Apply{rsm.Enrol: Apply})}
 	f.net.Map.Credentials = &site.Credentials{Date: time.Now().Unix()}
 	f.current.Store(f.net.Map)
 	trust, err := pki.NewTrust(nil, [32]byte{1}, [32]byte{2})
@@ -187,6 +190,20 @@ func TestClocksTenYearsOffExpireNobodyWhoRenews(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheDateMovesThoughNoReignLastsADay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, endReign := context.WithCancel(t.Context())
+		f := newFixtureFor(ctx, t)
+		endReign()
+		for range 200 {
+			ctx, endReign = context.WithTimeout(t.Context(), 12*time.Hour)
+			f.services[0].keepDate(ctx, 0)
+			endReign()
+		}
+		require.WithinDuration(t, time.Now(), time.Unix(f.current.Load().Credentials.Date, 0), 2*day)
+	})
 }
 
 func FuzzApply(f *testing.F) {

@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// dateStep is how often the cluster's date moves. Each move is a new map for every client.
-	dateStep = 24 * time.Hour
-	// dateCatchUp is how many steps it may move at once, to make up for downtime.
-	dateCatchUp    = 2
 	spreadPatience = 10 * time.Second
 	// maxRevoked bounds the map, which must fit in one command of the log.
 	maxRevoked = 20_000
@@ -133,25 +129,4 @@ func addRevocations(m *site.Map, records []*api.Credential) error {
 		return vault.Errorf(vault.Full, "the cluster already holds its limit of %d revocations that have not expired", maxRevoked)
 	}
 	return nil
-}
-
-// keepDate moves the cluster's date towards this node's clock, but never by much
-// more than the time that it has itself seen pass.
-func (s *Service) keepDate(ctx context.Context, _ uint64) {
-	for retry.Sleep(ctx, dateStep) {
-		from := s.config.Peers.Map().GetCredentials().GetDate()
-		date := min(s.config.Clock.Now().Unix(), from+dateCatchUp*int64(dateStep/time.Second))
-		if from == 0 || date <= from {
-			continue
-		}
-		_, err := s.config.UpdateMap(ctx, func(m *site.Map) error {
-			state := m.Credentials
-			state.Date = max(state.Date, date)
-			state.Revoked = slices.DeleteFunc(state.Revoked, func(r *site.Revocation) bool { return r.Until != 0 && r.Until < state.Date })
-			return nil
-		})
-		if err != nil {
-			s.config.Logger.Warn("cannot move the date by which credentials expire", "error", err)
-		}
-	}
 }
