@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lockvault/lockvault/internal/backup"
+	"github.com/lockvault/lockvault/internal/config"
 	"github.com/lockvault/lockvault/internal/source"
 	"github.com/lockvault/lockvault/internal/tree"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -46,7 +47,8 @@ type Input struct {
 }
 
 // Paths is files and folders on this machine. One folder becomes the backup's
-// root. Otherwise the root is the deepest folder that holds them all.
+// root. Otherwise the root is the deepest folder that holds them all. The cluster's
+// secrets and its nodes' configs are skipped, unless they are among the paths themselves.
 func Paths(paths ...string) Input { return Input{paths: paths} }
 
 // Stream is one file with the given name. An error from r fails the backup.
@@ -109,7 +111,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
 		Progress: options.Progress, Note: options.Note,
 	}
-	done, err := input.open(job, options.Filter)
+	done, err := input.open(job, options.Filter, config.MasterFiles{Of: c.config})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +147,7 @@ func (o *BackupOptions) check(input Input) error {
 }
 
 // open points the job at the input. Call done afterwards.
-func (in Input) open(job *backup.Job, filter Filter) (done func(), err error) {
+func (in Input) open(job *backup.Job, filter Filter, secrets source.Secrets) (done func(), err error) {
 	switch {
 	case in.files != nil:
 		job.Tree = source.Virtual(in.files)
@@ -172,7 +174,7 @@ func (in Input) open(job *backup.Job, filter Filter) (done func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	job.Tree, job.Paths = disk, disk.Named()
+	job.Tree, job.Paths, disk.Secrets = disk, disk.Named(), secrets
 	return disk.Close, nil
 }
 

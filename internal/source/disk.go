@@ -3,6 +3,7 @@ package source
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ const (
 	skippedMount   = "it is another file system"
 	skippedKernel  = "the kernel makes up its contents"
 	skippedCache   = "it is tagged as a cache"
+	skippedSecret  = "it holds this cluster's master secret"
 )
 
 // The Cache Directory Tagging Specification.
@@ -44,9 +46,18 @@ type Filter struct {
 	ExcludeCaches bool
 }
 
+// Secrets recognizes files that no backup should hold: first by name, and then by content.
+type Secrets interface {
+	MayBe(name string) bool
+	Is(content io.Reader) bool
+}
+
 // Disk is a Tree of files and folders on this machine. Its root is the deepest
 // folder that holds all the named paths. Symlinks are followed only on the way to those.
 type Disk struct {
+	// Secrets, if set before the walk, are left out unless they were named.
+	Secrets Secrets
+
 	filter   Filter
 	patterns *Patterns
 	top      string // the root's absolute path, with "/" between names
@@ -292,7 +303,7 @@ func (d *Disk) List(dir *Node) (_ Listing, err error) {
 		}
 		named := p != nil && p.named
 		dir.Deserted = named && len(found) == 0
-		if d.filter.ExcludeCaches && !named && slices.Contains(found, cacheTagName) && hasCacheTag(l.handle) {
+		if d.filter.ExcludeCaches && !named && slices.Contains(found, cacheTagName) && contentIs(l.handle, cacheTagName, isCacheTag) {
 			found, dir.Skipped = []string{cacheTagName}, skippedCache
 		}
 		l.names = append(found, l.names...)
@@ -305,18 +316,23 @@ func (d *Disk) List(dir *Node) (_ Listing, err error) {
 	return l, nil
 }
 
-func hasCacheTag(dir handle) bool {
+// contentIs reports whether a name in a folder is a regular file that passes the test.
+func contentIs(dir handle, name string, test func(io.Reader) bool) bool {
 	var n Node
-	if dir.lstat(cacheTagName, &n) != nil || n.Kind != tree.File {
+	if dir.lstat(name, &n) != nil || n.Kind != tree.File {
 		return false
 	}
-	tag, err := dir.open(cacheTagName, &n, true)
+	file, err := dir.open(name, &n, true)
 	if err != nil {
 		return false
 	}
-	defer tag.Close()
+	defer file.Close()
+	return test(io.NewSectionReader(file, 0, n.Size))
+}
+
+func isCacheTag(content io.Reader) bool {
 	start := make([]byte, len(cacheTagSignature))
-	_, _ = tag.ReadAt(start, 0) // what is not read does not match
+	_, _ = io.ReadFull(content, start) // what is not read does not match
 	return bytes.Equal(start, []byte(cacheTagSignature))
 }
 
@@ -374,6 +390,8 @@ func (l *diskListing) stat(name string, n *Node) {
 		n.waypoint, n.Skipped = true, skippedMount
 	case n.Kind == tree.Dir && n.Device != l.device && l.handle.madeByKernel(name):
 		n.waypoint, n.Skipped = true, skippedKernel
+	case n.Kind == tree.File && d.Secrets != nil && d.Secrets.MayBe(name) && contentIs(l.handle, name, d.Secrets.Is):
+		n.Kind, n.Size, n.Skipped = 0, 0, skippedSecret
 	case n.Kind != tree.Dir && n.Kind != tree.File:
 		err = l.handle.describe(name, d.Locate(n.Path), n)
 	}
