@@ -39,6 +39,8 @@ type ReadOptions struct {
 	Critical bool
 	// BytesPerSecond limits the traffic, if it is not 0.
 	BytesPerSecond int64
+	// Opened, if set, gets the backup's listing before anything is read. It may be Incomplete.
+	Opened func(*Listing)
 }
 
 // Read gives each entry of a backup to visit, in path order, with a file's verified
@@ -121,7 +123,17 @@ func (c *Client) withSelection(ctx context.Context, id BackupID, options ReadOpt
 }
 
 func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOptions) (*snapshot.Snapshot, error) {
-	return snapshot.Open(ctx, snapshot.Config{
+	s, err := snapshot.Open(ctx, snapshot.Config{
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache, Critical: options.Critical, BytesPerSecond: options.BytesPerSecond,
 	}, id)
+	if err != nil || options.Opened == nil {
+		return s, err
+	}
+	listing, err := listingOf(s.Backup)
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	options.Opened(listing)
+	return s, nil
 }

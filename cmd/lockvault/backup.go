@@ -186,13 +186,10 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	}
 	summary.setCounts(result.Counts)
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
-	if printErr := a.print(summary, func(w io.Writer) {
+	a.printDone(summary, func(w io.Writer) {
 		show.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
 			result.ID, show.Count(result.Files, "file"), show.Bytes(result.LogicalBytes), show.Bytes(result.NewBytes))
-	}); printErr != nil {
-		// Exit code 1 would say that there is no backup.
-		a.note("backup %s is committed, but its result could not be printed: %v", result.ID, printErr)
-	}
+	})
 	return err
 }
 

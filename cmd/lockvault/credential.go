@@ -113,6 +113,7 @@ For one NAME it prints the token alone. Otherwise each line is a name, a tab and
 			for i, grant := range grants {
 				result[i] = map[string]string{"name": grant.Name, "token": tokens[i]}
 			}
+			a.hideOutput()
 			return a.print(result, func(w io.Writer) {
 				for i, grant := range grants {
 					if len(grants) > 1 || listPath != "" {

@@ -51,9 +51,10 @@ The receipt goes to $XDG_STATE_HOME/lockvault/receipts unless --receipt names a 
 			return err
 		}
 		saved := a.keepReceipt(*receiptPath, receipt)
-		return a.print(receipt, func(w io.Writer) {
+		a.printDone(receipt, func(w io.Writer) {
 			show.Printf(w, "Erased backup %s. Its bytes leave the disks by %s.\n%s", id, show.Time(receipt.BytesGoneBy), saved)
 		})
+		return nil
 	}
 	return command
 }

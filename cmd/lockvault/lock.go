@@ -32,7 +32,8 @@ Nobody can undo or shorten a lock: asking for a shorter one exits 3.`,
 			if err != nil {
 				return err
 			}
-			return a.printChanged(id, listing)
+			a.printChanged(id, listing)
+			return nil
 		},
 	}
 	command.Flags().Var(&span, "for", "how long from now the lock lasts, such as 30d or 7y")
@@ -76,7 +77,8 @@ func (a *app) holdOrRelease(
 		if err != nil {
 			return err
 		}
-		return a.printChanged(id, listing)
+		a.printChanged(id, listing)
+		return nil
 	}
 	command.Flags().StringVar(&name, "name", "", "the hold's `NAME`, such as a case number")
 	command.Flags().StringVar(&reason, "reason", "", "why, as `TEXT` for the audit trail")
@@ -87,8 +89,8 @@ func (a *app) holdOrRelease(
 }
 
 // printChanged shows what now protects a backup. listing is nil if it has gone since the change.
-func (a *app) printChanged(id client.BackupID, listing *client.Listing) error {
-	return a.print(listingAsJSON(listing), func(w io.Writer) {
+func (a *app) printChanged(id client.BackupID, listing *client.Listing) {
+	a.printDone(listingAsJSON(listing), func(w io.Writer) {
 		switch {
 		case listing == nil:
 			show.Printf(w, "Done. Backup %s has since expired or been erased.\n", id)

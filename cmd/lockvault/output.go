@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/lockvault/lockvault/internal/show"
 )
@@ -16,6 +17,22 @@ func (a *app) print(value any, forPeople func(w io.Writer)) error {
 		return encoder.Encode(value)
 	}
 	return show.Buffered(a.stdout, forPeople)
+}
+
+// printDone is print after a change. It cannot fail, since the exit code would say that nothing has changed.
+func (a *app) printDone(value any, forPeople func(w io.Writer)) {
+	if err := a.print(value, forPeople); err != nil {
+		a.note("it is done, but the result could not be printed: %v", err)
+	}
+}
+
+// hideOutput comes before a secret is printed. A file that the shell has just made is usually open to all.
+func (a *app) hideOutput() {
+	if file, ok := a.stdout.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && file.Chmod(info.Mode()&0o700) != nil {
+			a.note("warning: others may be able to read the file that this is written to")
+		}
+	}
 }
 
 // note writes one line to standard error.

@@ -73,7 +73,7 @@ func ruleFlags(command *cobra.Command) func() *client.PolicyRules {
 	flags.Var(&within, "keep-all", "keep every backup for this long")
 	for i, name := range policy.TierNames {
 		rules.Tiers = append(rules.Tiers, new(client.PolicyTier))
-		flags.Uint32Var(&rules.Tiers[i].Keep, name, 0, "keep this `NUMBER` of "+name+" backups")
+		flags.Var((*units.Count)(&rules.Tiers[i].Keep), name, "keep this `NUMBER` of "+name+" backups")
 		flags.Var(&locks[i], "lock-"+name, "lock each "+name+" backup for this long")
 	}
 	return func() *client.PolicyRules {

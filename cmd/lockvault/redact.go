@@ -68,7 +68,8 @@ erases the original. A locked or held backup is refused with exit 3, and nothing
 			return err
 		}
 		done, saved := redactionJSON{listingAsJSON(replacement), receipt}, a.keepReceipt("", receipt)
-		return a.print(done, func(w io.Writer) { show.Printf(w, "%s\n%s", done, saved) })
+		a.printDone(done, func(w io.Writer) { show.Printf(w, "%s\n%s", done, saved) })
+		return nil
 	}
 	return command
 }

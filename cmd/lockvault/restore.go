@@ -67,6 +67,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 
 func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
 	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role")
+	options.Opened = a.noteIncomplete
 	command.PreRun = func(*cobra.Command, []string) {
 		if options.Critical && errors.Is(a.needRole(vault.MayBeCritical, ""), vault.Denied) {
 			a.note("--critical needs the restore role, so this restore takes its turn with the others")
@@ -75,10 +76,18 @@ func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
 	command.Flags().Var((*units.Size)(&options.BytesPerSecond), "limit-rate", "fetch at most this much a second")
 }
 
+func (a *app) noteIncomplete(l *client.Listing) {
+	if l.Incomplete {
+		a.note("backup %s is incomplete: when it was made, some files could not be read or kept changing", l.ID)
+	}
+}
+
 func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID, dest string, options client.RestoreOptions) error {
 	if dest == "" {
 		return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
 	}
+	incomplete := false
+	options.Opened = func(l *client.Listing) { incomplete = l.Incomplete; a.noteIncomplete(l) }
 	bar := show.NewProgress(a.stderr, "Restoring")
 	options.Progress = bar.Set
 	options.Missed = func(path string, why error) {
@@ -99,6 +108,7 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 	return a.print(map[string]any{
 		"id": id, "files": result.Files, "logical_bytes": result.Bytes, "reused_bytes": result.ReusedBytes,
 		"owners_not_set": result.Owners.Count, "attributes_not_set": result.Attributes.Count, "torn_files": result.Torn,
+		"incomplete": incomplete,
 	}, func(w io.Writer) {
 		show.Printf(w, "Restored %s, %s, to %s\n", show.Count(result.Files, "file"), show.Bytes(result.Bytes), show.Name(dest))
 	})

@@ -84,6 +84,10 @@ func backUpUnreadableFiles(t *testing.T, c *e2e.Cluster) {
 	var result e2e.Saved
 	require.NoError(t, json.Unmarshal(stdout, &result))
 	require.Equal(t, "open", c.OK("cat", result.ID, "open"))
+	require.Contains(t, c.Run("restore", result.ID, "--tar").Stderr, "is incomplete")
+	restored := c.Run("restore", "latest", "--source", "guarded", t.TempDir(), "--json")
+	require.Contains(t, restored.Stderr, "is incomplete")
+	require.Contains(t, restored.Stdout, `"incomplete": true`)
 
 	// A machine whose every backup is incomplete still renews its credential.
 	aging, err := c.Handle().Secrets.Client(vault.Identity{

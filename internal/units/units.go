@@ -129,7 +129,7 @@ type Size int64
 // Set implements pflag.Value.
 func (s *Size) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
-	if err != nil || n > math.MaxInt64 {
+	if err != nil || n > math.MaxInt64 || strings.Contains(text, ",") { // it would take 1,5 for 15
 		return errors.New("a size reads like 4096, 64KiB, 1MiB or 2GiB")
 	}
 	*s = Size(n)
@@ -145,3 +145,21 @@ func (s *Size) String() string {
 
 // Type implements pflag.Value.
 func (*Size) Type() string { return "SIZE" }
+
+// Count is a flag value for a whole number. The flag package's own would read 030 as 24.
+type Count uint32
+
+// Set implements pflag.Value.
+func (c *Count) Set(text string) error {
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return errors.New("give a whole number")
+	}
+	*c = Count(n)
+	return nil
+}
+
+func (c *Count) String() string { return strconv.FormatUint(uint64(*c), 10) }
+
+// Type implements pflag.Value.
+func (*Count) Type() string { return "NUMBER" }

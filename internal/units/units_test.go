@@ -33,7 +33,7 @@ func TestSizes(t *testing.T) {
 		require.NoError(t, got.Set(text), text)
 		require.Equal(t, want, got, text)
 	}
-	for _, text := range []string{"", "-1", "KiB", "1XiB", "9EiB", "NaN"} {
+	for _, text := range []string{"", "-1", "KiB", "1XiB", "9EiB", "NaN", "1,5GiB"} {
 		require.Error(t, new(Size).Set(text), text)
 	}
 }
