@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/policy"
 	"github.com/lockvault/lockvault/internal/receipt"
 	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -62,13 +63,55 @@ func cleanPaths(paths []string) (clean [][]byte) {
 	return clean
 }
 
-// OpenCase records a request at both sites. A zero received means now.
-func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (*Case, error) {
-	for _, path := range paths {
-		// It would match nothing, and the case would close with the files still there.
-		if strings.HasPrefix(path, "/") || filepath.IsAbs(path) {
-			return nil, vault.Errorf(Invalid, "%q is not relative to a backup's top: give the path as lockvault find prints it", path)
+// checkScope refuses what is most likely a slip. It would match nothing, and the case would close with the files still there.
+func (c *Client) checkScope(ctx context.Context, paths, sources []string) error {
+	for _, pattern := range sources {
+		if pattern == vault.AnySource {
+			continue
 		}
+		if found, err := c.hasBackups(ctx, pattern); err != nil {
+			return err
+		} else if !found {
+			return vault.Errorf(Invalid, "no backup's source matches %q: give each name on its own, or none to search them all", pattern)
+		}
+	}
+	for _, path := range paths {
+		if strings.HasPrefix(path, "/") || filepath.IsAbs(path) {
+			return vault.Errorf(Invalid, "%q is not relative to a backup's top: give the path as lockvault find prints it", path)
+		}
+		if !strings.Contains(path, "*") {
+			continue
+		}
+		if found, err := yieldsAny(c.Search(ctx, []string{path}, sources), func(*Finding) bool { return true }); err != nil {
+			return err
+		} else if !found {
+			return vault.Errorf(Invalid, "no backup holds %q: paths are literal, and a folder stands for all that is in it", path)
+		}
+	}
+	return nil
+}
+
+func (c *Client) hasBackups(ctx context.Context, pattern string) (bool, error) {
+	only := pattern
+	if strings.HasSuffix(pattern, "*") {
+		only = ""
+	}
+	return yieldsAny(c.List(ctx, only), func(l *Listing) bool { return policy.Matches([]string{pattern}, l.Source) })
+}
+
+func yieldsAny[T any](all iter.Seq2[T, error], wanted func(T) bool) (bool, error) {
+	for one, err := range all {
+		if err != nil || wanted(one) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// OpenCase records a request at both sites. A zero received means now. Each of the sources but * must have a backup.
+func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (*Case, error) {
+	if err := c.checkScope(ctx, paths, sources); err != nil {
+		return nil, err
 	}
 	request := &api.Case{Reference: reference, Paths: cleanPaths(paths), Sources: sources, Nonce: rand.Uint64()}
 	if !received.IsZero() {
