@@ -56,7 +56,7 @@ func ParsePatterns(texts []string) (*Patterns, error) {
 		p.glob, p.foldersOnly = strings.CutSuffix(p.glob, "/")
 		switch {
 		case strings.HasPrefix(p.glob, "/") || filepath.IsAbs(p.glob):
-			p.subject = ofAbsolutePath
+			p.subject, p.glob = ofAbsolutePath, filepath.ToSlash(filepath.Clean(p.glob)) // as the paths are
 		case strings.HasPrefix(p.glob, "./"):
 			p.subject, p.glob = ofPath, p.glob[2:]
 		case strings.Contains(p.glob, "/"):

@@ -119,6 +119,7 @@ func TestExcludes(t *testing.T) {
 		"src/**/*.tmp":    "src/deep/b.tmp src/keep.tmp",
 		"[x]":             "[x]",
 		dir + "/src/deep": "src/deep/ src/deep/b.tmp",
+		dir + "//./build": "build/ build/out",
 		"/src uild":       "",
 	} {
 		want := slices.DeleteFunc(strings.Fields(all), func(path string) bool { return slices.Contains(strings.Fields(gone), path) })
