@@ -8,7 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// workingHost is the name that a caller asks for if it can check a working certificate.
+// workingHost is the server name that every caller asks for.
 const workingHost = "working." + nodeHost
 
 // ServerTLS returns settings that accept connections with a certificate that is never renewed. Nodes use a Renewer.

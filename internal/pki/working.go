@@ -13,10 +13,9 @@ import (
 // one Lifetime by the key in the node's config. It asks no other node and reads no clock,
 // so there is no state from which it cannot renew.
 type Renewer struct {
-	trust   *Trust
-	anchor  *Authority
-	lasting *tls.Certificate // the config's own, for peers that know of no other
-	date    func() int64
+	trust  *Trust
+	anchor *Authority
+	date   func() int64
 
 	mu      sync.Mutex
 	id      vault.Identity // of working
@@ -36,18 +35,13 @@ func (t *Trust) NewRenewer(own *Credential, date func() int64) (*Renewer, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Renewer{trust: t, anchor: &Authority{cert, own.Key}, lasting: own.forTLS(), date: date, id: *id}, nil
+	return &Renewer{trust: t, anchor: &Authority{cert, own.Key}, date: date, id: *id}, nil
 }
 
 // ServerTLS returns the settings for the connections that the node accepts.
 func (r *Renewer) ServerTLS() *tls.Config {
 	config := r.trust.serverTLS(r.date)
-	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		if hello.ServerName == nodeHost { // release 0.1.0
-			return r.lasting, nil
-		}
-		return r.current()
-	}
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current() }
 	return config
 }
 
@@ -55,12 +49,7 @@ func (r *Renewer) ServerTLS() *tls.Config {
 // first, so a node whose date is old renews in the very handshake that would refuse it.
 func (r *Renewer) ClientTLS() *tls.Config {
 	config := r.trust.clientTLS(r.date, r.hear)
-	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if len(request.AcceptableCAs) > 0 { // release 0.1.0
-			return r.lasting, nil
-		}
-		return r.current()
-	}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return r.current() }
 	return config
 }
 

@@ -128,21 +128,6 @@ func TestAWorkingCertificateNamesOnlyItsSigner(t *testing.T) {
 	}
 }
 
-func TestNodesAndClientsOfTheFirstReleaseStillConnect(t *testing.T) {
-	c := newCluster(t, 1)
-	n, old := c.node(t, today+3650*day), baseTLS()
-	old.Certificates = []tls.Certificate{*issue(t, c.root, aNode).forTLS()}
-	old.ClientAuth, old.ClientCAs, old.ServerName, old.RootCAs = tls.RequireAndVerifyClientCert, c.anyone, nodeHost, c.nodes
-	for _, ends := range [][2]*tls.Config{{old, n.ClientTLS()}, {n.ServerTLS(), old}} {
-		caller, called, err := meet(ends[0], ends[1])
-		require.NoError(t, err)
-		require.Equal(t, rootName, caller.Issuer.CommonName)
-		require.Equal(t, rootName, called.Issuer.CommonName)
-	}
-	_, err := handshake(old, c.ClientTLSAt(issue(t, c.issuer, vault.Identity{Roles: vault.RoleRestore}), n.date))
-	require.NoError(t, err)
-}
-
 func TestTheAuthoritiesHaveNoEnd(t *testing.T) {
 	c := newCluster(t, 1)
 	require.Equal(t, never, c.Trust.root.NotAfter)
