@@ -115,8 +115,9 @@ disks were emptied. The backup later restored from each site alone. The nodes' l
 
 Each site reclaims by itself. A repair that asks the twin for a chunk which the twin has already reclaimed gets nothing, and marks
 the pack lost. A read took that mark to mean that no chunk of the pack would come back. The logs do not name the slot, but
-`TestAChunkThatTheTwinHasIsNotLostWithTheRestOfItsPack` gets the same mark and answer that way. A read of a marked pack now asks
-the twin for the slots that it lacks, and is unavailable if the twin has one (47abf40).
+a test got the same mark and answer that way. A read of a marked pack now asks
+the twin for the slots that it lacks, and is unavailable if the twin has one (47abf40). The false mark itself is gone too: see
+[shard-store.md](shard-store.md#lost-or-dead).
 
 ## Earlier runs
 
@@ -156,8 +157,6 @@ These are the longest backups on the one-core machines, with 48 clients and 20 m
 
 ## Left as it is
 
-- The false mark above remains. `status` counts the pack under `lost_packs` until its own site reclaims the chunk too, and nodes that had
-  not begun to repair it wait for that, or for 10 minutes. Not marking it needs shards that may lack a slot which the directory still keeps.
 - A first node that is stopped for a quarter of a second at a time stalled backups for up to 3.2 s, about as long as it stuttered.
 - Once, 200 nodes took 205 s to heal after all were killed, at a load average of several hundred. One site's nodes began
   to serve three minutes after the other's; the one whose log was read had logged nothing until then. Four more such faults took 14 to 32 s each.

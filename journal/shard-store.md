@@ -182,6 +182,20 @@ broken `--site`, which drills rely on. Always answering "unavailable" would have
 `check` had the same fault, and a worse result: it marked the backups damaged, and the mark outlasted the repair. It now waits
 up to 30 s for the repair, and otherwise says that it could not finish.
 
+## Lost, or dead
+
+Each site reclaims by itself. A repair that needed the twin for a chunk which the twin had already reclaimed marked the pack
+lost. `status` then showed a false `lost_packs`, and the other nodes put off their repairs for up to 10 minutes.
+
+Now the node asks for the twin's record. If the twin keeps none of the missing slots, the node rebuilds its shard without them
+and remembers that it may. No claim can get such a slot, since a claim needs both sites. If the twin lacks the whole pack, the
+pack may be on its way there, so the node asks again at doubling intervals.
+
+| Option | Why not |
+| --- | --- |
+| Log the slots as reclaimed here too | One site's mistake would then destroy the other's last pieces. Old replicas would also apply the entry differently. |
+| Trust the twin's record alone | A replaced site records as reclaimed what it could not copy, which would hide a real loss. It now tells its twin first, and that mark stays. |
+
 ## Small packs stay as they are
 
 `bench storm` after 30 nights, on a shared machine at a load of about 60. Two runs at each size; the disks were read after the second.

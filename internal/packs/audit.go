@@ -88,6 +88,7 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 	defer release()
 	// Listed after the snapshot, so a shard that is being written is never taken for missing.
 	held, found := s.store.List(), findings{missing: map[vault.PackID]struct{}{}}
+	s.waived.prune(state, s.self.Id)
 	for p, shards := range pair(state, held) {
 		if p == nil || p.KeptSlots().Empty() {
 			continue
@@ -101,11 +102,16 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 		}
 		found.stranded += len(stranded)
 		todo := job{pack: p, index: -1, gone: len(stranded)}
+		needed, review := s.waived.needed(p)
+		if needed.Empty() && !review {
+			continue
+		}
 		if own >= 0 {
-			if !slices.ContainsFunc(shards, func(h shard.Held) bool { return s.isMine(p, h) && !h.Damaged && h.Slots >= p.KeptSlots().Len() }) {
+			sound := func(h shard.Held) bool { return s.isMine(p, h) && !h.Damaged && h.Slots >= needed.Len() }
+			if !needed.Empty() && !slices.ContainsFunc(shards, sound) {
 				found.missing[p.PackID()] = struct{}{}
 				todo.index, todo.gone = own, todo.gone+1
-			} else if p.Lost && own < vault.DataShards-1 {
+			} else if review || p.Lost && own < vault.DataShards-1 {
 				todo.index = own // to see whether it is still lost; one of any three nodes is alive
 			}
 		} else if len(stranded) > 0 {
@@ -137,7 +143,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		doubts, version := s.health.doubts.Load(), s.config.Peers.Map().Version
 		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= auditIdle || s.lostMayBeTrimmed()
 		anyGone := len(members.keeping) < len(s.config.Peers.Members())
-		if placed := s.placed.Swap(false); !changed && !full && s.health.current(doubts, version) &&
+		if placed := s.placed.Swap(false); !changed && !full && !s.waived.anyDue() && s.health.current(doubts, version) &&
 			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone) {
 			continue
 		}

@@ -644,8 +644,10 @@ func (x *HealthReply) GetOldestDeadByteAge() int64 {
 
 // DescribeRequest asks the twin for its record of a pack.
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// Slots that could not be copied from it, as refset.Slots.Append writes them. It marks the pack lost.
+	Uncopied      []byte `protobuf:"bytes,2,opt,name=uncopied,proto3" json:"uncopied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +685,13 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeRequest) GetPack() []byte {
 	if x != nil {
 		return x.Pack
+	}
+	return nil
+}
+
+func (x *DescribeRequest) GetUncopied() []byte {
+	if x != nil {
+		return x.Uncopied
 	}
 	return nil
 }
@@ -945,9 +954,10 @@ const file_internal_packs_packs_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x01(\fR\amissing\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12\x18\n" +
 	"\aaudited\x18\x03 \x01(\bR\aaudited\x12/\n" +
-	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\"%\n" +
+	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\"A\n" +
 	"\x0fDescribeRequest\x12\x12\n" +
-	"\x04pack\x18\x01 \x01(\fR\x04pack\"!\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x1a\n" +
+	"\buncopied\x18\x02 \x01(\fR\buncopied\"!\n" +
 	"\vSizeRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\"!\n" +
 	"\tSizeReply\x12\x14\n" +

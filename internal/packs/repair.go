@@ -91,24 +91,29 @@ func (s *Service) rebuild(ctx context.Context, p *packdir.Pack, w *shard.Want, i
 	if err != nil {
 		return false, err
 	}
-	lost := slots.Len() < w.Slots.Len()
-	if lost {
+	missing, lost := slices.Clone(w.Slots).AndNot(slots), false
+	if missing.Empty() {
+		s.waived.grant(w.Pack, nil, true)
+	} else {
 		// The slots may have been reclaimed, or the shards moved, without this replica knowing.
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return false, err
 		}
-		if now := s.record(w.Pack); now == nil || now.KeptSlots().Len() != w.Slots.Len() || !s.beyondHope(w) {
+		if p = s.record(w.Pack); p == nil || p.KeptSlots().Len() != w.Slots.Len() || !s.beyondHope(w) {
 			return false, vault.Errorf(vault.Unavailable, "repairing pack %s: too few of its nodes answer", w.Pack)
 		}
-	}
-	if lost != p.Lost {
-		s.config.Logger.Warn("recording whether a pack has chunks that neither site can read", "pack", w.Pack.String(), "lost", w.Slots.Len()-slots.Len())
-		if _, err := (&packdir.Command{MarkLost: &packdir.MarkLost{Pack: p.Id, Found: !lost}}).Propose(ctx, s.config.Log); err != nil {
+		if lost, err = s.judge(ctx, p, missing); err != nil {
 			return false, err
 		}
 	}
-	here := w.Shards[index]
-	if len(chunks) == 0 || p.Lost && here != nil && here.Slots.Len() == len(chunks) && s.store.Has(shard.Key{Pack: w.Pack, Index: uint8(index)}) {
+	if lost != p.Lost {
+		if err := s.markLost(ctx, w.Pack, missing.Len()); err != nil {
+			return false, err
+		}
+	}
+	// A second look at a pack that lacks slots may find nothing to add.
+	here, again := w.Shards[index], w.Nodes[index] == s.self.Id && (p.Lost || !missing.Empty())
+	if len(chunks) == 0 || again && here != nil && here.Slots.Len() == len(chunks) && s.store.Has(shard.Key{Pack: w.Pack, Index: uint8(index)}) {
 		return false, nil
 	}
 	if err := s.store.Put(ctx, pack.Split(nil, w.Pack, slots, chunks)[index], begun, true); err != nil {
@@ -167,7 +172,7 @@ func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) error {
 		switch has, err := s.twinHas(ctx, p, w); {
 		case has:
 			return vault.Errorf(vault.Unavailable, "pack %s is being repaired from the other site", w.Pack)
-		case err != nil && vault.KindOf(err) != vault.NotFound:
+		case err != nil:
 			return nil
 		}
 	}
@@ -175,22 +180,21 @@ func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) error {
 }
 
 // twinHas reports whether the twin may have a slot that the want lacks. A pack is marked lost for any one
-// chunk, even one that the twin has merely reclaimed first, so there each slot is asked for.
+// chunk, so there each slot is asked for.
 func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, twinPatience)
 	defer cancel()
-	if !p.Lost {
-		_, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: w.Pack[:]})
-		return err == nil, err
-	}
-	var lacking []vault.Ref
+	var lacking refset.Slots
 	for slot := range w.Slots.All() {
 		if w.Shards.Holding(slot) < vault.DataShards {
-			lacking = append(lacking, vault.Ref{Pack: w.Pack, Slot: slot})
+			lacking = lacking.With(slot)
 		}
 	}
-	chunks, err := s.readCell(ctx, s.self.SiteID().Other(), s.self.CellID(), lacking, Background)
-	return slices.ContainsFunc(chunks, func(c pack.Chunk) bool { return c.Sealed != nil }), err
+	if p.Lost {
+		return s.twinReads(ctx, w.Pack, lacking)
+	}
+	kept, _, err := s.twinKeeps(ctx, w.Pack)
+	return !kept.And(lacking).Empty(), err
 }
 
 // Pull copies from the twin one of this cell's packs that this site lacks, without its reclaimed
@@ -214,6 +218,13 @@ func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
 	if err != nil {
 		return err
 	}
+	lost := slices.Clone(w.Slots).AndNot(slots)
+	if !lost.Empty() {
+		request := &DescribeRequest{Pack: id[:], Uncopied: lost.Append(nil)}
+		if _, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), request); err != nil {
+			return err
+		}
+	}
 	if len(chunks) > 0 {
 		record := &packdir.Pack{Id: id[:], Slots: theirs.Slots, Trimmed: packdir.EncodeSlots(theirs.AllSlots().AndNot(slots))}
 		if _, err := s.place(ctx, record, chunks, pack.Sum(0, chunks)); err != nil {
@@ -223,8 +234,8 @@ func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
 			return err
 		}
 	}
-	if lost := w.Slots.Len() - len(chunks); lost > 0 {
-		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, lost)
+	if !lost.Empty() {
+		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, lost.Len())
 	}
 	return nil
 }
@@ -238,7 +249,7 @@ func (s *Service) serveDescribe(ctx context.Context, _ *vault.Identity, request 
 		return nil, err
 	}
 	if p := s.record(id); p != nil {
-		return p, nil
+		return p, s.noteUncopied(ctx, p, request.Uncopied)
 	}
 	return nil, vault.Errorf(vault.NotFound, "pack %s is not at this site", id)
 }

@@ -78,6 +78,7 @@ type Service struct {
 	placed                  atomic.Bool // a pack was registered or moved since the last audit
 	shrunk                  atomic.Bool // or trimmed
 	health                  health
+	waived                  waivers
 	dead                    deadClock
 
 	sizes *batch.Batcher[refset.Set, uint64]
@@ -91,7 +92,7 @@ func New(config Config) (*Service, error) {
 		pulling: semaphore.NewWeighted(maxPullBytes),
 		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(),
 	}
-	s.notices.Interval = noticeGap
+	s.notices.Interval, s.waived.packs = noticeGap, map[vault.PackID]waiver{}
 	s.doubtDisk()
 	s.dead.load(config)
 	var err error

@@ -335,13 +335,13 @@ func TestR8_PullCopiesAPackWithoutItsReclaimedSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		id, chunks := vault.NewPackID(0, 1, 1), randomChunks(3, 100)
-		west := c.nodes[cellNodes]
-		require.ErrorIs(t, west.Pull(t.Context(), id), vault.NotFound)
+		twin := c.nodes[west]
+		require.ErrorIs(t, twin.Pull(t.Context(), id), vault.NotFound)
 		_, err := c.nodes[0].storeHere(t.Context(), id, chunks, pack.Sum(0, chunks))
 		require.NoError(t, err)
 		s := stored{chunks[1:], []vault.Ref{{Pack: id, Slot: 1}, {Pack: id, Slot: 2}}}
 		c.reclaim(s.refs...)
-		require.NoError(t, west.Pull(t.Context(), id))
+		require.NoError(t, twin.Pull(t.Context(), id))
 		c.net.Cut.Store(true)
 		c.mustBeWhole(cellNodes, s)
 		require.EqualValues(t, 2, c.report(cellNodes).Cell.Chunks)

@@ -157,7 +157,8 @@ func (s *Service) scrub(key shard.Key) error {
 	defer reader.Close()
 	return reader.Check(key, func() refset.Slots {
 		if p := s.record(key.Pack); p != nil {
-			return p.KeptSlots()
+			needed, _ := s.waived.needed(p)
+			return needed
 		}
 		return nil
 	})
