@@ -89,3 +89,43 @@ That costs only time, and was left. The test now grows each table at its last en
 
 A test of `cell` once hung for good. Pebble's in-memory file system takes its read lock twice in `Link`, `Lock` and
 `ReuseForWrite`, so a `CrashClone` between the two stops both. `disktest` makes it wait for those calls.
+
+## The fourth review: assumptions and defaults again
+
+A model that had written none of it read the log, state, shard, index, key, transport, gateway, backup and restore code against
+raft, Pebble, reedsolomon, zstd, crypto/tls, archive/tar, pflag and the system calls. It then asked of each caveat in the manual
+what happens to someone who has not read it. The storage libraries gave two findings, and the defaults most of the rest. Each test failed before its fix.
+
+| Finding | What was done | Test |
+| --- | --- | --- |
+| Only the packaged timer left the master secret out. The manual's own recipe for a server saved it, and so did the timer where `init` had run in a home folder. | Backups skip files that hold this cluster's secret. | `TestDefaultsNeitherLeakNorMislead` |
+| `restore --tar` that failed between two entries left an archive without an end marker, which readers take for whole. It took files of 2 KiB to put a cut of the buffer there. | Output ends only inside a file or between entries. In the second case a failure adds a block that is no header. | `TestAnArchiveThatIsCutShortNeverReadsAsWhole` |
+| A case with `--sources a,b` or `--path 'x/*'` found nothing, and closed with the files still there. | `case open` refuses them. A mistyped path still looks like one that no backup holds. | `TestErasureRequests` |
+| A restore of an incomplete backup said nothing of it, and `latest` may be one. | It says so. It exits 0, since it is a true copy of the backup. | `TestR17_ABadBackupIsNeverCalledGood` |
+| An erasure whose result could not be printed exited 5, "nothing changed". | `printDone` serves every change to a backup. | `TestDefaultsNeitherLeakNorMislead` |
+| The manual's `invite > FILE` left tokens readable by all. | `invite` narrows the file's mode. | The same |
+| pflag reads `--daily 030` as 24, and humanize `1,5GiB` as 15. | Counts are decimal, and a comma is refused. | The same, `TestSizes` |
+| An absolute exclude with `//` matched nothing. | It is cleaned, as paths are. | `TestExcludes` |
+| Two daily jobs counted from the leader's election, so with a new leader each day neither ran. One moves the date by which certificates expire. The other is the check that stops backups inheriting chunks lost in another cell. | Each node counts across reigns. | `TestTheDateMovesThoughNoReignLastsADay`, `TestTheDailyCheckRunsThoughNoReignLastsADay` |
+| Raft panics to stop its process. Most of its steps run in a handler, whose panic the server recovers from. | The replica stops, and the node starts again. | `TestAReplicaStopsOnceRaftHasPanicked` |
+| `vfs.OnDiskFull` does not watch `SyncData`, which is how the log syncs. | A node that stops for want of space gives up its ballast. | `TestTheBallastGoesWhenASyncFindsTheDiskFull` |
+
+### Which files hold the secret
+| Option | Why not |
+| --- | --- |
+| Always exclude `/etc/lockvault` | It misses `secrets.json` and copies in home folders. |
+| A marker file, like `CACHEDIR.TAG` | Anyone who can write to a shared folder could take it out of the backups. |
+| Look at each file's first bytes as it is read | Files that are inherited from the parent are never read, so a leak would go on. |
+
+So the listing opens the few files with a likely name, and skips one only if its master secret derives this client's dedup secret.
+Another cluster's secrets are saved like any file.
+
+### Looked at and left
+- **Lost chunks and parents.** A backup does not claim what it inherits, so the guess was that it inherits known losses for good. The test
+  passed at once: the leader's own check marks the parent. It stays, as `TestLostChunksAreSentAgainThoughNobodyRunsACheck`.
+- **`EIO` in the log or the state** stops the node at each start, where wrong bytes make it rejoin. Such a disk should be replaced.
+- **crypto/tls never changes a connection's key by itself.** RFC 8446 gives AES-GCM its full margin for about 400 GB, which a busy link between nodes can pass.
+- **`--keep 6m` is six minutes**, as the command line's contract has it.
+- **An unmounted disk below a PATH** is saved as an empty folder. Only a PATH itself is refused for turning empty, so the manual says to name each file system.
+- **Design.** Outside generated code, the largest repeated runs are imports and declarations. Only tests and the client's users call the
+  few functions that no command reaches. The import rule caught three wrong imports that were planted. The certificate shown to release 0.1.0 is gone.

@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -20,7 +19,6 @@ import (
 	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/packs"
 	"github.com/lockvault/lockvault/internal/refset"
-	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/tree"
 	"github.com/lockvault/lockvault/internal/vault"
@@ -32,9 +30,6 @@ const (
 	backupsAtOnce = 256
 	// routineAtOnce keeps the routine check out of the way of clients.
 	routineAtOnce = 4
-	routineEvery  = 24 * time.Hour
-	// lossCheck is how often a leader looks for packs that were newly lost.
-	lossCheck = 3 * time.Second
 	// maxDamage bounds the backups that one reply names.
 	maxDamage = 1000
 )
@@ -61,7 +56,7 @@ type service struct {
 func Register(config Config) {
 	s := &service{Config: config, turn: semaphore.NewWeighted(1)}
 	api.Check.Handle(s.Server, s.serve)
-	s.Log.Lead(s.routine)
+	s.Log.Lead(newRoutine(s.lostPacks, s.checkUnasked).lead)
 }
 
 func (s *service) serve(ctx context.Context, from *vault.Identity, request *api.CheckRequest) (*api.CheckReply, error) {
@@ -78,24 +73,20 @@ func (s *service) serve(ctx context.Context, from *vault.Identity, request *api.
 	return reply, err
 }
 
-func (s *service) routine(ctx context.Context, _ uint64) {
-	var seen uint64
-	for last := time.Now(); retry.Sleep(ctx, lossCheck); {
-		var lost uint64
-		s.Log.View(func(state kv.Reader) { lost = packdir.Sum(state).LostPacks })
-		if seen = min(seen, lost); lost == seen && time.Since(last) < routineEvery {
-			continue
-		}
-		reply, err := s.checkCell(ctx, false, routineAtOnce)
-		if err != nil {
-			s.Logger.Warn("the routine check did not finish", "error", err)
-			retry.Sleep(ctx, time.Minute)
-			continue
-		}
-		if seen, last = lost, time.Now(); reply.DamagedBackups > 0 {
-			s.Logger.Error("backups are damaged; run lockvault check", "backups", reply.DamagedBackups)
-		}
+func (s *service) lostPacks() (lost uint64) {
+	s.Log.View(func(state kv.Reader) { lost = packdir.Sum(state).LostPacks })
+	return lost
+}
+
+// checkUnasked reports whether it has finished.
+func (s *service) checkUnasked(ctx context.Context) bool {
+	reply, err := s.checkCell(ctx, false, routineAtOnce)
+	if err != nil {
+		s.Logger.Warn("the routine check did not finish", "error", err)
+	} else if reply.DamagedBackups > 0 {
+		s.Logger.Error("backups are damaged; run lockvault check", "backups", reply.DamagedBackups)
 	}
+	return err == nil
 }
 
 func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*api.CheckReply, error) {
