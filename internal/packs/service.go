@@ -97,8 +97,7 @@ func New(config Config) (*Service, error) {
 	s.dead.load(config)
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
-		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.doubtDisk, Busy: s.clients.Busy,
-		Patient: config.Peers.Map().Wide(),
+		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.doubtDisk, Clients: s.clients,
 	})
 	if err != nil {
 		return nil, err

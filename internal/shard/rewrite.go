@@ -7,19 +7,15 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/folder"
 	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/refset"
-	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/yield"
 )
 
 const (
@@ -29,9 +25,6 @@ const (
 	rewriters = 4
 	// groupBytes is how much a rewrite copies at a time: little enough to stay in the processor's cache.
 	groupBytes = 256 << 10
-	// Restores and backups go first: each segment waits for a lull, up to longestRest or a few times that.
-	longestRest   = 8 * time.Second
-	patientFactor = 8
 )
 
 // Cuts names the shards of which only some slots stay.
@@ -107,20 +100,14 @@ func (s *Store) Rewrite(ctx context.Context, keep Cuts, thorough bool) (clean bo
 	return clean && err == nil, err
 }
 
-// awaitLull reports whether the rewrite should go on, once the node is not busy or has been for
-// long. A routine rewrite gives way to a thorough one.
-func (s *Store) awaitLull(ctx context.Context, thorough bool, stretch float64) bool {
-	// At random, or every node's rewriters would start together and hold up the logs' syncs.
-	if s.Patient {
-		stretch = patientFactor
+// awaitLull lets restores and backups go first, and reports whether the rewrite should go on.
+// A routine rewrite gives way to a thorough one.
+func (s *Store) awaitLull(ctx context.Context, thorough bool, weight float64) bool {
+	wanted := func() bool { return ctx.Err() == nil && (thorough || s.hurried.Load() == 0) }
+	if s.Clients != nil {
+		s.Clients.AwaitLull(ctx, weight, func() bool { return wanted() && s.Space().Free > 0 })
 	}
-	patience := time.Duration(stretch * float64(longestRest/4+rand.N(longestRest*3/4)))
-	for ; patience > 0 && s.Busy != nil && s.Busy() && s.Space().Free > 0 && (thorough || s.hurried.Load() == 0); patience -= yield.Lull {
-		if !retry.Sleep(ctx, yield.Lull) {
-			break
-		}
-	}
-	return ctx.Err() == nil && (thorough || s.hurried.Load() == 0)
+	return wanted()
 }
 
 // plan is a segment to rewrite and the shards in it.

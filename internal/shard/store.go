@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/folder"
+	"github.com/lockvault/lockvault/internal/yield"
 )
 
 const segmentSuffix = ".seg"
@@ -33,10 +34,8 @@ type StoreConfig struct {
 	Capacity int64
 	// OnDamage is called, without blocking, when a stored shard is found to be damaged.
 	OnDamage func()
-	// Busy, if set, tells rewrites when to give way to clients.
-	Busy func() bool
-	// Patient makes them wait longer, since very many nodes with a segment or two each would all be done within the rush.
-	Patient bool
+	// Clients, if set, tells rewrites when to give way.
+	Clients *yield.Meter
 }
 
 // Store is one node's shards, in append-only segment files.

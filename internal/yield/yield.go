@@ -4,6 +4,7 @@ package yield
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +17,12 @@ const (
 	// A node is busy while it serves more than quietRate requests a second, and for busyEcho after.
 	quietRate = 20
 	busyEcho  = 500 * time.Millisecond
-	// Lull is the pause in such a load that Busy takes for its end.
-	Lull = 100 * time.Millisecond
+	// lull is the pause in such a load that AwaitLull takes for its end.
+	lull = 100 * time.Millisecond
+	// A step waits for one up to longestWait, times its weight. Convoys add burstyWeight: they come to
+	// very many nodes, which with a step or two each would all be done within the rush.
+	longestWait  = 8 * time.Second
+	burstyWeight = 7
 	// On a busy node a step is followed by a rest restFactor times as long, up to longestRest.
 	restFactor  = 16
 	longestRest = 5 * time.Second
@@ -28,7 +33,7 @@ type Meter struct {
 	quiet *rate.Limiter
 	began time.Time
 	until atomic.Int64 // from began
-	// Bursty is set while requests come in convoys, between which a Lull means nothing.
+	// Bursty is set while requests come in convoys, between which a lull means nothing.
 	Bursty atomic.Bool
 }
 
@@ -44,11 +49,22 @@ func (m *Meter) Served() {
 	}
 }
 
-// Busy reports whether clients keep the node busy right now. It suits work that someone waits for,
-// which should not sit out the echo.
-func (m *Meter) Busy() bool {
+// AwaitLull comes before a heavy step that someone may be waiting for, and so does not sit out
+// the echo. It returns once the node is not busy, has been for long, or the step cannot wait.
+func (m *Meter) AwaitLull(ctx context.Context, weight float64, canWait func() bool) {
+	if m.Bursty.Load() {
+		weight += burstyWeight
+	}
+	// At random, or every node's steps would start together and hold up the logs' syncs.
+	patience := time.Duration(weight * float64(longestWait/4+rand.N(longestWait*3/4)))
+	for patience > 0 && m.busy() && canWait() && retry.Sleep(ctx, lull) {
+		patience -= lull
+	}
+}
+
+func (m *Meter) busy() bool {
 	left := time.Duration(m.until.Load()) - time.Since(m.began)
-	return left > busyEcho-Lull || left > 0 && m.Bursty.Load()
+	return left > busyEcho-lull || left > 0 && m.Bursty.Load()
 }
 
 // Rest follows a step of upkeep that took so long. It ends as soon as the node is not busy.

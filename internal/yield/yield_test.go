@@ -41,10 +41,38 @@ func TestANodeIsBusyOnlyUntilTheFirstLull(t *testing.T) {
 		for range quietRate {
 			m.Served()
 		}
-		assert.False(t, m.Busy())
+		assert.False(t, m.busy())
 		m.Served()
-		assert.True(t, m.Busy())
-		time.Sleep(Lull)
-		assert.False(t, m.Busy())
+		assert.True(t, m.busy())
+		time.Sleep(lull)
+		assert.False(t, m.busy())
 	})
+}
+
+func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
+	wait := func(weight float64, bursty, canWait bool) (waited time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			m := NewMeter()
+			m.Bursty.Store(bursty)
+			load, stop := context.WithCancel(t.Context())
+			defer stop()
+			go func() {
+				for retry.Sleep(load, 10*time.Millisecond) {
+					m.Served()
+				}
+			}()
+			time.Sleep(time.Second)
+			began := time.Now()
+			m.AwaitLull(t.Context(), weight, func() bool { return canWait })
+			waited = time.Since(began)
+		})
+		return waited
+	}
+	assert.Zero(t, wait(1, false, false))
+	for weight, waited := range map[int]time.Duration{
+		1: wait(1, false, true), 4: wait(4, false, true), 4 + burstyWeight: wait(4, true, true),
+	} {
+		assert.GreaterOrEqual(t, waited, time.Duration(weight)*longestWait/4)
+		assert.LessOrEqual(t, waited, time.Duration(weight)*longestWait+lull)
+	}
 }
