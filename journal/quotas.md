@@ -17,15 +17,24 @@ chunk's size is the client's word, so the very machine that a quota is meant to 
 the parent only.
 
 ## Cost
-`bench night --scale 0.1`, the nodes' CPU seconds over nights 2 to 5, one run each on a shared 32-core machine:
+In 0.2.0 a quota on every source made the night a fifth to a quarter slower. Each commit read the tables of the packs that it added to and dropped from, and scanned the
+source's backups. Batching the reads across commits had hidden this in a noisy run; a profile showed it. The shares below are of the nodes' samples in one night of
+`bench night --scale 0.4` with a quota of 1 GiB, one run each on a shared 32-core machine.
 
-| Version | No quota | A quota on every source | Load average afterwards |
-| --- | --- | --- | --- |
-| Each commit reads its own tables | 92 | 159, with a policy in force too | 270 |
-| Table reads are batched across commits | 142 | 146 | 700 to 1,100 |
+| Version | Reading tables | The rest of the quota |
+| --- | --- | --- |
+| 0.2.0 | About 10% | 5.1% |
+| A small backup is charged its packs' whole sizes, which the directory has, and is measured only when that matters. The scan uses a snapshot that commits share for 250 ms | None | 5.3% |
+| In place of the scan, each backup carries the source's running sum | None | 1.2%; 3.8% with a quota of 16 MiB |
 
-The load moved the baseline by half, and the first pair ran minutes apart, so only the second pair compares like with like, and it only says that the cost is
-within the noise. In its profile, adding up each source's backups is 3.8% of the nodes' samples.
+The shared snapshot was a wrong guess, and was not kept. The cost was not the number of sorts, but placing every new key in the order once on each gateway.
 
-A full-size night with a quota on every source put the share at 6.4% of the nodes' samples, since a source was added up twice: at its first Put and at its
-commit. A small upload now skips the first. The one that remains was 5.1% on another night, mostly for keeping the catalog's list of backups by source in order.
+The rough charge changes no verdict. It is used only while half of the quota stays free, and a refusal or `quota show` measures the rough backups from their refsets.
+The running sum misses backups that commit side by side, and a hostile source could do nothing else. So each node trusts it for at most a 64th of the quota, or 16 backups,
+before it scans. A source that is near its quota pays what all did before.
+
+| Not built | Why |
+| --- | --- |
+| Sizes in the grants | They cover what an upload wrote, but not what it claimed or dropped. |
+| A cache of the packs' lengths | Every gateway would still read each new pack's whole table once. |
+| A counter for each source in the catalog | Sixteen replicas would write it, and in a rolling upgrade the old ones would not. |

@@ -723,10 +723,14 @@ func (x *Backup) GetMade() *Moment {
 
 // Charge is the sealed size of a backup's distinct chunks: all, and those that its parent lacks.
 type Charge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Whole         uint64                 `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
-	Added         uint64                 `protobuf:"varint,2,opt,name=added,proto3" json:"added,omitempty"`
-	Parent        []byte                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Whole  uint64                 `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	Added  uint64                 `protobuf:"varint,2,opt,name=added,proto3" json:"added,omitempty"`
+	Parent []byte                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The sizes are only upper bounds.
+	Rough bool `protobuf:"varint,4,opt,name=rough,proto3" json:"rough,omitempty"`
+	// No less than the sum of the source's wholes and records, this one's included, but for any committed at the same moment. 0 if not known.
+	AllWholes     uint64 `protobuf:"varint,5,opt,name=all_wholes,json=allWholes,proto3" json:"all_wholes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +784,20 @@ func (x *Charge) GetParent() []byte {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *Charge) GetRough() bool {
+	if x != nil {
+		return x.Rough
+	}
+	return false
+}
+
+func (x *Charge) GetAllWholes() uint64 {
+	if x != nil {
+		return x.AllWholes
+	}
+	return 0
 }
 
 // Tombstone keeps late messages from bringing an ID back.
@@ -1264,11 +1282,14 @@ const file_internal_catalog_records_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x120\n" +
 	"\x04gone\x18\x16 \x01(\v2\x1c.lockvault.catalog.TombstoneR\x04gone\x12-\n" +
-	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"L\n" +
+	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"\x81\x01\n" +
 	"\x06Charge\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\x04R\x05whole\x12\x14\n" +
 	"\x05added\x18\x02 \x01(\x04R\x05added\x12\x16\n" +
-	"\x06parent\x18\x03 \x01(\fR\x06parent\"p\n" +
+	"\x06parent\x18\x03 \x01(\fR\x06parent\x12\x14\n" +
+	"\x05rough\x18\x04 \x01(\bR\x05rough\x12\x1d\n" +
+	"\n" +
+	"all_wholes\x18\x05 \x01(\x04R\tallWholes\"p\n" +
 	"\tTombstone\x12-\n" +
 	"\x05shred\x18\x01 \x01(\v2\x17.lockvault.catalog.WrapR\x05shred\x124\n" +
 	"\aerasure\x18\x02 \x01(\v2\x1a.lockvault.catalog.ErasureR\aerasure\"\x8d\x01\n" +

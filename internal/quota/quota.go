@@ -12,11 +12,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
-	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/policy"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
@@ -30,8 +28,9 @@ const (
 	// recordBytes is charged for each backup, for its records and key shards.
 	recordBytes = 4 << 10
 	// maxBackups bounds the work of adding up a source that has a quota.
-	maxBackups = 20_000
-	maxSenders = 1 << 16
+	maxBackups  = 20_000
+	maxSenders  = 1 << 16
+	maxMeasured = 1 << 16
 )
 
 // Config is what a Service needs.
@@ -48,13 +47,17 @@ type Config struct {
 
 // Service judges one gateway's uploads.
 type Service struct {
-	config  Config
-	senders *lru.Cache[string, *sender]
+	config   Config
+	senders  *lru.Cache[string, *sender]
+	measured *lru.Cache[share, uint64]
 }
 
 // New registers the calls about quotas.
 func New(config Config) (s *Service, err error) {
 	s = &Service{config: config}
+	if s.measured, err = lru.New[share, uint64](maxMeasured); err != nil {
+		return nil, err
+	}
 	if s.senders, err = lru.New[string, *sender](maxSenders); err != nil {
 		return nil, err
 	}
@@ -85,77 +88,6 @@ func (s *Service) limitOf(u *catalog.Upload) uint64 {
 	return s.limit(u.Source)
 }
 
-// usage adds up a source's backups in this cell.
-func usage(r kv.Reader, source string) *api.Usage {
-	ids := slices.Collect(catalog.Listed(r, source, nil))
-	live := make(map[vault.BackupID]bool, len(ids))
-	for _, id := range ids {
-		live[id] = true
-	}
-	used := &api.Usage{Backups: uint64(len(ids))}
-	for _, id := range ids {
-		used.Bytes += min(charged(catalog.GetBackup(r, id), live), maxCharge)
-	}
-	return used
-}
-
-// maxCharge keeps sums from overflowing, whatever sizes a tree claims.
-const maxCharge = 1 << 49
-
-// charged is what a backup adds to its parent while that exists, and afterwards all of it.
-func charged(b *catalog.Backup, live map[vault.BackupID]bool) uint64 {
-	if b.Charge == nil {
-		return recordBytes + b.LogicalBytes // it was made without a quota
-	}
-	if parent, none := vault.ID16[vault.BackupID](b.Charge.Parent); none == nil && live[parent] {
-		return recordBytes + b.Charge.Added
-	}
-	return recordBytes + b.Charge.Whole
-}
-
-func (s *Service) usage(source string) *api.Usage {
-	state, release := s.config.Log.Snapshot()
-	defer release()
-	return usage(state, source)
-}
-
-// Charge returns what to record with a backup, or fails as Full if that is over its quota. It gives nil
-// for a source with none. Sizes come from the packs, since those in a tree are the client's word.
-func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRefs refset.Set) (*catalog.Charge, error) {
-	limit := s.limitOf(u)
-	if limit == 0 {
-		return nil, nil
-	}
-	if err := s.checkCell(u); err != nil {
-		return nil, err
-	}
-	var parent *catalog.Backup
-	if id, none := vault.ID16[vault.BackupID](u.Parent); none == nil {
-		s.config.Log.View(func(r kv.Reader) { parent = catalog.GetBackup(r, id) })
-	}
-	if parent.GetCharge() == nil {
-		parent, parentRefs = nil, nil
-	}
-	var (
-		added, dropped uint64
-		measuring      errgroup.Group
-	)
-	measuring.Go(func() (err error) { added, err = s.config.Size(ctx, refs.Without(parentRefs)); return err })
-	measuring.Go(func() (err error) { dropped, err = s.config.Size(ctx, parentRefs.Without(refs)); return err })
-	if err := measuring.Wait(); err != nil {
-		return nil, err
-	}
-	inherited := parent.GetCharge().GetWhole()
-	charge := &catalog.Charge{Whole: inherited - min(inherited, dropped) + added, Added: added, Parent: parent.GetId()}
-	switch used := s.usage(u.Source); {
-	case used.Backups >= maxBackups:
-		return nil, vault.Errorf(vault.Full, "source %q has %d backups, which is the most that a quota allows", u.Source, used.Backups)
-	case used.Bytes+recordBytes+added > limit:
-		return nil, overQuota(u.Source, limit, used.Bytes)
-	}
-	return charge, nil
-}
-
 // checkCell keeps a source from using its quota once in every cell.
 func (s *Service) checkCell(u *catalog.Upload) error {
 	if s.config.Peers.Map().CellFor(u.Source) != u.ID().Cell() {
@@ -179,9 +111,9 @@ func (s *Service) serveUsage(ctx context.Context, from *vault.Identity, request 
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	used := s.usage(request.Source)
-	used.Limit = s.limit(request.Source)
-	return used, nil
+	used := s.usageOf(request.Source)
+	bytes, err := s.exactly(ctx, used)
+	return &api.Usage{Backups: used.backups, Bytes: bytes, Limit: s.limit(request.Source)}, err
 }
 
 func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.QuotaChange) (*api.Empty, error) {

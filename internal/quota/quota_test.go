@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/catalog"
+	"github.com/lockvault/lockvault/internal/packdir"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/site"
@@ -17,7 +18,7 @@ import (
 )
 
 func newService(t *testing.T, quotas ...*site.Quota) *Service {
-	net := testnet.New(context.Background(), 1, 1, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})
+	net := testnet.New(context.Background(), 1, 1, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply})
 	net.Map.Quotas = quotas
 	s, err := New(Config{Peers: net.Nodes[0], Server: net.Nodes[0], Log: net.Nodes[0].Log})
 	require.NoError(t, err)
@@ -57,7 +58,7 @@ func TestUploadsThatNeverCommitCannotFillTheCluster(t *testing.T) {
 }
 
 func TestASourceAtItsQuotaMaySendOnlyASlightPartAndCommitNothing(t *testing.T) {
-	const limit = 100 * slightPart
+	const limit = 1 << 30
 	s := newService(t, &site.Quota{Sources: "*", Bytes: limit})
 	s.config.Size = func(context.Context, refset.Set) (uint64, error) { return 0, nil }
 	log := func(command *catalog.Command) {
@@ -74,7 +75,7 @@ func TestASourceAtItsQuotaMaySendOnlyASlightPartAndCommitNothing(t *testing.T) {
 		u = &catalog.Upload{Id: id[:], Source: "laptop"}
 		log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: u}}})
 	}
-	require.NoError(t, s.Admit(u, 100))
+	require.NoError(t, s.Admit(u, slightBytes))
 	require.ErrorIs(t, s.Admit(u, 1), vault.Full)
 	_, err := s.Charge(t.Context(), u, nil, nil)
 	require.ErrorIs(t, err, vault.Full)

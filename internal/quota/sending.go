@@ -16,8 +16,9 @@ const (
 	// Uploads that came to nothing may have sent wasteAllowed quotas in wasteFor, by when cleanup has caught up.
 	wasteAllowed = 4
 	wasteFor     = time.Hour
-	// Until a source has sent one part in slightPart of its quota, only its commit adds up what it stores.
-	slightPart = 1 << 16
+	// Until a source has sent slightBytes, or one part in slightPart of its quota, only its commit adds up what it stores.
+	slightBytes = 1 << 20
+	slightPart  = 16
 )
 
 type sender struct {
@@ -27,11 +28,24 @@ type sender struct {
 	// As of counted, and since then for open.
 	stored, open, wasted uint64
 	added                bool // stored has been added up
+
+	trusted uint64 // committed through this node since it last found room
 }
 
 type sent struct {
 	bytes uint64
 	last  time.Time
+}
+
+func (s *Service) sender(source string) *sender {
+	from, known := s.senders.Get(source)
+	if !known {
+		from = &sender{uploads: map[vault.BackupID]*sent{}}
+		if rival, lost, _ := s.senders.PeekOrAdd(source, from); lost {
+			from = rival
+		}
+	}
+	return from
 }
 
 // Admit fails as Full if an upload may not store this many more bytes.
@@ -43,21 +57,15 @@ func (s *Service) Admit(u *catalog.Upload, bytes int) error {
 	if err := s.checkCell(u); err != nil {
 		return err
 	}
-	from, known := s.senders.Get(u.Source)
-	if !known {
-		from = &sender{uploads: map[vault.BackupID]*sent{}}
-		if rival, lost, _ := s.senders.PeekOrAdd(u.Source, from); lost {
-			from = rival
-		}
-	}
+	from := s.sender(u.Source)
 	from.mu.Lock()
 	defer from.mu.Unlock()
 	fits := func() bool { return from.stored+from.open+uint64(bytes) <= limit }
 	if time.Since(from.counted) > recountAfter || !fits() {
 		s.recount(from)
 	}
-	if !from.added && from.open+from.wasted+uint64(bytes) > limit/slightPart {
-		from.stored, from.added = s.usage(u.Source).Bytes, true
+	if !from.added && from.open+from.wasted+uint64(bytes) > min(slightBytes, limit/slightPart) {
+		from.stored, from.added = s.usageOf(u.Source).sure, true
 	}
 	switch {
 	case !fits():
