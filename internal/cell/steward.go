@@ -6,14 +6,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/lockvault/lockvault/internal/site"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
 const (
 	// deadAfter is how long a member leaves heartbeats unanswered before it is replaced.
 	deadAfter = 1500 * time.Millisecond
-	// A leader's disk may take slowDiskFactor times as long as the majority's, and a second.
-	slowDiskFactor = 3
 	// maxLagEntries is how far behind a member may be and still count as current.
 	maxLagEntries = 2048
 )
@@ -36,11 +35,8 @@ func (r *replica) watchDisk() {
 	if r.commit < r.unwritten {
 		r.commitTicks++
 	}
-	usual := r.commitTicks
-	if usual > doubtTicks { // all are slow, and a leader's disk has the longest queue
-		usual *= slowDiskFactor
-	}
-	if r.unwrittenTicks > giveUpTicks+slowDiskFactor*usual || r.slow(r.id) {
+	usual := time.Duration(max(r.commitTicks-1, 0)) * busyTick // the first tick only saw the entry
+	if time.Duration(r.unwrittenTicks-giveUpTicks)*busyTick > site.Allowance(usual, 0) || r.slow(r.id) {
 		r.abdicate()
 	}
 }

@@ -18,8 +18,6 @@ import (
 // A call that lags proves little, since it may be large or its node busy. It only starts a trial,
 // in which the suspect and a few cellmates get the same small probes at the same time.
 const (
-	// lagAfter is short of TCP's least wait before it sends a lost packet again.
-	lagAfter = 150 * time.Millisecond
 	// More than maxSlow nodes that lag within lagMemory of each other have a common cause.
 	lagMemory = time.Second
 	// trialGap is the least time between two trials of one node.
@@ -32,8 +30,7 @@ const (
 	// Twelve probes meet a loss of 30% in 99 trials of 100. The first also tries the disk.
 	probesPerTrial = 12
 	yardsticks     = 3
-	// A suspect fails once a probe takes lagAfter, and slowFactor times the yardsticks' usual worst.
-	slowFactor   = 4
+
 	trialTick    = 10 * time.Millisecond
 	trialTimeout = 10 * time.Second
 )
@@ -66,7 +63,7 @@ type mateCaller struct {
 
 func (c *mateCaller) Call(ctx context.Context, method string, request, reply wire.Message) error {
 	if c.prompt(method) {
-		defer time.AfterFunc(lagAfter, c.lagged).Stop()
+		defer time.AfterFunc(site.LagAfter, c.lagged).Stop()
 	}
 	return c.Remote.Call(ctx, method, request, reply)
 }
@@ -84,7 +81,7 @@ func (p *Peers) lagged(id vault.NodeID) {
 
 // WatchDisk asks for this node's trial unless the returned function is called promptly. A node
 // that serves all of its cell's clients gets no calls that would show its disk to the others.
-func (p *Peers) WatchDisk() (done func() bool) { return time.AfterFunc(lagAfter, p.plead).Stop }
+func (p *Peers) WatchDisk() (done func() bool) { return time.AfterFunc(site.LagAfter, p.plead).Stop }
 
 func (p *Peers) plead() {
 	if p.Aside() {
@@ -156,7 +153,7 @@ func (p *Peers) failsTrial(id vault.NodeID) bool {
 			worsts[i] = fellow.worst()
 		}
 		slices.Sort(worsts)
-		switch failing := suspect.worst() > allowance(worsts[yardsticks/2], late); {
+		switch failing := suspect.worst() > site.Allowance(worsts[yardsticks/2], late); {
 		case !failing && over:
 			return false
 		case !failing || finished <= yardsticks/2:
@@ -172,15 +169,6 @@ func (p *Peers) failsTrial(id vault.NodeID) bool {
 		}
 	}
 	return false
-}
-
-// allowance is how long a suspect's probe may take. Where the usual one lags too, all are slow, and
-// the node with the most work has the longest queue: that alone can be several times the usual wait.
-func allowance(usual, late time.Duration) time.Duration {
-	if usual > lagAfter {
-		usual *= slowFactor
-	}
-	return lagAfter + slowFactor*max(usual, late)
 }
 
 // probing is one node's probes, one after another. It ends at the first that fails.
