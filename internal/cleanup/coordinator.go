@@ -144,7 +144,7 @@ func (c *coordinator) cycle(ctx context.Context) error {
 		// Another leader's record may have won, and only the logged list counts (R9).
 		record = c.newest()
 	}
-	request := &SweepRequest{Cycle: record.Cycle, Cells: record.Cells}
+	request, began := &SweepRequest{Cycle: record.Cycle, Cells: record.Cells}, time.Now()
 	err := c.eachCell(ctx, c.Peers.Self().SiteID(), int(record.Cells), func(ctx context.Context, id vault.CellID) error {
 		_, err := sweepMethod.Call(ctx, c.cell(id), request)
 		return err
@@ -152,6 +152,7 @@ func (c *coordinator) cycle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Logger.Info("every cell has swept", "cycle", record.Cycle, "took", time.Since(began))
 	record.Finished = true
 	return record.propose(ctx, c.Log)
 }

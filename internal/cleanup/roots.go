@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/catalog"
 	"github.com/lockvault/lockvault/internal/kv"
@@ -27,7 +28,12 @@ func (m *marker) take(ctx context.Context, cycle vault.Cycle) (Marks, error) {
 	defer m.tracing.Unlock()
 	state, release := m.Log.Snapshot()
 	defer release()
-	return m.unions.Mark(ctx, state, &m.marked)
+	began, before := time.Now(), m.marked.Load()
+	marks, err := m.unions.Mark(ctx, state, &m.marked)
+	if err == nil {
+		m.Logger.Info("marked for cleanup", "cycle", cycle, "took", time.Since(began), "pairs", m.marked.Load()-before)
+	}
+	return marks, err
 }
 
 // drain waits until no open upload holds an epoch before this one, which has been
