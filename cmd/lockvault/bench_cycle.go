@@ -18,10 +18,16 @@ func (a *app) benchCycleCommand() *cobra.Command {
 		Long: `Generates one site's pack directories and refsets in memory, with no chunk bytes behind
 them, and runs two cycles through the real mark, exchange and sweep code. It then checks
 that exactly the unreachable slots were reclaimed. It needs no cluster, and about 3 GB of
-memory for each billion slots.`,
+memory for each billion slots.
+
+With --small the store is shaped like one that "bench night" has aged. That needs about 2 GB for
+each ten million slots, so the default is then 25 million.`,
 		Example: "  lockvault bench cycle --slots 200000000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if options.Small && !cmd.Flags().Changed("slots") {
+				options.Slots = 25_000_000
+			}
 			r, err := cycle.Run(cmd.Context(), options)
 			if err != nil {
 				return err
@@ -30,7 +36,7 @@ memory for each billion slots.`,
 				show.Printf(w, "%s in %s, %s and %s; generated, with no chunk bytes and logs in memory.\n",
 					show.Count(r.Slots, "slot"), show.Count(r.Packs, "pack"), show.Count(r.Backups, "backup"), show.Count(r.Cells, "cell"))
 				row := func(name string, t cycle.Timing) []string {
-					return []string{name, fmt.Sprintf("%.2f s", t.Seconds), fmt.Sprint(t.Pairs), fmt.Sprint(t.LogEntries)}
+					return []string{name, fmt.Sprintf("%.3f s", t.Seconds), fmt.Sprint(t.Pairs), fmt.Sprint(t.LogEntries)}
 				}
 				show.Table(w, []string{"CYCLE", "TIME", "PAIRS MARKED", "LOG ENTRIES"}, [][]string{row("cold", r.Cold), row("warm", r.Warm)})
 				show.Printf(w, "Reclaimed exactly the %s that no backup reaches.\n", show.Count(r.Reclaimed, "slot"))
@@ -38,6 +44,7 @@ memory for each billion slots.`,
 		},
 	}
 	cmd.Flags().Uint64Var(&options.Slots, "slots", 2_000_000_000, "slots to generate")
+	cmd.Flags().BoolVar(&options.Small, "small", false, "generate many small backups instead of large ones")
 	cmd.Flags().IntVar(&options.Cells, "cells", 50, "cells in the site")
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the generated store")
 	return cmd

@@ -31,6 +31,8 @@ type Options struct {
 	Slots uint64
 	Cells int
 	Seed  uint64
+	// Small gives the store a backup for every dozen slots, and not for every 7,700.
+	Small bool
 }
 
 // Result is what was generated, and what two cycles took.
@@ -63,7 +65,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	net := testnet.New(ctx, options.Cells, 1, map[rsm.Machine]rsm.Apply{
 		rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 	})
-	b := &bench{store: store{seed: options.Seed, hashSeed: maphash.MakeSeed()}}
+	b := &bench{store: store{shape: large, seed: options.Seed, hashSeed: maphash.MakeSeed()}}
+	if options.Small {
+		b.shape = small
+	}
 	var nodes []*testnet.Node
 	for _, node := range net.Nodes {
 		if node.Self().SiteID() == east {

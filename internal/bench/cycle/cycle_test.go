@@ -9,12 +9,14 @@ import (
 )
 
 func TestTwoCyclesReclaimExactlyTheGarbage(t *testing.T) {
-	result, err := Run(t.Context(), Options{Slots: 5_000_000, Cells: 5, Seed: 1})
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, result.Slots, uint64(5_000_000))
-	require.NotZero(t, result.Reclaimed)
-	require.Greater(t, result.Cold.Pairs, result.Packs)
-	require.Zero(t, result.Warm.Pairs)
+	for _, options := range []Options{{Slots: 5_000_000, Cells: 5, Seed: 1}, {Slots: 100_000, Cells: 5, Seed: 1, Small: true}} {
+		result, err := Run(t.Context(), options)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, result.Slots, options.Slots)
+		require.NotZero(t, result.Reclaimed)
+		require.Greater(t, result.Cold.Pairs, result.Packs)
+		require.Zero(t, result.Warm.Pairs)
+	}
 }
 
 func TestBadSizesAreRefused(t *testing.T) {

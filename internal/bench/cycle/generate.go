@@ -18,19 +18,26 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// The shape of the store. Each source has packs of its own in random cells, cut
-// into runs of slots. A run is used from one night to a later one; the backups of
+// shape describes a store. Each crowd of sources has packs of its own in random cells, cut
+// into runs of slots. A run is used by one source from one night to a later one; the backups of
 // night 0 have expired, so the runs that only they used are garbage.
-const (
-	nights         = 5
-	meanPackSlots  = 512
-	packsPerSource = 75
-	meanRunSlots   = 64
+type shape struct {
+	nights, crowd, packsPerCrowd int
+	meanPackSlots, meanRunSlots  int
 	// changedOneIn is how many runs there are for each that a given night replaces.
-	changedOneIn = 30
+	changedOneIn int
 	// Each source also uses pieces of a library that all share, a few packs of it far more than the rest.
+	sharedPerSource int
+}
+
+var (
+	large = shape{nights: 5, crowd: 1, packsPerCrowd: 75, meanPackSlots: 512, meanRunSlots: 64, changedOneIn: 30, sharedPerSource: 25}
+	// small has the proportions of a real store after fifteen nights of the nightly benchmark.
+	small = shape{nights: 15, crowd: 16, packsPerCrowd: 21, meanPackSlots: 140, meanRunSlots: 9, changedOneIn: 22, sharedPerSource: 4}
+)
+
+const (
 	libraryOneIn     = 100
-	sharedPerSource  = 25
 	piecesPerShared  = 3
 	lockedOneIn      = 20
 	lockedFor        = 7 * site.Year
@@ -39,6 +46,7 @@ const (
 
 // store fills one site's logs, and remembers what cleanup should find.
 type store struct {
+	shape
 	logs    []rsm.Log
 	seed    uint64
 	library []pack
@@ -62,7 +70,7 @@ func (s *store) hash(id vault.PackID, slots refset.Slots) uint64 {
 }
 
 func (s *store) generate(ctx context.Context, slots uint64) error {
-	packs := int(slots/meanPackSlots) + 1
+	packs := int(slots/uint64(s.meanPackSlots)) + 1
 	rng, whole := rand.New(rand.NewPCG(s.seed, 0)), refset.Set{}
 	for number := range packs/libraryOneIn + 1 {
 		p, err := s.register(ctx, rng, uint64(number))
@@ -78,12 +86,12 @@ func (s *store) generate(ctx context.Context, slots uint64) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	var sources atomic.Uint64
+	var crowds atomic.Uint64
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() (err error) {
 			for err == nil && s.slots.Load() < slots {
 				if err = ctx.Err(); err == nil {
-					err = s.source(ctx, sources.Add(1))
+					err = s.addCrowd(ctx, crowds.Add(1))
 				}
 			}
 			return err
@@ -94,7 +102,7 @@ func (s *store) generate(ctx context.Context, slots uint64) error {
 
 func (s *store) register(ctx context.Context, rng *rand.Rand, number uint64) (pack, error) {
 	cell := rng.IntN(len(s.logs))
-	p := pack{vault.NewPackID(vault.CellID(cell), int64(number), rng.Uint64()), meanPackSlots/4 + rng.IntN(meanPackSlots*3/2+1)}
+	p := pack{vault.NewPackID(vault.CellID(cell), int64(number), rng.Uint64()), s.meanPackSlots/4 + rng.IntN(s.meanPackSlots*3/2+1)}
 	stripe := &packdir.Stripe{Nodes: []uint32{1, 2, 3, 4, 5, 6}, DataShards: vault.DataShards, ParityShards: vault.ParityShards}
 	record := &packdir.Pack{Id: p.id[:], Slots: uint32(p.slots), Bytes: 4 << 20, Stripe: stripe}
 	s.slots.Add(uint64(p.slots))
@@ -103,26 +111,31 @@ func (s *store) register(ctx context.Context, rng *rand.Rand, number uint64) (pa
 	return p, err
 }
 
-// source adds one source's packs, and its backups of nights 1 and later.
-func (s *store) source(ctx context.Context, number uint64) error {
+// addCrowd adds one crowd's packs, and its sources' backups of nights 1 and later.
+func (s *store) addCrowd(ctx context.Context, number uint64) error {
 	rng := rand.New(rand.NewPCG(s.seed, number))
-	var backups [nights + 1]refset.Set
-	shared := s.sharedRefs(rng)
-	for night := range backups {
-		backups[night] = shared.Clone()
+	backups := make([][]refset.Set, s.crowd) // by source and night
+	for source := range backups {
+		shared := s.sharedRefs(rng)
+		for range s.nights + 1 {
+			backups[source] = append(backups[source], shared.Clone())
+		}
 	}
-	for i := range uint64(packsPerSource) {
-		p, err := s.register(ctx, rng, firstPackOfFleet+number*packsPerSource+i)
+	for i := range uint64(s.packsPerCrowd) {
+		p, err := s.register(ctx, rng, firstPackOfFleet+number*uint64(s.packsPerCrowd)+i)
 		if err != nil {
 			return err
 		}
-		s.scatter(rng, p, &backups)
+		s.scatter(rng, p, backups)
 	}
-	cell, locked := vault.CellID(rng.IntN(len(s.logs))), rng.IntN(lockedOneIn) == 0
-	for night := 1; night <= nights; night++ {
-		id := vault.NewBackupID(cell, east.Other(), int64(night), number)
-		if err := s.commit(ctx, id, fmt.Sprint("source-", number), backups[night], locked); err != nil {
-			return err
+	for i, own := range backups {
+		source := number*uint64(s.crowd) + uint64(i)
+		cell, locked := vault.CellID(rng.IntN(len(s.logs))), rng.IntN(lockedOneIn) == 0
+		for night := 1; night <= s.nights; night++ {
+			id := vault.NewBackupID(cell, east.Other(), int64(night), source)
+			if err := s.commit(ctx, id, fmt.Sprint("source-", source), own[night], locked); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -130,27 +143,31 @@ func (s *store) source(ctx context.Context, number uint64) error {
 
 func (s *store) sharedRefs(rng *rand.Rand) refset.Set {
 	shared := refset.Set{}
-	for range sharedPerSource {
+	for range s.sharedPerSource {
 		popularity := rng.Float64()
 		p := s.library[int(popularity*popularity*popularity*float64(len(s.library)))]
 		for range piecesPerShared {
 			from := rng.IntN(p.slots)
-			shared[p.id] = shared[p.id].WithRange(from, min(p.slots, from+1+rng.IntN(meanRunSlots)))
+			shared[p.id] = shared[p.id].WithRange(from, min(p.slots, from+1+rng.IntN(s.meanRunSlots)))
 		}
 	}
 	return shared
 }
 
-// scatter gives each run of a pack to the nights that use it.
-func (s *store) scatter(rng *rand.Rand, p pack, backups *[nights + 1]refset.Set) {
+// scatter gives each run of a pack to a source, for the nights that use it.
+func (s *store) scatter(rng *rand.Rand, p pack, crowd [][]refset.Set) {
 	written := 0
-	if draw := rng.IntN(changedOneIn); draw <= nights {
+	if draw := rng.IntN(s.changedOneIn); draw <= s.nights {
 		written = draw
 	}
 	var garbage refset.Slots
 	for from := 0; from < p.slots; {
-		to, night := min(p.slots, from+1+rng.IntN(2*meanRunSlots)), written
-		for ; night == written || night <= nights && rng.IntN(changedOneIn) > 0; night++ {
+		to, night := min(p.slots, from+1+rng.IntN(2*s.meanRunSlots)), written
+		backups := crowd[0]
+		if len(crowd) > 1 {
+			backups = crowd[rng.IntN(len(crowd))]
+		}
+		for ; night == written || night <= s.nights && rng.IntN(s.changedOneIn) > 0; night++ {
 			backups[night][p.id] = backups[night][p.id].WithRange(from, to)
 		}
 		if night == 1 {
