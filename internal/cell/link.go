@@ -23,7 +23,7 @@ const (
 	// Appends that nobody waits for are kept back for shortLazyDelay, or in a wide cluster lazyDelay,
 	// up to lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
 	shortLazyDelay = 4 * roundGap
-	lazyDelay      = 200 * time.Millisecond
+	lazyDelay      = 400 * time.Millisecond
 	lazyBytes      = 64 << 10
 	askerLife      = time.Second
 	// While no more than fewAskers have asked within shortLazyDelay, a commit is worth a call to each.
@@ -43,6 +43,8 @@ type link struct {
 
 	raftID      uint64    // the last one heard from it
 	silentSince time.Time // when a heartbeat first went unanswered
+	carried     uint64    // the last entry that this leader has sent it
+	failed      bool      // the last call got no reply
 	refused     bool      // the last call never reached it
 	sending     bool      // a snapshot is on its way
 }
@@ -56,7 +58,9 @@ func (r *replica) linkTo(node vault.NodeID) *link {
 	return l
 }
 
-func (l *link) heardFrom(id uint64) { l.raftID, l.silentSince, l.refused = id, time.Time{}, false }
+func (l *link) heardFrom(id uint64) {
+	l.raftID, l.silentSince, l.failed, l.refused = id, time.Time{}, false, false
+}
 
 func (l *link) open() *Envelope {
 	if l.outbox == nil {
@@ -122,7 +126,7 @@ func (r *replica) send(m *raftpb.Message) {
 func (r *replica) take(l *link) *Envelope {
 	out := l.open()
 	out.Lineage, out.From = r.lineage, r.id
-	l.outbox, l.bytes = nil, 0
+	l.outbox, l.bytes, l.carried = nil, 0, max(l.carried, out.lastEntry())
 	return out
 }
 
@@ -146,22 +150,28 @@ func (r *replica) flushLinks() {
 				r.lazyTimer.Reset(r.lazyDelay())
 			}
 		default:
-			l.calling = true
-			go r.call(l, r.take(l))
+			r.startCall(l)
 		}
 	}
 	r.lazyDue = false
+	r.callMajority()
+}
+
+func (r *replica) startCall(l *link) {
+	l.calling = true
+	go r.call(l, r.take(l))
 }
 
 // canWait reports whether the outbox holds only what no commit depends on: entries for a
-// learner, and news of commits. Such a node lags, as any may, until it asks for something.
+// learner or a spare voter, and news of commits. Such a node lags, as any may, until it asks for something.
 func (r *replica) canWait(l *link) bool {
 	out := l.outbox
 	if len(out.Messages) != 1 || out.Doubt || len(out.Proposals) > 0 || l.bytes > lazyBytes {
 		return false
 	}
 	m := out.Messages[0]
-	return m.kind() == raftpb.MsgApp && (len(m.Entries) == 0 || !r.roster.votes(m.To)) && time.Since(l.asked) > askerLife
+	return m.kind() == raftpb.MsgApp && time.Since(l.asked) > askerLife &&
+		(len(m.Entries) == 0 || !r.roster.votes(m.To) || r.thrifty() && out.lastEntry() >= r.lastIndex)
 }
 
 func (r *replica) lazyDelay() time.Duration {
@@ -188,7 +198,7 @@ func (r *replica) call(l *link, out *Envelope) {
 			r.receive(reply)
 			return
 		}
-		l.outbox, l.bytes, l.refused = nil, 0, vault.KindOf(err) == vault.Unavailable
+		l.outbox, l.bytes, l.failed, l.refused = nil, 0, true, vault.KindOf(err) == vault.Unavailable
 		for _, id := range r.roster.all() {
 			if nodeOf(id) == l.node {
 				r.raft.ReportUnreachable(id)

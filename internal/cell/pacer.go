@@ -22,6 +22,7 @@ type pacer struct {
 	seen, older map[uint64]struct{}
 
 	roundEnd      uint64 // the last round's last index
+	roundBegan    time.Time
 	nextRound     time.Time
 	roundTimer    *time.Timer
 	roundTimerSet bool
@@ -67,8 +68,8 @@ func (r *replica) startRound() {
 	if r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id), Entries: entries}) != nil {
 		return // too much is uncommitted, or the leadership is moving
 	}
-	if len(entries) > 1 {
-		r.nextRound = time.Now().Add(roundGap)
+	if r.roundBegan = time.Now(); len(entries) > 1 {
+		r.nextRound = r.roundBegan.Add(roundGap)
 	}
 	r.queue, r.queuedBytes, r.roundEnd, r.roundTimerSet = nil, 0, r.lastIndex+uint64(len(entries)), false
 }

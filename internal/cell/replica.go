@@ -172,7 +172,7 @@ func (r *replica) leaderChanged() {
 		r.heardLeader()
 	}
 	for _, l := range r.links {
-		l.silentSince = time.Time{}
+		l.silentSince, l.carried = time.Time{}, 0
 	}
 	r.resend(false)
 }
@@ -192,7 +192,8 @@ func (r *replica) receive(envelope *Envelope) {
 			r.lost.Ring()
 			continue
 		}
-		if m.kind() == raftpb.MsgReadIndex {
+		// The answer to a read takes along what was kept back, which is all that a rare reader needs.
+		if m.kind() == raftpb.MsgReadIndex && !r.config.Peers.Map().Wide() {
 			l.asked = time.Now()
 		}
 		if r.screen(envelope.From, m) {

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,34 @@ func TestAWideClusterCallsOnlyVotersForACommitAndTheRestFollow(t *testing.T) {
 			require.NoError(t, h.cell().Barrier(t.Context()))
 			require.Less(t, time.Since(began), lazyDelay/10)
 			c.requireHolds(h.cell(), c.ackedSoFar())
+		}
+	})
+}
+
+func TestAWideLeaderCallsOnlyAMajorityAndSoonPassesOverASilentVoter(t *testing.T) {
+	const commands = 50
+	scenario(t, 10, wide, func(t *testing.T, c *cluster) {
+		time.Sleep(2 * askerLife)
+		leader, voters, before := c.leader(), c.voters(), c.calls.Load()
+		for range commands {
+			require.NoError(t, c.try(leader.cell()))
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, c.calls.Load()-before, int64(commands*(len(voters)/2+1)))
+
+		for _, h := range slices.DeleteFunc(voters, func(h *host) bool { return h == leader })[:3] {
+			h.side.Store(1)
+			var waited time.Duration
+			for range commands {
+				began := time.Now()
+				require.NoError(t, c.try(leader.cell()))
+				waited += time.Since(began)
+				time.Sleep(50 * time.Millisecond)
+			}
+			require.Less(t, waited, spareAfter+2*busyTick)
+		}
+		for _, h := range c.hosts {
+			h.side.Store(0)
 		}
 	})
 }
