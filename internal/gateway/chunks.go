@@ -150,8 +150,10 @@ func (g *Gateway) settle(ctx context.Context, u *upload, ids []vault.ChunkID, pe
 	return refs, liveAfter, nil
 }
 
+// class gives all of a convoy one class. A pack of its own for each of its few locked backups
+// would nearly double its calls and syncs, and compaction leaves them such a pack in the end.
 func (u *upload) class() packs.Class {
-	if u.Lock != nil {
+	if u.Lock != nil && !u.seat.travelling() {
 		return packs.Locked
 	}
 	return packs.Young

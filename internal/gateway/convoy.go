@@ -15,9 +15,14 @@ const (
 	// shortestBeat there are no convoys: a cluster with time to spare should not wait.
 	shortestBeat, longestBeat = 175 * time.Millisecond, 700 * time.Millisecond
 	// Every judgeEvery, it doubles if logging a Begin took over slowLog and over a sixteenth of
-	// the beat, on average. It halves if that took under half of what led to it.
-	judgeEvery = 300 * time.Millisecond
-	slowLog    = 25 * time.Millisecond
+	// the beat, on average. It halves if that took under half of what led to it, calmJudgements
+	// times in a row: convoys are what makes the log quick, so one quick reading proves little.
+	judgeEvery     = 300 * time.Millisecond
+	slowLog        = 25 * time.Millisecond
+	calmJudgements = 5
+	// A crowd that comes after a lull starts with firstBeat at least. It may be the whole night's.
+	lull      = 10 * time.Second
+	firstBeat = 2 * shortestBeat
 	// Only a log that takes a third of the beat sends it further, up to overloadBeat. Convoys would
 	// break up otherwise, and each backup would cost several times as much when least is to be had.
 	overloadBeat = 4 * longestBeat
@@ -51,6 +56,7 @@ type traffic struct {
 
 	beat    time.Duration // or zero
 	judged  time.Time     // when beat was last looked at
+	calm    int           // judgements in a row that would halve it
 	logTime time.Duration
 	logged  int // Begins since then, which took logTime in all
 }
@@ -59,10 +65,12 @@ type traffic struct {
 func (t *traffic) observe(took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.wake()
 	t.logTime, t.logged = t.logTime+took, t.logged+1
 	if time.Since(t.judged) < judgeEvery {
 		return
 	}
+	calm := 0
 	switch mean := t.logTime / time.Duration(t.logged); {
 	case t.beat >= longestBeat && mean > t.beat/3:
 		t.beat = min(2*t.beat, overloadBeat)
@@ -73,11 +81,20 @@ func (t *traffic) observe(took time.Duration) {
 	case mean > max(slowLog, t.beat/16):
 		t.beat = min(max(2*t.beat, shortestBeat), longestBeat)
 	case mean < max(slowLog, t.beat/32)/2:
-		if t.beat /= 2; t.beat < shortestBeat {
-			t.beat = 0
+		if calm = (t.calm + 1) % calmJudgements; calm == 0 {
+			if t.beat /= 2; t.beat < shortestBeat {
+				t.beat = 0
+			}
 		}
 	}
-	t.judged, t.logTime, t.logged = time.Now(), 0, 0
+	t.judged, t.calm, t.logTime, t.logged = time.Now(), calm, 0, 0
+}
+
+// wake forgets a load that was judged long ago.
+func (t *traffic) wake() {
+	if time.Since(t.judged) > lull {
+		t.beat, t.judged, t.calm = min(max(t.beat, firstBeat), longestBeat), time.Now(), 0
+	}
 }
 
 // admit counts a Begin and, if it is to travel in a convoy, holds it until that leaves.
@@ -91,7 +108,7 @@ func (g *Gateway) admit(ctx context.Context) *seat {
 // board returns a seat in the next convoy, once it leaves, or nil if there are none.
 func (t *traffic) board(ctx context.Context) *seat {
 	t.mu.Lock()
-	if t.beat == 0 {
+	if t.wake(); t.beat == 0 {
 		t.mu.Unlock()
 		return nil
 	}
@@ -189,6 +206,16 @@ func (s *seat) keepStep(ctx context.Context, h halt, bytes int) bool {
 		s.waited.Add(int64(time.Since(began)))
 	}
 	return with
+}
+
+// travelling reports whether the upload is still with a convoy.
+func (s *seat) travelling() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.at < halts
 }
 
 // leave spares the others from waiting for this upload.

@@ -113,7 +113,7 @@ func TestTheBeatFollowsTheLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var at traffic
 		beatAfter := func(took time.Duration) time.Duration {
-			for range 50 {
+			for range 20 * calmJudgements {
 				time.Sleep(longestBeat / 10)
 				at.observe(took)
 			}
@@ -128,5 +128,28 @@ func TestTheBeatFollowsTheLoad(t *testing.T) {
 		require.Equal(t, overloadBeat, beatAfter(time.Second))
 		require.Equal(t, longestBeat, beatAfter(slowLog-time.Millisecond))
 		require.Zero(t, beatAfter(time.Millisecond))
+	})
+}
+
+func TestOnlyALongCalmShortensTheBeatAndALullForgetsTheLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		at := traffic{beat: longestBeat}
+		judge := func(times int, took time.Duration) {
+			for range times {
+				time.Sleep(judgeEvery)
+				at.observe(took)
+			}
+		}
+		for range 3 {
+			judge(calmJudgements-1, time.Millisecond)
+			judge(1, slowLog)
+		}
+		require.Equal(t, longestBeat, at.beat)
+
+		for took, want := range map[time.Duration]time.Duration{time.Millisecond: firstBeat, time.Second: longestBeat} {
+			judge(10*calmJudgements, took)
+			time.Sleep(2 * lull)
+			require.Equal(t, want, at.board(t.Context()).patience)
+		}
 	})
 }
