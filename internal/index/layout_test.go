@@ -32,7 +32,7 @@ func TestNoOwnerAmongAThousandNodesHasTwiceTheMeanShare(t *testing.T) {
 }
 
 func TestAPopularChunkIsAskedForOnce(t *testing.T) {
-	once, places := distinct(encodeRows([]vault.ChunkID{{1}, {2}, {1}, {1}}))
+	once, places := distinct(encodeRows([]vault.ChunkID{{1}, {2}, {1}, {1}}), idBytes)
 	require.Equal(t, encodeRows([]vault.ChunkID{{1}, {2}}), once)
 	require.Equal(t, []int{0, 1, 0, 0}, places)
 }

@@ -110,18 +110,19 @@ func (s *Service) lane(to hop) *lane {
 	return found.(*lane)
 }
 
-// call takes rows over one hop. A router asks once for a chunk that many uploads look up
+// call takes rows over one hop. A router passes on once a row that many uploads send
 // together, so that a popular one does not load its owner.
 func (s *Service) call(ctx context.Context, to hop, rows []byte) (answers, error) {
 	var places []int
-	if to.op == opLookup && to.stage == atHub && s.peers.Map().Wide() {
-		rows, places = distinct(rows)
+	size := to.op.rowBytes()
+	if (to.op == opLookup || to.op == opAdd) && to.stage == atHub && s.peers.Map().Wide() {
+		rows, places = distinct(rows, size)
 	}
 	reply, err := rowsMethod.Call(ctx, s.caller(to), &Rows{Op: uint32(to.op), Rows: rows, Stage: uint32(min(to.stage, atRouter)), PassOn: to.stage == atFront})
 	got := answers(reply.GetAnswers())
 	if places == nil {
 		return got, err
-	} else if len(got) != len(rows)/idBytes*answerBytes {
+	} else if len(got) != len(rows)/size*answerBytes {
 		return nil, err
 	}
 	all := newAnswers(len(places))
@@ -131,14 +132,17 @@ func (s *Service) call(ctx context.Context, to hop, rows []byte) (answers, error
 	return all, nil
 }
 
-// distinct returns each ID once, and where among those each of ids is.
-func distinct(ids []byte) (once []byte, places []int) {
-	seen := make(map[vault.ChunkID]int, len(ids)/idBytes)
-	for id := range slices.Chunk(ids, idBytes) {
-		place, ok := seen[vault.ChunkID(id)]
+// distinct returns each row once, and where among those each of rows is. A row is a pair at most.
+func distinct(rows []byte, size int) (once []byte, places []int) {
+	seen := make(map[[pairBytes]byte]int, len(rows)/size)
+	once, places = make([]byte, 0, len(rows)), make([]int, 0, len(rows)/size)
+	for row := range slices.Chunk(rows, size) {
+		var key [pairBytes]byte
+		copy(key[:], row)
+		place, ok := seen[key]
 		if !ok {
-			place, once = len(seen), append(once, id...)
-			seen[vault.ChunkID(id)] = place
+			place, once = len(seen), append(once, row...)
+			seen[key] = place
 		}
 		places = append(places, place)
 	}

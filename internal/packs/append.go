@@ -68,6 +68,7 @@ type newPack struct {
 	chunks []pack.Chunk
 	bytes  int
 	sum    uint32
+	slots  map[vault.ChunkID]uint16 // of the chunks that came with a hold
 
 	done   chan struct{}
 	cycles vault.Cycles
@@ -85,6 +86,26 @@ func (p *newPack) add(chunks []pack.Chunk, to *Pending) {
 	}
 	p.sum = pack.Sum(p.sum, chunks)
 	p.chunks, to.packs = append(p.chunks, chunks...), append(to.packs, p)
+}
+
+// addOnce is add, but gives a chunk that the pack has already the slot that it has. It returns the weight that this spares.
+func (p *newPack) addOnce(chunks []pack.Chunk, to *Pending) (spared int64) {
+	if p.slots == nil {
+		p.slots = make(map[vault.ChunkID]uint16, len(chunks))
+	}
+	first := len(p.chunks)
+	for _, chunk := range chunks {
+		slot, had := p.slots[chunk.ID]
+		if had {
+			spared += weight(len(chunk.Sealed), 1)
+		} else {
+			slot = uint16(len(p.chunks))
+			p.slots[chunk.ID], p.chunks, p.bytes = slot, append(p.chunks, chunk), p.bytes+len(chunk.Sealed)
+		}
+		to.Refs = append(to.Refs, vault.Ref{Pack: p.id, Slot: slot})
+	}
+	p.sum, to.packs = pack.Sum(p.sum, p.chunks[first:]), append(to.packs, p)
+	return spared
 }
 
 func weight(bytes, chunks int) int64 { return int64(bytes + chunks*chunkOverhead) }
@@ -108,7 +129,8 @@ func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
 }
 
 // AppendWithin is Append for a caller that expects another soon. A shared pack that
-// it opens waits for that one, but no longer than hold.
+// it opens waits for that one, but no longer than hold. Such callers come in crowds, so those
+// that bring the same chunk to one pack get the same ref, and do not race for it.
 func (s *Service) AppendWithin(chunks []pack.Chunk, class Class, hold time.Duration) (*Pending, error) {
 	s.clients.Served()
 	total := 0
@@ -166,7 +188,12 @@ func (s *Service) appendShared(class Class, chunks []pack.Chunk, hold time.Durat
 			g.timer.Reset(0)
 		}
 	}
-	if g.open.add(chunks, pending); g.open.bytes >= enoughBytes && !g.held && g.timer.Stop() {
+	if hold > 0 {
+		s.sending.Release(g.open.addOnce(chunks, pending))
+	} else {
+		g.open.add(chunks, pending)
+	}
+	if g.open.bytes >= enoughBytes && !g.held && g.timer.Stop() {
 		g.timer.Reset(0)
 	}
 }
@@ -201,6 +228,6 @@ func (s *Service) flush(p *newPack) {
 
 func (s *Service) finish(p *newPack) {
 	s.sending.Release(weight(p.bytes, len(p.chunks)))
-	p.chunks = nil
+	p.chunks, p.slots = nil, nil
 	close(p.done)
 }

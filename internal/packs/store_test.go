@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/disktest"
+	"github.com/lockvault/lockvault/internal/pack"
 	"github.com/lockvault/lockvault/internal/refset"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -86,6 +87,27 @@ func TestAHeldPackLeavesWithTheNextAppendOrWhenItsTimeIsUp(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, followed, time.Since(began) < hold)
 		}
+	})
+}
+
+func TestHeldAppendsOfOneChunkShareItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, chunks := newCluster(t, 1), randomChunks(5, 100)
+		var all []stored
+		var last *Pending
+		for _, some := range [][]pack.Chunk{chunks[:3], chunks[1:], chunks[2:3]} {
+			var err error
+			last, err = c.nodes[0].AppendWithin(some, Young, time.Second)
+			require.NoError(t, err)
+			all = append(all, stored{some, last.Refs})
+		}
+		_, err := last.Wait(t.Context())
+		require.NoError(t, err)
+		for _, s := range all {
+			c.mustRead(0, s)
+		}
+		require.EqualValues(t, len(chunks), c.nodes[0].record(last.Refs[0].Pack).Slots)
+		require.True(t, c.nodes[0].sending.TryAcquire(maxFlushBytes), "room was not given back")
 	})
 }
 
