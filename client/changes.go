@@ -82,7 +82,7 @@ func (c *Client) change(
 func finalAnswer[Request any](
 	ctx context.Context, c *Client, method wire.Method[Request, api.ChangeReply], id BackupID, request *Request,
 ) (*api.ChangeReply, error) {
-	reply, err := method.Call(ctx, c.routeTo(id).Patient(changePatience), request)
+	reply, err := method.Call(ctx, c.routeTo(id).Gathered().Patient(changePatience), request)
 	switch {
 	case KindOf(err) == Unknown && !strings.Contains(err.Error(), id.String()):
 		return nil, vault.Errorf(Unknown, "the change to backup %s may or may not take effect: %w", id, err)

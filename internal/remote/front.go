@@ -17,7 +17,14 @@ const everyNode = math.MaxUint8
 func (r Route) Together(source string) Route {
 	if kept := r.cluster.cache.Get(r.cluster.frontsKey(source)); len(kept) == 1 {
 		r.fronts = int(kept[0])
-	} else if r.cluster.Map().Wide() {
+		return r
+	}
+	return r.Gathered()
+}
+
+// Gathered returns a route whose lane 0 starts at the cell's first node in a wide cluster.
+func (r Route) Gathered() Route {
+	if r.cluster.Map().Wide() {
 		r.fronts = 1
 	}
 	return r
