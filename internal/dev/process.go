@@ -240,6 +240,9 @@ func (c *Cluster) spawn(nodeDir string) (command *exec.Cmd, err error) {
 	// A later entry wins, so the caller's own GOMAXPROCS does.
 	threads := threadsPerNode(runtime.GOMAXPROCS(0), len(c.Secrets.Map.Nodes))
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads)}, os.Environ()...)
+	if threads == 1 {
+		return command, startCrowded(command)
+	}
 	return command, command.Start()
 }
 
