@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/bench/night"
 	"github.com/lockvault/lockvault/internal/bench/stage"
+	"github.com/lockvault/lockvault/internal/dev"
 	"github.com/lockvault/lockvault/internal/show"
 	"github.com/lockvault/lockvault/internal/vault"
 )
@@ -18,7 +19,7 @@ const maxScale, maxNights = 16, 1000
 func (a *app) benchNightCommand() *cobra.Command {
 	options := night.Options{Report: a.printNight}
 	var killLeader bool
-	var profileNight int
+	var profileNight, killNodes int
 	cmd := &cobra.Command{
 		Use:   "night",
 		Short: "Back up 52,000 machines for five nights, with cleanup in the last",
@@ -41,6 +42,8 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	everyFlag(cmd.Flags(), &options.Every)
 	cmd.Flags().BoolVar(&options.NoCleanup, "no-cleanup", false, "leave erasure and cleanup out of night 5")
 	cmd.Flags().BoolVar(&killLeader, "kill-leader", false, "kill a cell's leader halfway through night 5")
+	cmd.Flags().IntVar(&killNodes, "kill-nodes", 0, "kill this many nodes halfway through night 5, at most two of a cell, and start them after it")
+	cmd.MarkFlagsMutuallyExclusive("kill-leader", "kill-nodes")
 	cmd.Flags().IntVar(&profileNight, "profile", 0, "write CPU profiles of this night into the cluster's --dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !(options.Scale > 0 && options.Scale <= maxScale) || options.AtOnce < 1 {
@@ -50,13 +53,25 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			return vault.Errorf(vault.Invalid, "--nights must be from 2 to %d", maxNights)
 		}
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
-			if cluster.Dev == nil && (killLeader || profileNight != 0) {
+			if cluster.Dev == nil && (killLeader || killNodes != 0 || profileNight != 0) {
 				return errNeedsDev
 			}
 			if killLeader {
 				options.AtPeak = cluster.KillLeader
 			}
+			if killNodes != 0 {
+				victims, err := cluster.Victims(killNodes, options.Seed)
+				if err != nil {
+					return err
+				}
+				options.AtPeak = func(ctx context.Context) error { return cluster.Dev.KillTogether(ctx, victims) }
+			}
 			options.Around = func(ctx context.Context, number int, starting bool) error {
+				if killNodes != 0 && number == options.Nights && !starting {
+					if err := cluster.Dev.Start(ctx, dev.All); err != nil {
+						return err
+					}
+				}
 				if number != profileNight {
 					return nil
 				}

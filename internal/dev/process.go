@@ -49,6 +49,13 @@ func (c *Cluster) Kill(ctx context.Context, target string) error {
 	})
 }
 
+// KillTogether is Kill for several nodes at one moment.
+func (c *Cluster) KillTogether(ctx context.Context, names []string) error {
+	return c.change(ctx, All, func(nodes []*site.Node) error {
+		return c.kill(ctx, slices.DeleteFunc(nodes, func(n *site.Node) bool { return !slices.Contains(names, n.Name) }))
+	})
+}
+
 // Pause freezes a target's nodes. Their connections stay open.
 func (c *Cluster) Pause(ctx context.Context, target string) error {
 	return c.change(ctx, target, func(nodes []*site.Node) error {
