@@ -11,7 +11,7 @@ import (
 const (
 	// A router repeats an owner's answer for popularLife at most. Whoever uses a ref claims
 	// it first, so one that has just been dropped costs only that claim.
-	popularLife = 5 * time.Second
+	popularLife = 4 * time.Second
 	maxPopular  = 1 << 16
 )
 
