@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const (
 	mostGarbage = 384 << 20
 	// leastHeap is the heap that the runtime assumes for a smaller one.
 	leastHeap = 4 << 20
+	// busyGarbage is the allowance from which a heap is worth huge pages, which would bloat an idle node.
+	busyGarbage = 16 << 20
 )
 
 // paceCollector lets garbage pile up in proportion to how fast it is made. A node's
@@ -26,12 +29,20 @@ func paceCollector() {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var afterCollection func(last pace)
+	var huge sync.Once
 	afterCollection = func(last pace) {
 		metrics.Read(samples)
 		now := pace{at: time.Now(), allocated: samples[0].Value.Uint64()}
 		rate := float64(now.allocated-last.allocated) / now.at.Sub(last.at).Seconds()
 		// A short burst, such as the start, must not set the allowance by itself.
 		garbage := min(rate*collectEvery.Seconds(), 4*float64(now.allocated-last.allocated), mostGarbage)
+		if garbage >= busyGarbage {
+			huge.Do(func() {
+				adviseHugePages()
+				metrics.Read(samples)
+				now.allocated = samples[0].Value.Uint64()
+			})
+		}
 		debug.SetGCPercent(max(100, int(100*garbage/float64(max(samples[1].Value.Uint64(), leastHeap)))))
 		runtime.AddCleanup(new(pace), afterCollection, now)
 	}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// hugeHeapBytes of the heap get huge pages, but no more than one part in hugeHeapShare of the machine's memory.
+	hugeHeapBytes, hugeHeapShare = 2 << 30, 8
+	// hugeStepBytes is small, since the runtime clears all of a step if any of it has been used before.
+	hugeStepBytes = 32 << 20
+)
+
+// adviseHugePages asks for huge pages on a system that gives them only when asked. The runtime
+// has no way to ask, but it never unmaps its heap: so this makes it map more, marks that, and
+// gives it back untouched. It leaves the collector off.
+func adviseHugePages() {
+	var system unix.Sysinfo_t
+	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled") // absent where there are none
+	if !bytes.Contains(mode, []byte("[madvise]")) || unix.Sysinfo(&system) != nil {
+		return
+	}
+	debug.SetGCPercent(-1)
+	steps := make([][]byte, min(hugeHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/hugeHeapShare)/hugeStepBytes) //nolint:unconvert // 32 bits on some systems
+	for i := range steps {
+		steps[i] = make([]byte, hugeStepBytes)
+		_ = unix.Madvise(steps[i], unix.MADV_HUGEPAGE) // it costs only speed
+	}
+	clear(steps)
+	runtime.GC()
+}
