@@ -67,8 +67,10 @@ func (c *directConn) Read(p []byte) (int, error) {
 }
 
 func (c *directConn) Write(p []byte) (written int, err error) {
-	for n := 0; written < len(p) && err == nil; written += n {
+	for written < len(p) && err == nil {
+		var n int
 		n, err = c.write.run("write", p[written:], c.raw.Write)
+		written += n
 	}
 	return written, err
 }
