@@ -18,7 +18,7 @@ import (
 // Case is a request to erase some paths from every backup, within 30 days of its receipt.
 type Case struct {
 	Reference string
-	// Paths are literal, and relative to each backup's top. A closed case has none.
+	// Paths are literal, and relative to each backup's top or, from a first slash, absolute on its source. A closed case has none.
 	Paths []string
 	// Sources are the names to search. One that ends in * stands for all that start with the rest.
 	Sources            []string
@@ -58,7 +58,11 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 
 func cleanPaths(paths []string) (clean [][]byte) {
 	for _, path := range paths {
-		clean = append(clean, []byte(snapshot.CleanPath(path)))
+		root := ""
+		if strings.HasPrefix(path, "/") {
+			root = "/"
+		}
+		clean = append(clean, []byte(root+snapshot.CleanPath(path)))
 	}
 	return clean
 }
@@ -76,16 +80,28 @@ func (c *Client) checkScope(ctx context.Context, paths, sources []string) error 
 		}
 	}
 	for _, path := range paths {
-		if strings.HasPrefix(path, "/") || filepath.IsAbs(path) {
-			return vault.Errorf(Invalid, "%q is not relative to a backup's top: give the path as lockvault find prints it", path)
-		}
-		if !strings.Contains(path, "*") {
+		advice := "paths are literal, and a folder stands for all that is in it"
+		switch {
+		case filepath.VolumeName(path) != "":
+			return vault.Errorf(Invalid, "write %q as %q", path, "/"+filepath.ToSlash(path))
+		case strings.Contains(path, "*"):
+		case strings.HasPrefix(path, "/"):
+			advice = "give the path as it was on its source, or as lockvault find prints it"
+		default:
 			continue
 		}
 		if found, err := yieldsAny(c.Search(ctx, []string{path}, sources), func(*Finding) bool { return true }); err != nil {
 			return err
 		} else if !found {
-			return vault.Errorf(Invalid, "no backup holds %q: paths are literal, and a folder stands for all that is in it", path)
+			return vault.Errorf(Invalid, "no backup holds %q: %s", path, advice)
+		}
+	}
+	for found, err := range c.search(ctx, &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources, Elsewhere: true}) {
+		if err != nil {
+			return err
+		} else if len(found.HeldAs) > 0 {
+			return vault.Errorf(Invalid, "a backup of %q holds %q, which these paths would miss, since its top is another folder: give absolute paths",
+				found.Backup.GetSource(), found.HeldAs)
 		}
 	}
 	return nil
@@ -190,15 +206,28 @@ func (c *Client) CloseCase(ctx context.Context, open *Case) error {
 // The servers read the backups' lists of files, so it needs no right to restore.
 func (c *Client) Search(ctx context.Context, paths, sources []string) iter.Seq2[*Finding, error] {
 	return func(yield func(*Finding, error) bool) {
+		for found, err := range c.search(ctx, &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources}) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			listing, err := listingOf(found.Backup)
+			if !yield(&Finding{listing, found.Protected, found.Unreadable}, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Seq2[*api.Finding, error] {
+	return func(yield func(*api.Finding, error) bool) {
 		m, err := c.cluster.Refresh(ctx)
 		for cell := 0; err == nil && cell < len(m.Cells); cell++ {
-			request := &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources}
 			for more := true; more && err == nil; more = len(request.After) > 0 {
 				var reply *api.SearchReply
 				reply, err = api.Search.Call(ctx, c.anywhere(vault.CellID(cell)).Harmless(), request)
 				for _, found := range reply.GetFindings() {
-					listing, err := listingOf(found.Backup)
-					if !yield(&Finding{listing, found.Protected, found.Unreadable}, err) || err != nil {
+					if !yield(found, nil) {
 						return
 					}
 				}

@@ -18,3 +18,16 @@ A copy is never removed automatically after a refused erasure, because a frozen 
 ## Receipts reach the case first
 A backup's ID is added to the case before it is touched, and the export asks the catalog for whichever receipts exist. Adding the receipt afterwards would lose it
 whenever the client died between the two.
+
+## Paths and the moving top
+Paths were relative to each backup's top, which is the deepest folder that holds all that a source named. In a trial as a new user, one night's backup also named
+`/etc/hostname`. Its top became `/`, the case found ten backups of eleven, and it could have been closed with the patient's scans still stored.
+
+| Option | Verdict |
+| --- | --- |
+| Match a relative path under every folder | It walks every tree whole, and destroys files that only share the end of a path. |
+| Match it under each named folder and those above | Cheap, but `records` would then empty a backup of `/srv/records`. Redaction must not guess. It is used only to refuse such a case as it opens. |
+| Absolute paths, placed by the names in the manifest | Chosen. They have one meaning, and every stored backup already has the names. |
+
+Redaction drops the names that repeat a path, which could move the top that is worked out from them, so it now adds the top as a name. A copy that 0.2.0 made
+of a backup that had named the redacted folder itself lacks that, and only relative paths are sure to work in it.

@@ -79,7 +79,7 @@ func (a *app) caseOpenCommand() *cobra.Command {
 		Short: "Record an erasure request, which is due 30 days after it was received",
 		Long: `Records an erasure request. It erases nothing: see "case show" and "case redact".
 The reference stays in the audit trail for good, so it should not name the person.`,
-		Example: `  lockvault case open DSR-881 --path patients/4471 --path letters/4471.pdf --sources 'records-*'`,
+		Example: `  lockvault case open DSR-881 --path /srv/records/patients/4471 --path /srv/letters/4471.pdf --sources 'records-*'`,
 		Args:    cobra.ExactArgs(1),
 	}
 	paths := pathsToRemove(command)

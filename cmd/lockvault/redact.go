@@ -19,7 +19,7 @@ import (
 const redactionsAtOnce = 16
 
 func pathsToRemove(command *cobra.Command) *[]string {
-	return command.Flags().StringArray("path", nil, "a file or folder `P`, literal and relative to a backup's top; may be repeated")
+	return command.Flags().StringArray("path", nil, "a file or folder `P`, literal: absolute on its source, or relative to a backup's top; may be repeated")
 }
 
 func caseFlag(command *cobra.Command) *string {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -61,7 +62,52 @@ func TestErasureRequests(t *testing.T) {
 	c := e2e.StartCluster(t, "--max-skew", "2s")
 	folder := records(t)
 	t.Run("a case from request to export", func(t *testing.T) { answerACase(c.In(t), folder) })
+	t.Run("an absolute path is found under any top", func(t *testing.T) { findUnderAnyTop(c.In(t)) })
 	t.Run("a redaction outlives a leader and a rival", func(t *testing.T) { redactUnderFaults(c.In(t), folder) })
+}
+
+func findUnderAnyTop(c *e2e.Cluster) {
+	disk, err := filepath.EvalSymlinks(c.T.TempDir())
+	require.NoError(c.T, err)
+	at := func(path string) string { return filepath.Join(disk, path) }
+	for _, path := range []string{"srv/clinic/files/1/a", "srv/clinic/files/2/a", "srv/clinic/files/3/a", "etc/hosts"} {
+		e2e.WriteFile(c.T, at(path), []byte(path))
+	}
+	for i, named := range [][]string{
+		{"srv/clinic"}, {"srv/clinic", "etc/hosts"}, {"srv/clinic/files/1", "srv/clinic/files/2"}, {"srv/clinic/files/1"}, {"srv/clinic/files/1/a"}, {"etc"},
+	} {
+		args := []string{"backup", "--source", fmt.Sprint("clinic-", i)}
+		for _, path := range named {
+			args = append(args, at(path))
+		}
+		c.OK(args...)
+	}
+	files := func(source int) (all []string) {
+		destination := filepath.Join(c.T.TempDir(), "restored")
+		c.OK("restore", "latest", "--source", fmt.Sprint("clinic-", source), destination)
+		require.NoError(c.T, filepath.WalkDir(destination, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				all = append(all, strings.TrimPrefix(path, destination+"/"))
+			}
+			return err
+		}))
+		return all
+	}
+
+	for _, source := range []string{"clinic-1", "clinic-2", "clinic-3", "clinic-4"} {
+		require.Contains(c.T, c.Fails(2, "case", "open", "TOP-0", "--path", "files/1", "--sources", source), at("srv/clinic/files/1"))
+	}
+	c.Fails(2, "case", "open", "TOP-0", "--path", "/files/1", "--sources", "clinic-*")
+	for n, holders := range []int{5, 3} {
+		reference := fmt.Sprint("TOP-", n+1)
+		c.OK("case", "open", reference, "--path", at(fmt.Sprint("srv/clinic/files/", n+1)), "--sources", "clinic-*")
+		require.Len(c.T, caseStatus(c.User, reference), holders)
+		c.OK("case", "redact", reference, "--yes")
+		c.OK("case", "close", reference)
+	}
+	for source, left := range [][]string{{"files/3/a"}, {"etc/hosts", "srv/clinic/files/3/a"}, nil, nil, nil, {"hosts"}} {
+		require.Equal(c.T, left, files(source))
+	}
 }
 
 type dated struct {

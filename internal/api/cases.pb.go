@@ -25,7 +25,7 @@ const (
 type Case struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	// Relative to each backup's top. They are dropped when the case closes.
+	// Relative to each backup's top, or absolute on its source. They are dropped when the case closes.
 	Paths [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Source names, each of which may end in *.
 	Sources  []string `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
@@ -333,7 +333,9 @@ type SearchRequest struct {
 	Paths   [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
 	Sources []string               `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	// The page before's next.
-	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	After []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Find instead the backups in which a relative path misses only because their top is another folder.
+	Elsewhere     bool `protobuf:"varint,4,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *SearchRequest) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetElsewhere() bool {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return false
 }
 
 type SearchReply struct {
@@ -449,7 +458,9 @@ type Finding struct {
 	// Why it cannot be erased now, if it cannot.
 	Protected string `protobuf:"bytes,2,opt,name=protected,proto3" json:"protected,omitempty"`
 	// Why it could not be searched, if it could not.
-	Unreadable    string `protobuf:"bytes,3,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable string `protobuf:"bytes,3,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// For elsewhere: the absolute path that it holds.
+	HeldAs        []byte `protobuf:"bytes,4,opt,name=held_as,json=heldAs,proto3" json:"held_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +514,13 @@ func (x *Finding) GetUnreadable() string {
 		return x.Unreadable
 	}
 	return ""
+}
+
+func (x *Finding) GetHeldAs() []byte {
+	if x != nil {
+		return x.HeldAs
+	}
+	return nil
 }
 
 // RedactRequest replaces a backup by one without some paths, and erases it. Any node takes it.
@@ -607,20 +625,22 @@ const file_internal_api_cases_proto_rawDesc = "" +
 	"CasesReply\x12)\n" +
 	"\x05cases\x18\x01 \x03(\v2\x13.lockvault.api.CaseR\x05cases\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05today\x18\x03 \x01(\x03R\x05today\"U\n" +
+	"\x05today\x18\x03 \x01(\x03R\x05today\"s\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\fR\x05after\"U\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\x12\x1c\n" +
+	"\telsewhere\x18\x04 \x01(\bR\telsewhere\"U\n" +
 	"\vSearchReply\x122\n" +
 	"\bfindings\x18\x01 \x03(\v2\x16.lockvault.api.FindingR\bfindings\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"v\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\x8f\x01\n" +
 	"\aFinding\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1c\n" +
 	"\tprotected\x18\x02 \x01(\tR\tprotected\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x03 \x01(\tR\n" +
-	"unreadable\"g\n" +
+	"unreadable\x12\x17\n" +
+	"\aheld_as\x18\x04 \x01(\fR\x06heldAs\"g\n" +
 	"\rRedactRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +

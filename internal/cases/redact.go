@@ -133,7 +133,8 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 	if err != nil {
 		return nil, err
 	}
-	builder, removed := tree.NewBuilder(out), false
+	places := originOf(manifest).places(paths)
+	builder, removed, everything := tree.NewBuilder(out), false, slices.Contains(places, "")
 	for {
 		entry, err := reader.Next()
 		if errors.Is(err, io.EOF) {
@@ -142,7 +143,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 		if err != nil {
 			return nil, err
 		}
-		if _, unwanted := slices.BinarySearchFunc(paths, entry.Path, tree.Compare); unwanted {
+		if _, unwanted := slices.BinarySearchFunc(places, entry.Path, tree.Compare); entry.Path != "" && (unwanted || everything) {
 			removed, err = true, reader.Seek(tree.After(entry.Path))
 		} else {
 			err = builder.Add(entry)
@@ -151,7 +152,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 			return nil, err
 		}
 	}
-	if !removed {
+	if !removed && !everything {
 		return nil, errNoSuchPath
 	}
 	plain, err := builder.Finish()
@@ -160,11 +161,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 	}
 	root := vault.Pointer{Key: s.codec.Key(plain), Size: uint32(len(plain))}
 	manifest.Root = root.Append(nil)
-	// The source's own names for what it backed up may repeat a path.
-	manifest.Paths = slices.DeleteFunc(manifest.Paths, func(named []byte) bool {
-		slashed := "/" + strings.ReplaceAll(string(named), `\`, "/") + "/"
-		return slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(slashed, "/"+path+"/") })
-	})
+	forget(manifest, paths)
 	return &api.CommitRequest{
 		Upload: out.upload, Grants: out.grants, Manifest: manifest, SealedRoot: s.codec.Seal(nil, &root.Key, plain), AllowEmpty: true,
 	}, nil

@@ -3,6 +3,7 @@ package cases
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +41,7 @@ func (s *service) search(ctx context.Context, _ *vault.Identity, request *api.Se
 	group.SetLimit(searchedAtOnce)
 	for i, b := range backups {
 		group.Go(func() error {
-			finding, err := s.searchOne(groupCtx, b, paths)
+			finding, err := s.searchOne(groupCtx, b, paths, request.Elsewhere)
 			if finding != nil {
 				finding.Protected, findings[i] = protection(b).GetReason(), finding
 			}
@@ -70,15 +71,17 @@ func (s *service) page(request *api.SearchRequest) (backups []*catalog.Backup, n
 }
 
 // searchOne returns nil only for a backup that is known not to hold the paths, or is gone.
-func (s *service) searchOne(ctx context.Context, b *catalog.Backup, paths []string) (*api.Finding, error) {
-	_, reader, err := s.read(ctx, b)
-	holds := false
-	if err == nil {
-		holds, err = holdsAny(reader, paths)
+func (s *service) searchOne(ctx context.Context, b *catalog.Backup, paths []string, elsewhere bool) (*api.Finding, error) {
+	manifest, reader, err := s.read(ctx, b)
+	holds, heldAs := false, ""
+	if err == nil && elsewhere {
+		heldAs, err = heldElsewhere(reader, originOf(manifest), paths)
+	} else if err == nil {
+		holds, err = holdsAny(reader, originOf(manifest).places(paths))
 	}
 	switch {
-	case holds:
-		return &api.Finding{Backup: b.Listing()}, nil
+	case holds || heldAs != "":
+		return &api.Finding{Backup: b.Listing(), HeldAs: []byte(heldAs)}, nil
 	case err == nil:
 		return nil, nil
 	}
@@ -112,4 +115,31 @@ func holdsAny(reader *tree.Reader, paths []string) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// heldElsewhere returns the absolute path of what a relative one would have named under another top, if the paths miss it.
+func heldElsewhere(reader *tree.Reader, o origin, paths []string) (string, error) {
+	places := o.places(paths)
+	for _, path := range paths {
+		if strings.HasPrefix(path, "/") {
+			continue
+		}
+		if holds, err := holdsAny(reader, []string{path}); err != nil {
+			return "", err
+		} else if holds {
+			continue
+		}
+		for _, absolute := range o.readings(path) {
+			place, possible := o.place(absolute)
+			if !possible || slices.ContainsFunc(places, func(given string) bool { return tree.Within(place, given) }) {
+				continue
+			}
+			if holds, err := holdsAny(reader, []string{place}); err != nil {
+				return "", err
+			} else if holds {
+				return absolute, nil
+			}
+		}
+	}
+	return "", nil
 }

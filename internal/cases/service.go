@@ -80,22 +80,6 @@ func Register(config Config) {
 	}
 }
 
-// checkPaths returns the paths in tree order.
-func checkPaths(raw [][]byte) (paths []string, err error) {
-	size := 0
-	for _, path := range raw {
-		if len(path) == 0 || !tree.ValidPath(string(path)) {
-			return nil, vault.Errorf(vault.Invalid, "%q is not a path below a backup's top", path)
-		}
-		paths, size = append(paths, string(path)), size+len(path)
-	}
-	if len(paths) == 0 || len(paths) > maxPaths || size > maxPathBytes {
-		return nil, vault.Errorf(vault.Invalid, "give from 1 to %d paths, of %d bytes in all at most", maxPaths, maxPathBytes)
-	}
-	slices.SortFunc(paths, tree.Compare)
-	return slices.Compact(paths), nil
-}
-
 func (s *service) open(ctx context.Context, from *vault.Identity, asked *api.Case) (*api.Case, error) {
 	if err := catalog.CheckName("case", asked.Reference); err != nil {
 		return nil, err
