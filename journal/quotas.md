@@ -6,9 +6,10 @@
 | The sum of logical sizes | Thirty identical nightly backups cost thirty times one. |
 | Bytes newly sent | A chain of backups with `--keep 1s` forgets each charge while the newest keeps all the data. |
 | The exact union of a source's refsets | Every refset of the source is read at each commit. |
-| What a backup adds while its parent exists, and all of it afterwards | Chosen: an upper bound that needs no update when a backup goes. It overcharges a thinned history. |
+| What a backup adds while its parent exists, and all of it afterwards | An upper bound that needs no update when a backup goes. But one erasure request charged each redacted copy whole, enough to stop a server's backups, and a thinned history fared no better. |
+| That bound, and when it would refuse, what each backup adds to the one before it | Chosen. It covers the union in any order, and is measured only when it matters. |
 
-Passing a removed backup's charge on to the next one would fix the overcharge, but the next one need not be its child: two uploads can share a parent, and the
+Passing a removed backup's charge on to the next one would spare the measuring, but the next one need not be its child: two uploads can share a parent, and the
 small one would take the charge while the large one kept the chunks.
 
 ## A wrong first version

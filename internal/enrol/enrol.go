@@ -108,7 +108,9 @@ func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.
 // log merges records into both sites' registries, the deciding one first.
 func (s *Service) log(ctx context.Context, records ...*api.Credential) error {
 	for _, at := range []vault.Site{decidingSite, decidingSite.Other()} {
-		if _, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.CredentialList{Credentials: records}); err != nil {
+		if _, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.CredentialList{Credentials: records}); vault.KindOf(err) == vault.Denied {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[at].Name, err)
 		}
 	}

@@ -40,12 +40,13 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 			parent = catalog.GetBackup(r, id)
 		}
 	})
-	if parent.GetCharge() == nil {
-		parent, parentRefs = nil, nil
+	if parent == nil {
+		parentRefs = nil
 	}
+	wholeKnown := parent == nil || parent.Charge != nil
 	added := refs.Without(parentRefs)
 	var charge *catalog.Charge
-	if refs.Len() <= maxRoughChunks {
+	if wholeKnown && refs.Len() <= maxRoughChunks {
 		bound, err := s.bound(ctx, added)
 		if err != nil {
 			return nil, err
@@ -121,7 +122,7 @@ func (s *Service) measure(ctx context.Context, added, refs, parentRefs refset.Se
 	var measuring errgroup.Group
 	measuring.Go(func() (err error) { charge.Added, err = s.config.Size(ctx, added); return err })
 	measuring.Go(func() (err error) {
-		if parent.GetCharge().GetRough() {
+		if parent != nil && (parent.Charge == nil || parent.Charge.Rough) {
 			charge.Whole, err = s.config.Size(ctx, refs.Without(added))
 			return err
 		}

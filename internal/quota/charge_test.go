@@ -25,9 +25,10 @@ const (
 // laptop makes backups that each add one chunk, in a pack that others have filled.
 type laptop struct {
 	*Service
-	t        *testing.T
-	serial   uint64
-	measures atomic.Int64
+	t          *testing.T
+	serial     uint64
+	measures   atomic.Int64
+	unrecorded bool // its charges are not stored, as without a quota
 }
 
 func newLaptop(t *testing.T, limit uint64) *laptop {
@@ -64,9 +65,12 @@ func (l *laptop) prepare() (commit func(), err error) {
 	refs := inherited.Clone()
 	refs.Add(vault.Ref{Pack: packID})
 	charge, err := l.Charge(l.t.Context(), u, refs, inherited)
+	if l.unrecorded {
+		charge = nil
+	}
 	return func() {
 		_, parts := catalog.Staged(id, 0, [][]byte{refs.Encode()})
-		b := &catalog.Backup{Files: 1, Wraps: []*catalog.Wrap{{}, {}}, Charge: charge}
+		b := &catalog.Backup{Files: 1, LogicalBytes: uint64(refs.Len()) * chunkBytes, Wraps: []*catalog.Wrap{{}, {}}, Charge: charge}
 		l.log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: b, Refs: parts}}})
 	}, err
 }
@@ -90,6 +94,21 @@ func TestRoughChargesReadNoTablesAndChangeNoVerdict(t *testing.T) {
 			require.Equal(t, (n+1)*perBackup, l.used())
 		}
 	}
+	_, err := l.prepare()
+	require.ErrorIs(t, err, vault.Full)
+}
+
+// Redacted copies, and backups from before the quota, have no charge on record.
+func TestBackupsWithNoChargeAreNotEachChargedWhole(t *testing.T) {
+	const fit = 20
+	l := newLaptop(t, fit*perBackup)
+	for n := range fit {
+		l.unrecorded = n < fit-3
+		commit, err := l.prepare()
+		require.NoError(t, err)
+		commit()
+	}
+	require.EqualValues(t, fit*perBackup, l.used())
 	_, err := l.prepare()
 	require.ErrorIs(t, err, vault.Full)
 }

@@ -21,7 +21,7 @@ const (
 // usage is what a source's backups in this cell are charged.
 type usage struct {
 	backups uint64
-	sure    uint64 // all but the rough charges
+	sure    uint64 // all but the rough shares
 	atMost  uint64
 	wholes  uint64 // what they would be charged if none had a parent
 	rough   []share
@@ -30,33 +30,34 @@ type usage struct {
 // share is the chunks of a backup that its parent lacks, or with no parent all of them.
 type share struct{ backup, parent vault.BackupID }
 
-// usageOf charges each backup what it adds to its parent while that exists, and afterwards all of it.
+// usageOf charges each backup what it adds to its parent or, once that has gone, to the backup before it.
 func (s *Service) usageOf(source string) (used usage) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	live := map[vault.BackupID]*catalog.Backup{}
+	earlier := map[vault.BackupID]bool{}
+	var previous vault.BackupID
 	for id := range catalog.Listed(state, source, nil) {
-		live[id] = catalog.GetBackup(state, id)
-	}
-	for id, b := range live {
-		charged, bytes := share{backup: id}, b.Charge.GetWhole()
-		if b.Charge == nil { // it was made without a quota
-			bytes = min(b.LogicalBytes, maxCharge)
+		b := catalog.GetBackup(state, id)
+		charge := b.Charge
+		if charge == nil { // it was made without a quota, or by redaction
+			charge = &catalog.Charge{Whole: min(b.LogicalBytes, maxCharge), Rough: true}
 		}
-		used.wholes += recordBytes + bytes
-		if parent, none := vault.ID16[vault.BackupID](b.Charge.GetParent()); none == nil && live[parent] != nil {
-			charged.parent, bytes = parent, b.Charge.Added
+		charged, bytes, rough := share{id, previous}, charge.Whole, charge.Rough || len(earlier) > 0
+		if parent, none := vault.ID16[vault.BackupID](charge.Parent); none == nil && earlier[parent] {
+			charged.parent, bytes, rough = parent, charge.Added, charge.Rough
 		}
-		if used.atMost += recordBytes + bytes; b.Charge.GetRough() {
+		used.wholes += recordBytes + charge.Whole
+		if used.atMost += recordBytes + bytes; rough {
 			used.rough, bytes = append(used.rough, charged), 0
 		}
 		used.sure += recordBytes + bytes
+		earlier[id], previous = true, id
 	}
-	used.backups = uint64(len(live))
+	used.backups = uint64(len(earlier))
 	return used
 }
 
-// exactly measures the backups that were charged roughly.
+// exactly measures the backups for which the records give only a bound.
 func (s *Service) exactly(ctx context.Context, used usage) (uint64, error) {
 	var rest atomic.Uint64
 	all, ctx := errgroup.WithContext(ctx)
