@@ -42,7 +42,7 @@ func (g *Gateway) putAhead(ctx context.Context, u *upload, chunks []pack.Chunk, 
 	if u.seat.keepStep(ctx, atPut, len(request.Sealed)) {
 		hold = u.seat.patience * 3 / 2 // so that the convoy's roots share the pack
 	}
-	pending, err := g.Packs.AppendWithin(chunks, u.class(), hold)
+	pending, err := g.Packs.AppendWithin(chunks, hold)
 	if err != nil {
 		return nil, harmless(err)
 	}

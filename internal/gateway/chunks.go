@@ -112,7 +112,7 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 		return g.putAhead(ctx, u, chunks, request)
 	}
 	u.seat.keepStep(ctx, atPut, len(request.Sealed))
-	pending, err := g.Packs.Append(chunks, u.class())
+	pending, err := g.Packs.Append(chunks)
 	if err != nil {
 		return nil, harmless(err)
 	}
@@ -148,15 +148,6 @@ func (g *Gateway) settle(ctx context.Context, u *upload, ids []vault.ChunkID, pe
 		liveAfter = liveAfter.Min(joined.Epochs)
 	}
 	return refs, liveAfter, nil
-}
-
-// class gives all of a convoy one class. A pack of its own for each of its few locked backups
-// would nearly double its calls and syncs, and compaction leaves them such a pack in the end.
-func (u *upload) class() packs.Class {
-	if u.Lock != nil && !u.seat.travelling() {
-		return packs.Locked
-	}
-	return packs.Young
 }
 
 func chunkIDs(chunks []pack.Chunk) []vault.ChunkID {

@@ -181,7 +181,7 @@ func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot
 	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {
 		return root, err
 	}
-	root.flush, err = g.Packs.Append([]pack.Chunk{{Sealed: request.SealedRoot}}, u.class())
+	root.flush, err = g.Packs.Append([]pack.Chunk{{Sealed: request.SealedRoot}})
 	return root, err
 }
 

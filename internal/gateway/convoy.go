@@ -208,15 +208,5 @@ func (s *seat) keepStep(ctx context.Context, h halt, bytes int) bool {
 	return with
 }
 
-// travelling reports whether the upload is still with a convoy.
-func (s *seat) travelling() bool {
-	if s == nil {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.at < halts
-}
-
 // leave spares the others from waiting for this upload.
 func (s *seat) leave() { s.keepStep(context.Background(), halts, 0) }

@@ -27,16 +27,6 @@ const (
 	enoughBytes = 384 << 10
 )
 
-// Class keeps chunks that will die at different times in different packs.
-type Class uint8
-
-// The classes.
-const (
-	Young Class = iota
-	Locked
-	classes
-)
-
 // Pending is an append under way.
 type Pending struct {
 	// Refs holds each chunk's address, in order.
@@ -110,28 +100,34 @@ func (p *newPack) addOnce(chunks []pack.Chunk, to *Pending) (spared int64) {
 
 func weight(bytes, chunks int) int64 { return int64(bytes + chunks*chunkOverhead) }
 
-// sharing holds the packs that small appends share.
+// sharing holds the pack that small appends share, however long their backups are kept: each further
+// pack costs twelve shard writes and two log entries, and compaction drops dead chunks one by one.
 type sharing struct {
-	mu       sync.Mutex
-	flushing int
-	classes  [classes]struct {
-		open      *newPack
-		timer     *time.Timer // flushes open
-		held      bool        // open waits for an append that has no hold
-		lastStart time.Time
+	mu        sync.Mutex
+	flushing  int
+	open      *newPack
+	timer     *time.Timer // flushes open
+	held      bool        // open waits for an append that has no hold
+	lastStart time.Time
+}
+
+// hurry flushes the open pack now, unless it is held. The caller holds mu.
+func (g *sharing) hurry() {
+	if g.open != nil && !g.held && g.timer.Stop() {
+		g.timer.Reset(0)
 	}
 }
 
 // Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
 // It gives Busy while too much is under way.
-func (s *Service) Append(chunks []pack.Chunk, class Class) (*Pending, error) {
-	return s.AppendWithin(chunks, class, 0)
+func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) {
+	return s.AppendWithin(chunks, 0)
 }
 
 // AppendWithin is Append for a caller that expects another soon. A shared pack that
 // it opens waits for that one, but no longer than hold. Such callers come in crowds, so those
 // that bring the same chunk to one pack get the same ref, and do not race for it.
-func (s *Service) AppendWithin(chunks []pack.Chunk, class Class, hold time.Duration) (*Pending, error) {
+func (s *Service) AppendWithin(chunks []pack.Chunk, hold time.Duration) (*Pending, error) {
 	s.clients.Served()
 	total := 0
 	for i := range chunks {
@@ -140,8 +136,8 @@ func (s *Service) AppendWithin(chunks []pack.Chunk, class Class, hold time.Durat
 		}
 		total += len(chunks[i].Sealed)
 	}
-	if class >= classes || weight(total, len(chunks)) > maxFlushBytes {
-		return nil, vault.Errorf(vault.Invalid, "cannot store %d bytes of class %d at once", total, class)
+	if weight(total, len(chunks)) > maxFlushBytes {
+		return nil, vault.Errorf(vault.Invalid, "cannot store %d bytes at once", total)
 	}
 	if !s.sending.TryAcquire(weight(total, len(chunks))) {
 		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
@@ -151,7 +147,7 @@ func (s *Service) AppendWithin(chunks []pack.Chunk, class Class, hold time.Durat
 	case total >= ownPackBytes || len(chunks) > vault.MaxSlots/4:
 		s.appendOwn(chunks, total, pending)
 	case len(chunks) > 0:
-		s.appendShared(class, chunks, hold, pending)
+		s.appendShared(chunks, hold, pending)
 	}
 	return pending, nil
 }
@@ -172,52 +168,47 @@ func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
 }
 
 // appendShared adds to the open pack. It leaves as soon as nothing is being flushed, or after the gap.
-func (s *Service) appendShared(class Class, chunks []pack.Chunk, hold time.Duration, pending *Pending) {
-	s.shared.mu.Lock()
-	defer s.shared.mu.Unlock()
-	g := &s.shared.classes[class]
+func (s *Service) appendShared(chunks []pack.Chunk, hold time.Duration, pending *Pending) {
+	g := &s.shared
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if g.open == nil || g.open.bytes >= packBytes || len(g.open.chunks)+len(chunks) > vault.MaxSlots {
 		p, wait := s.newPack(s.self.CellID()), time.Duration(0)
-		if s.shared.flushing > 0 {
+		if g.flushing > 0 {
 			wait = sharedGap - time.Since(g.lastStart)
 		}
-		g.open, g.timer = p, time.AfterFunc(max(wait, hold), func() { s.flushShared(class, p) })
+		g.open, g.timer = p, time.AfterFunc(max(wait, hold), func() { s.flushShared(p) })
 		g.held = hold > 0
 	} else if g.held && hold == 0 {
-		if g.held = false; g.timer.Stop() {
-			g.timer.Reset(0)
-		}
+		g.held = false
+		g.hurry()
 	}
 	if hold > 0 {
 		s.sending.Release(g.open.addOnce(chunks, pending))
 	} else {
 		g.open.add(chunks, pending)
 	}
-	if g.open.bytes >= enoughBytes && !g.held && g.timer.Stop() {
-		g.timer.Reset(0)
+	if g.open.bytes >= enoughBytes {
+		g.hurry()
 	}
 }
 
-func (s *Service) flushShared(class Class, p *newPack) {
+func (s *Service) flushShared(p *newPack) {
 	runtime.Gosched() // appends that are ready to run get to join
-	shared := &s.shared
-	shared.mu.Lock()
-	g := &shared.classes[class]
+	g := &s.shared
+	g.mu.Lock()
 	if g.open == p {
 		g.open = nil
 	}
-	shared.flushing++
+	g.flushing++
 	g.lastStart = time.Now()
-	shared.mu.Unlock()
+	g.mu.Unlock()
 	p.cycles, p.err = s.storeTwice(p)
-	shared.mu.Lock()
-	shared.flushing--
-	for _, other := range shared.classes {
-		if shared.flushing == 0 && other.open != nil && !other.held && other.timer.Stop() {
-			other.timer.Reset(0)
-		}
+	g.mu.Lock()
+	if g.flushing--; g.flushing == 0 {
+		g.hurry()
 	}
-	shared.mu.Unlock()
+	g.mu.Unlock()
 	s.finish(p)
 }
 

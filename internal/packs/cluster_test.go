@@ -156,7 +156,7 @@ type stored struct {
 }
 
 func (c *cluster) tryStore(via int, chunks []pack.Chunk) (stored, error) {
-	pending, err := c.nodes[via].Append(chunks, Young)
+	pending, err := c.nodes[via].Append(chunks)
 	if err != nil {
 		return stored{}, err
 	}

@@ -46,22 +46,19 @@ func TestTwoNodesDownStopNeitherWritesNorReads(t *testing.T) {
 	})
 }
 
-func TestSmallAppendsSharePacksByClass(t *testing.T) {
+func TestSmallAppendsSharePacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		resume := c.nodes[cellNodes].hang()
 		var all []*Pending
-		packs := map[vault.PackID]Class{}
-		for i := range 200 {
-			pending, err := c.nodes[0].Append(randomChunks(2, 100), Class(i%2))
+		packs := map[vault.PackID]bool{}
+		for range 200 {
+			pending, err := c.nodes[0].Append(randomChunks(2, 100))
 			require.NoError(t, err)
-			if class, known := packs[pending.Refs[0].Pack]; known {
-				require.Equal(t, class, Class(i%2))
-			}
-			all, packs[pending.Refs[0].Pack] = append(all, pending), Class(i%2)
+			all, packs[pending.Refs[0].Pack] = append(all, pending), true
 			synctest.Wait()
 		}
-		require.Len(t, packs, 4, "the first of each class leaves at once, and the rest join the second")
+		require.Len(t, packs, 2, "the first leaves at once, and the rest join the second")
 		resume()
 		for _, pending := range all {
 			_, err := pending.Wait(t.Context())
@@ -76,10 +73,10 @@ func TestAHeldPackLeavesWithTheNextAppendOrWhenItsTimeIsUp(t *testing.T) {
 		n := newCluster(t, 1).nodes[0]
 		for _, followed := range []bool{true, false} {
 			began := time.Now()
-			first, err := n.AppendWithin(randomChunks(2, 100), Young, hold)
+			first, err := n.AppendWithin(randomChunks(2, 100), hold)
 			require.NoError(t, err)
 			if time.Sleep(time.Second); followed {
-				second, err := n.Append(randomChunks(1, 100), Young)
+				second, err := n.Append(randomChunks(1, 100))
 				require.NoError(t, err)
 				require.Equal(t, first.Refs[0].Pack, second.Refs[0].Pack)
 			}
@@ -97,7 +94,7 @@ func TestHeldAppendsOfOneChunkShareItsSlot(t *testing.T) {
 		var last *Pending
 		for _, some := range [][]pack.Chunk{chunks[:3], chunks[1:], chunks[2:3]} {
 			var err error
-			last, err = c.nodes[0].AppendWithin(some, Young, time.Second)
+			last, err = c.nodes[0].AppendWithin(some, time.Second)
 			require.NoError(t, err)
 			all = append(all, stored{some, last.Refs})
 		}
@@ -251,11 +248,11 @@ func TestR1_ChunksThatChangeAfterTheirCheckAreNotStored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		defer c.nodes[cellNodes].hang()()
-		_, err := c.nodes[0].Append(randomChunks(1, 100), Young)
+		_, err := c.nodes[0].Append(randomChunks(1, 100))
 		require.NoError(t, err)
 		synctest.Wait() // the next pack now waits out the gap
 		chunks := randomChunks(3, 100)
-		pending, err := c.nodes[0].Append(chunks, Young)
+		pending, err := c.nodes[0].Append(chunks)
 		require.NoError(t, err)
 		c.nodes[0].shared.mu.Lock() // orders the change before the flush
 		chunks[1].Sealed[7] ^= 1
