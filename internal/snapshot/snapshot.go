@@ -6,9 +6,10 @@ package snapshot
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/cache"
@@ -54,8 +55,9 @@ type Snapshot struct {
 	leases    [vault.Sites]atomic.Pointer[lease]
 	heldUntil atomic.Int64 // by clock.Boot
 	gone      atomic.Bool
-	opening   [vault.Sites]sync.Mutex // so that a site is opened once
-	holding   sync.Mutex              // so that one caller renews a lease that has run out
+	// These are held across calls, so a wait for one must end with its context.
+	opening [vault.Sites]*semaphore.Weighted // so that a site is opened once
+	holding *semaphore.Weighted              // so that one caller renews a lease that has run out
 }
 
 type lease struct {
@@ -72,6 +74,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	// Only the home lists a backup that is unconfirmed (R6).
 	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home()).Harmless()
 	s := &Snapshot{chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
+	s.opening, s.holding = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
 	var reply *api.OpenReply
 	var opened vault.Site
 	err := route.Graceful(patience).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
@@ -129,8 +132,10 @@ func (s *Snapshot) granted(site vault.Site, sent time.Duration, l *lease) {
 
 // enter opens the backup at a site, unless it is open there.
 func (s *Snapshot) enter(ctx context.Context, site vault.Site, node wire.Caller) error {
-	s.opening[site].Lock()
-	defer s.opening[site].Unlock()
+	if s.opening[site].Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer s.opening[site].Release(1)
 	if s.leases[site].Load() != nil {
 		return nil
 	}
@@ -198,9 +203,8 @@ func (s *Snapshot) held() bool { return int64(clock.Boot()) < s.heldUntil.Load()
 
 // Hold returns nil if a lease is running now. If none is, it renews one first.
 func (s *Snapshot) Hold() error {
-	if !s.held() {
-		s.holding.Lock()
-		defer s.holding.Unlock()
+	if !s.held() && s.holding.Acquire(s.ctx, 1) == nil {
+		defer s.holding.Release(1)
 		if !s.held() {
 			return s.Confirm()
 		}
