@@ -25,6 +25,19 @@ back up, lose a node, answer an erasure request, restore, read the audit trail, 
 | A spreadsheet's `"laptop-17"` or `laptop-17,` was enrolled under just that name. | The test's list was clean. | It is read as CSV with one column. A heading cannot be told from a name; the report shows it as a missed source. |
 | One test failed without root, on a fault of GNU tar 1.34. | They had run as root. | The test avoids it, and the manual names it. |
 
+## A second trial
+
+The same week was typed again after 0.2.0, with an upgrade in the middle, a scrape by Prometheus, and at the end a recovery from one site's disks and the kept files, and a new second site.
+
+| Fault | Change |
+| --- | --- |
+| A case missed a backup whose top was another folder. | [Absolute paths](redaction.md#paths-and-the-moving-top). |
+| Each redacted copy was charged whole against the source's quota. | [They are measured](quotas.md#what-to-charge). |
+| A unit started under a mistyped node name was restarted for ever, with "Protocol error". | It fails at once. |
+
+The plan, the list of names, a token, an exclude file, a config, a receipt and a saved `audit verify` were then saved again in some 200 ways that editors and spreadsheets do.
+All were read right or refused, except a title above the names, which is taken for a name.
+
 ## The end-to-end tests on two cores
 
 They took 470 s of the 600 that `go test` gives a package. Sharing clusters would have let one test's faults reach another, and a longer
