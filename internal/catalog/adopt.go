@@ -104,7 +104,7 @@ func ToAskAgain(r kv.Reader) (commands []*Command) {
 func (in *Intent) undecidedChange() bool { return in.GetSequence() > FirstSequence && !in.Decided }
 
 // Ended reports whether the ID has become a backup or a tombstone.
-func Ended(r kv.Reader, id vault.BackupID) bool { return r.Get(backupTable.key().id(id)) != nil }
+func Ended(r kv.Reader, id vault.BackupID) bool { return r.Get(keyFor(r, backupTable).id(id)) != nil }
 
 func (p *Period) remainder(r kv.Reader, now *Moment) *Period {
 	if p == nil {
@@ -206,6 +206,7 @@ func (m *machine) adoptTombstone(id vault.BackupID, mine, theirs *Backup) {
 		m.bury(id, GetUpload(m, id))
 	default:
 		m.closeUpload(id, GetUpload(m, id))
+		m.at.Emit(id[:])
 		m.meta.removed++
 	}
 	// Each node destroys the closed shards before it serves again. A removal that the twin

@@ -16,7 +16,7 @@ const formatVersion = 1
 
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
 // is the ID of a backup of which a secret may have closed. One of twenty-four is
-// a new backup's ID and, big-endian, the one secret of it that stays open at this site.
+// a new backup's ID and, big-endian, the one secret of it that stays open at this site: its others have closed.
 var (
 	workEvent  = []byte{'w'}
 	timerEvent = []byte{'t'}
@@ -66,6 +66,7 @@ type machine struct {
 	kv.Writer
 	at   *rsm.Entry
 	meta meta
+	scratch
 }
 
 // Apply implements rsm.Apply.
@@ -77,12 +78,16 @@ func Apply(store kv.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	if err := command.UnmarshalVTUnsafe(raw[1:]); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed catalog command: %w", err)
 	}
-	before := readMeta(store)
-	m := machine{Writer: store, at: at, meta: before}
+	m := machines.Get().(*machine)
+	m.Writer, m.at, m.used = store, at, 0
+	before := readMeta(m)
+	m.meta = before
 	result, err := m.run(&command)
 	if m.meta != before {
-		store.Set(metaTable.key(), m.meta.encode())
+		m.Set(m.key(metaTable), m.meta.append(m.borrow(metaBytes)[:0]))
 	}
+	m.Writer, m.at = nil, nil
+	machines.Put(m)
 	return result, err
 }
 
@@ -158,7 +163,7 @@ func (m *machine) runAtTwin(id vault.BackupID, c *Command) ([]byte, error) {
 		return m.join(id, op.Join)
 	case *Command_Decide:
 		decision, err := m.decide(id, op.Decide)
-		if err != nil {
+		if err != nil || m.at.Unheard {
 			return nil, err
 		}
 		return encode(decision), nil
@@ -167,12 +172,15 @@ func (m *machine) runAtTwin(id vault.BackupID, c *Command) ([]byte, error) {
 }
 
 func (m *machine) batch(commands []*Command) []byte {
-	results := make([]*Result, len(commands))
-	for i, command := range commands {
-		value, err := m.run(command)
-		results[i] = &Result{Value: value}
-		if err != nil {
-			results[i] = &Result{Kind: uint32(vault.KindOf(err)), Error: err.Error()}
+	var results []*Result
+	for _, command := range commands {
+		m.used = 0
+		switch value, err := m.run(command); {
+		case m.at.Unheard:
+		case err != nil:
+			results = append(results, &Result{Kind: uint32(vault.KindOf(err)), Error: err.Error()})
+		default:
+			results = append(results, &Result{Value: value})
 		}
 	}
 	return encode(&Results{Results: results})

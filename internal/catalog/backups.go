@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -24,7 +23,7 @@ func (b *Backup) Listing() *api.Backup {
 
 // storedBackup returns a backup or a tombstone, as stored.
 func storedBackup(r kv.Reader, id vault.BackupID) *Backup {
-	return decode[Backup](r.Get(backupTable.key().id(id)))
+	return decode[Backup](r.Get(keyFor(r, backupTable).id(id)))
 }
 
 func liveBackup(r kv.Reader, id vault.BackupID) *Backup {
@@ -38,8 +37,7 @@ func liveBackup(r kv.Reader, id vault.BackupID) *Backup {
 func GetBackup(r kv.Reader, id vault.BackupID) *Backup {
 	b := liveBackup(r, id)
 	if b != nil {
-		action := GetIntent(r, id).GetAction()
-		b.Unconfirmed = action == Action_COMMIT || action.removes()
+		b.Unconfirmed = GetIntent(r, id).unconfirms()
 	}
 	return b
 }
@@ -77,12 +75,14 @@ func Erased(r kv.Reader, match func(vault.BackupID) bool) iter.Seq[vault.BackupI
 
 // Newest returns the source's newest backup in this cell, or nil.
 func Newest(r kv.Reader, source string) *Backup {
-	head := r.Get(headTable.key().name(source))
+	head := headOf(r, source)
 	if head == nil {
 		return nil
 	}
 	return GetBackup(r, idAtEnd(head))
 }
+
+func headOf(r kv.Reader, source string) []byte { return r.Get(keyFor(r, headTable).name(source)) }
 
 // Head is the position of a source's newest backup.
 type Head struct {
@@ -101,7 +101,9 @@ func Heads(r kv.Reader, after string, limit int) (heads []Head) {
 }
 
 // Position is a backup's place in listings. Positions compare as bytes, across cells too.
-func (b *Backup) Position() []byte { return append(number(b.Order), b.Id...) }
+func (b *Backup) Position() []byte { return b.positionAfter(make(key, 0, 8+idSize)) }
+
+func (b *Backup) positionAfter(k key) key { return append(k.u64(b.Order), b.Id...) }
 
 // Listed yields the IDs of one source's backups, or with no source of all, oldest
 // first, from after a position.
@@ -120,12 +122,16 @@ func Listed(r kv.Reader, source string, after []byte) iter.Seq[vault.BackupID] {
 	}
 }
 
-func (m *machine) putBackup(id vault.BackupID, b *Backup) { m.Set(backupTable.key().id(id), encode(b)) }
+func (m *machine) putBackup(id vault.BackupID, b *Backup) {
+	raw := m.borrow(b.SizeVT())
+	mustEncode(b.MarshalToSizedBufferVT(raw))
+	m.Set(m.key(backupTable).id(id), raw)
+}
 
 // add files a new backup. It takes from asked only what both sites share.
 func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	b := asked.shared()
-	b.Id, b.Sequence, b.Keep, b.Lock = id[:], FirstSequence, m.started(b.Keep), m.started(b.Lock)
+	b.Id, b.Sequence, b.Keep, b.Lock = m.bytesOf(id), FirstSequence, m.started(b.Keep), m.started(b.Lock)
 	b.Made = m.meta.now()
 	m.succeed(b)
 	m.file(id, b, refs)
@@ -140,15 +146,16 @@ func (m *machine) file(id vault.BackupID, b *Backup, refs [][]byte) {
 	m.putBackup(id, b)
 	m.schedule(b)
 
-	position, head := b.Position(), headTable.key().name(b.Source)
-	m.Set(append(orderTable.key(), position...), present)
-	m.Set(append(sourceTable.key().name(b.Source), position...), present)
+	listed, head := b.positionAfter(m.key(orderTable)), m.key(headTable).name(b.Source)
+	position := listed[prefixSize:]
+	m.Set(listed, present)
+	m.Set(b.positionAfter(m.key(sourceTable).name(b.Source)), present)
 	if b.Order > m.meta.order || slices.Compare(position, m.Get(head)) > 0 {
 		m.Set(head, position)
 	}
 	m.meta.order = max(m.meta.order, b.Order)
 	m.meta.backups++
-	m.at.Emit(binary.BigEndian.AppendUint64(id[:], b.Wraps[m.at.Site].GetSecret()))
+	m.at.Emit(key(m.bytesOf(id)).u64(b.Wraps[m.at.Site].GetSecret()))
 }
 
 // shared returns the part of a new backup that is the same at both sites.

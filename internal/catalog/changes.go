@@ -13,11 +13,13 @@ const FirstSequence = 1
 
 // GetIntent returns the backup's outstanding intent at its home, or nil.
 func GetIntent(r kv.Reader, id vault.BackupID) *Intent {
-	return decode[Intent](r.Get(intentTable.key().id(id)))
+	return decode[Intent](r.Get(keyFor(r, intentTable).id(id)))
 }
 
 func (m *machine) putIntent(id vault.BackupID, in *Intent) {
-	m.Set(intentTable.key().id(id), encode(in))
+	raw := m.borrow(in.SizeVT())
+	mustEncode(in.MarshalToSizedBufferVT(raw))
+	m.Set(m.key(intentTable).id(id), raw)
 	m.at.Emit(workEvent)
 }
 
@@ -151,7 +153,7 @@ func (m *machine) settle(id vault.BackupID, decision *Decision) {
 	if in == nil || in.Decided || in.Sequence != decision.GetSequence() || in.Round != decision.GetRound() {
 		return
 	}
-	m.Delete(intentTable.key().id(id))
+	m.Delete(m.key(intentTable).id(id))
 	// A cancelled request has not ended: its driver may try again, or refuse it.
 	if in.Sequence == FirstSequence || decision.Refusal.GetCancelled() {
 		return

@@ -34,10 +34,21 @@ const (
 	retiredTable    table = 'x'
 )
 
+// Uses says how the large tables are read.
+func Uses() []kv.Use {
+	return []kv.Use{
+		{Prefix: dueTable.key(), ScanOnly: true},
+		{Prefix: orderTable.key(), ScanOnly: true},
+		{Prefix: sourceTable.key(), ScanOnly: true},
+		{Prefix: auditTable.key(), SeldomAbsent: true},
+		{Prefix: rootTable.key(), SeldomAbsent: true, GrowsAfter: 4},
+	}
+}
+
 const (
 	prefixSize = 2
 	idSize     = len(vault.BackupID{})
-	usualKey   = 48
+	usualKey   = 64
 )
 
 // present is the value of a key that needs none.
@@ -46,7 +57,9 @@ var present = []byte{1}
 // key is built by appending, so a key that is extended twice must be built twice.
 type key []byte
 
-func (t table) key() key { return append(make(key, 0, usualKey), byte(rsm.Catalog), byte(t)) }
+func (t table) key() key { return t.after(make([]byte, 0, usualKey)) }
+
+func (t table) after(space []byte) key { return append(space, byte(rsm.Catalog), byte(t)) }
 
 func (k key) id(id vault.BackupID) key { return append(k, id[:]...) }
 func (k key) u32(n uint32) key         { return binary.BigEndian.AppendUint32(k, n) }
@@ -71,10 +84,14 @@ func encode(m wire.Message) []byte { return encodeAfter(nil, m) }
 
 func encodeAfter(header []byte, m wire.Message) []byte {
 	raw := make([]byte, len(header)+m.SizeVT())
-	if _, err := m.MarshalToSizedBufferVT(raw[copy(raw, header):]); err != nil {
+	mustEncode(m.MarshalToSizedBufferVT(raw[copy(raw, header):]))
+	return raw
+}
+
+func mustEncode(_ int, err error) {
+	if err != nil {
 		panic(err) // the buffer has the size that the message asked for
 	}
-	return raw
 }
 
 type record[T any] interface {
@@ -88,11 +105,15 @@ func decode[T any, P record[T]](raw []byte) *T {
 		return nil
 	}
 	m := new(T)
-	if err := P(m).UnmarshalVTUnsafe(raw); err != nil {
-		// The store checks its own blocks, so this is a bug, and the node must not go on.
-		panic(fmt.Sprintf("catalog: a stored %T is malformed: %v", m, err))
-	}
+	mustDecode(P(m).UnmarshalVTUnsafe(raw))
 	return m
+}
+
+func mustDecode(err error) {
+	if err != nil {
+		// The store checks its own blocks, so this is a bug, and the node must not go on.
+		panic(fmt.Sprintf("catalog: a stored record is malformed: %v", err))
+	}
 }
 
 // values copies out the values under a prefix.

@@ -20,12 +20,17 @@ type meta struct {
 	doubt   uint64 // run time for which the voters' clocks have been far from date
 }
 
-func (m *meta) fields() [9]*uint64 {
+const (
+	metaFields = 9
+	metaBytes  = 1 + 8*metaFields
+)
+
+func (m *meta) fields() [metaFields]*uint64 {
 	return [...]*uint64{&m.epoch, &m.order, &m.backups, &m.removed, &m.aborted, &m.ticks, &m.runTime, &m.date, &m.doubt}
 }
 
 func readMeta(r kv.Reader) (m meta) {
-	raw := r.Get(metaTable.key())
+	raw := r.Get(keyFor(r, metaTable))
 	if raw == nil {
 		return m
 	}
@@ -38,10 +43,9 @@ func readMeta(r kv.Reader) (m meta) {
 	return m
 }
 
-func (m *meta) encode() []byte {
-	fields := m.fields()
-	raw := append(make([]byte, 0, 1+8*len(fields)), formatVersion)
-	for _, field := range fields {
+func (m *meta) append(raw []byte) []byte {
+	raw = append(raw, formatVersion)
+	for _, field := range m.fields() {
 		raw = binary.BigEndian.AppendUint64(raw, *field)
 	}
 	return raw

@@ -32,15 +32,15 @@ func generationOf(lock *Period) uint32 {
 	return uint32(1 + max(lock.Until, 0)/generationSpan.Milliseconds())
 }
 
-func (b *Backup) rootKey(part uint32) key {
-	return rootTable.key().u32(b.Generation).u64(b.RootIndex).id(b.ID()).u32(part)
+func (b *Backup) rootKey(r kv.Reader, part uint32) key {
+	return keyFor(r, rootTable).u32(b.Generation).u64(b.RootIndex).id(b.ID()).u32(part)
 }
 
 // EncodedRefs returns the parts of the backup's refset.
 func (b *Backup) EncodedRefs(r kv.Reader) [][]byte {
 	parts := make([][]byte, b.RootParts)
 	for i := range parts {
-		parts[i] = r.Get(b.rootKey(uint32(i)))
+		parts[i] = r.Get(b.rootKey(r, uint32(i)))
 	}
 	return parts
 }
@@ -48,14 +48,14 @@ func (b *Backup) EncodedRefs(r kv.Reader) [][]byte {
 func (m *machine) fileRoot(b *Backup, parts [][]byte) {
 	b.Generation, b.RootIndex, b.RootParts = generationOf(b.Lock), m.at.Index, uint32(len(parts))
 	for i, part := range parts {
-		m.Set(b.rootKey(uint32(i)), part)
+		m.Set(b.rootKey(m, uint32(i)), part)
 	}
 }
 
 func (m *machine) unfileRoot(b *Backup) [][]byte {
 	parts := b.EncodedRefs(m)
 	for i := range b.RootParts {
-		m.Delete(b.rootKey(i))
+		m.Delete(b.rootKey(m, i))
 	}
 	m.Set(lossTable.key().u32(b.Generation), number(m.at.Index))
 	return parts

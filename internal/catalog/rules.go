@@ -12,6 +12,11 @@ import (
 
 func (a Action) removes() bool { return a == Action_ERASE || a == Action_EXPIRE }
 
+// unconfirms reports whether the backup awaits the twin's decision on its commit or removal (R6).
+func (in *Intent) unconfirms() bool {
+	return in.GetAction() == Action_COMMIT || in.GetAction().removes()
+}
+
 // Refused returns a refusal of the given kind.
 func Refused(kind vault.Kind, format string, args ...any) *Refusal {
 	return &Refusal{Kind: uint32(kind), Reason: fmt.Sprintf(format, args...)}

@@ -11,7 +11,7 @@ import (
 func SecretOpen(r kv.Reader, s vault.Site, id vault.BackupID, secret uint64) bool {
 	b := storedBackup(r, id)
 	if b == nil {
-		return r.Get(uploadTable.key().id(id)) != nil
+		return storedUpload(r, id) != nil
 	}
 	return b.Gone == nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
 }

@@ -14,14 +14,12 @@ import (
 func (u *Upload) ID() vault.BackupID { return vault.BackupID(u.Id) }
 
 // GetUpload returns an open upload, or nil.
-func GetUpload(r kv.Reader, id vault.BackupID) *Upload {
-	return decode[Upload](r.Get(uploadTable.key().id(id)))
-}
+func GetUpload(r kv.Reader, id vault.BackupID) *Upload { return decode[Upload](storedUpload(r, id)) }
+
+func storedUpload(r kv.Reader, id vault.BackupID) []byte { return r.Get(keyFor(r, uploadTable).id(id)) }
 
 // Known reports whether the ID has been opened at this site, whatever has become of it since.
-func Known(r kv.Reader, id vault.BackupID) bool {
-	return r.Get(uploadTable.key().id(id)) != nil || r.Get(backupTable.key().id(id)) != nil
-}
+func Known(r kv.Reader, id vault.BackupID) bool { return storedUpload(r, id) != nil || Ended(r, id) }
 
 // Uploads yields the open uploads of both homes.
 func Uploads(r kv.Reader) iter.Seq[*Upload] {
@@ -34,21 +32,21 @@ func Uploads(r kv.Reader) iter.Seq[*Upload] {
 	}
 }
 
+// putUpload returns the upload as a command's result.
 func (m *machine) putUpload(u *Upload) []byte {
-	raw := encode(u)
-	m.Set(uploadTable.key().id(u.ID()), raw)
-	return raw
+	raw := m.borrow(u.SizeVT())
+	mustEncode(u.MarshalToSizedBufferVT(raw))
+	m.Set(m.key(uploadTable).id(u.ID()), raw)
+	return m.answer(raw)
 }
 
 // opened returns the stored upload if the ID is open, an error if it has ended, and neither if it is new.
 func (m *machine) opened(id vault.BackupID) ([]byte, error) {
-	if raw := m.Get(uploadTable.key().id(id)); raw != nil {
-		return raw, nil
-	}
-	if m.Get(backupTable.key().id(id)) != nil {
+	raw := storedUpload(m, id)
+	if raw == nil && Ended(m, id) {
 		return nil, NoSuchUpload(id)
 	}
-	return nil, nil
+	return raw, nil
 }
 
 func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
@@ -59,17 +57,17 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 	if raw, err := m.opened(id); raw != nil || err != nil {
 		return raw, err
 	}
-	u := &Upload{Id: id[:], Source: asked.Source, Epoch: m.meta.epoch, Keep: asked.Keep, Lock: asked.Lock, Heard: m.meta.now()}
+	u := &Upload{Id: m.bytesOf(id), Source: asked.Source, Epoch: m.meta.epoch, Keep: asked.Keep, Lock: asked.Lock, Heard: m.meta.now()}
 	if asked.Replaces != nil {
 		original, err := asked.Replaces.usable(m)
 		if err != nil {
 			return nil, err
 		}
 		u.Source, u.Parent, u.Replaces = original.Source, original.Id, asked.Replaces
-	} else if newest := Newest(m, u.Source); newest != nil {
-		u.ParentFiles = newest.Files
-		if !c.NoParent && newest.canParent(u.Source) {
-			u.Parent = newest.Id
+	} else if head := headOf(m, u.Source); head != nil {
+		var usable bool
+		if u.ParentFiles, usable = m.parent(idAtEnd(head), u.Source); usable && !c.NoParent {
+			u.Parent = m.bytesOf(idAtEnd(head))
 		}
 	}
 	m.at.Emit(workEvent)
@@ -80,10 +78,12 @@ func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
 	if raw, err := m.opened(id); raw != nil || err != nil {
 		return raw, err
 	}
-	u := &Upload{Id: id[:], Source: asked.GetSource(), Epoch: m.meta.epoch}
+	u := &Upload{Id: m.bytesOf(id), Source: asked.GetSource(), Epoch: m.meta.epoch}
 	// While packs are being copied from the twin, a parent's refs must be claimed like any others (R8).
-	if len(asked.GetParent()) == idSize && GetBackup(m, vault.BackupID(asked.Parent)).canParent(u.Source) && packdir.SiteWhole(m) {
-		u.Parent = asked.Parent
+	if len(asked.GetParent()) == idSize && packdir.SiteWhole(m) {
+		if _, usable := m.parent(vault.BackupID(asked.Parent), u.Source); usable {
+			u.Parent = asked.Parent
+		}
 	}
 	return m.putUpload(u), nil
 }
@@ -110,11 +110,6 @@ func FateOf(r kv.Reader, id vault.BackupID) Fate {
 		return Removed
 	}
 	return NeverCommitted
-}
-
-// canParent is R3's test.
-func (b *Backup) canParent(source string) bool {
-	return b != nil && b.Source == source && !b.Damaged && !b.Unconfirmed
 }
 
 func (m *machine) touch(id vault.BackupID) error {
@@ -176,17 +171,17 @@ func (m *machine) abort(id vault.BackupID, silence int64) error {
 // bury ends an ID that never became a backup. u may be nil.
 func (m *machine) bury(id vault.BackupID, u *Upload) {
 	m.closeUpload(id, u)
+	m.at.Emit(id[:])
 	m.putBackup(id, &Backup{Sequence: FirstSequence, Gone: &Tombstone{}})
 	m.meta.aborted++
 }
 
-// closeUpload lets go of all that an upload holds, its secrets included. u may be nil.
+// closeUpload lets go of all that an upload holds, its secrets included, which the caller announces. u may be nil.
 func (m *machine) closeUpload(id vault.BackupID, u *Upload) {
-	m.at.Emit(id[:])
 	if u == nil {
 		return
 	}
-	m.Delete(uploadTable.key().id(id))
+	m.Delete(m.key(uploadTable).id(id))
 	m.dropStaged(u)
 	if u.Checkpoints > 0 {
 		deletePrefix(m, checkpointTable.key().id(id))

@@ -1,13 +1,16 @@
 package cell
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lockvault/lockvault/internal/cell/state"
 	"github.com/lockvault/lockvault/internal/rsm"
 	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 const (
@@ -17,6 +20,11 @@ const (
 	// A leader keeps up to lagTails times as much while a member needs it.
 	defaultTailBytes = 4 << 20
 	lagTails         = 32
+	// foreseenBytes of entries use about as many keys as the processor's cache holds.
+	foreseenBytes = 64 << 10
+	// A run of busyBytes is followed by a rest.
+	busyBytes   = 4 << 10
+	longestRest = 100 * time.Millisecond
 )
 
 type event struct {
@@ -31,6 +39,7 @@ type applier struct {
 	at       rsm.Entry
 	machine  rsm.Machine
 	events   []event
+	emitted  []byte               // their data
 	outcomes map[uint64][]outcome // by batch, for this node's own
 	changes  []*raftpb.Entry
 	bytes    int
@@ -38,19 +47,57 @@ type applier struct {
 
 func (r *replica) applyLoop() {
 	for items := r.applies.take(r.life); items != nil; items = r.applies.take(r.life) {
-		for _, item := range items {
-			var err error
-			if item.snapshot != nil {
-				err = r.applySnapshot(item.snapshot)
-			} else {
-				err = r.apply(item.message)
-			}
-			if err != nil {
-				r.stop(err)
-				return
-			}
+		bytes, err := r.applyItems(items)
+		if err != nil {
+			r.stop(err)
+			return
+		}
+		if bytes >= busyBytes {
+			r.rest()
 		}
 	}
+}
+
+// applyItems applies each run of messages as one, and returns their size.
+func (r *replica) applyItems(items []work) (bytes int, _ error) {
+	for len(items) > 0 {
+		if snapshot := items[0].snapshot; snapshot != nil {
+			if err := r.applySnapshot(snapshot); err != nil {
+				return 0, err
+			}
+			items = items[1:]
+			continue
+		}
+		var messages []*raftpb.Message
+		for ; len(items) > 0 && items[0].snapshot == nil; items = items[1:] {
+			messages = append(messages, items[0].message)
+		}
+		size, err := r.apply(messages)
+		if err != nil {
+			return 0, err
+		}
+		bytes += size
+	}
+	return bytes, nil
+}
+
+// rest lets entries gather while nothing on this node waits for them, since a long run finds its code
+// and most of its keys in the processor's caches. Such a node lags, as any may, until it asks for something.
+func (r *replica) rest() {
+	select {
+	case <-r.needed:
+	default:
+	}
+	if leader, _ := r.Leader(); r.needs.Load() == 0 && leader != r.self.NodeID() {
+		wake.Await(r.life, r.needed, longestRest)
+	}
+}
+
+// need has entries applied at once, until done is called.
+func (c *Cell) need() (done func()) {
+	c.needs.Add(1)
+	c.needed.Ring()
+	return func() { c.needs.Add(-1) }
 }
 
 // replay applies what the node's own log shows to be committed. A cell that cannot have a
@@ -71,35 +118,73 @@ func (c *Cell) replay() error {
 func (r *replica) applyAll(entries []*raftpb.Entry) (*applier, error) {
 	a := &applier{replica: r, writer: r.disk.state.Begin(), outcomes: map[uint64][]outcome{}}
 	a.at = rsm.Entry{Site: r.self.SiteID(), Cell: r.self.CellID(), Emit: func(data []byte) {
-		a.events = append(a.events, event{a.machine, data})
+		from := len(a.emitted)
+		a.emitted = append(a.emitted, data...)
+		a.events = append(a.events, event{a.machine, a.emitted[from:len(a.emitted):len(a.emitted)]})
 	}}
-	for _, entry := range entries {
-		if err := a.applyEntry(entry); err != nil {
-			a.writer.Release()
-			return nil, vault.Errorf(vault.Failed, "apply entry %d of the cell's log: %w", entry.GetIndex(), err)
+	for len(entries) > 0 {
+		batches := a.foresee(entries)
+		for i, b := range batches {
+			if err := a.applyEntry(entries[i], b); err != nil {
+				a.writer.Release()
+				return nil, vault.Errorf(vault.Failed, "apply entry %d of the cell's log: %w", entries[i].GetIndex(), err)
+			}
 		}
+		entries = entries[len(batches):]
 	}
 	a.writer.Commit(a.bytes)
 	return a, nil
 }
 
-func (r *replica) apply(m *raftpb.Message) error {
-	a, err := r.applyAll(m.GetEntries())
+func (r *replica) apply(messages []*raftpb.Message) (bytes int, _ error) {
+	var entries []*raftpb.Entry
+	for _, m := range messages {
+		entries = append(entries, m.GetEntries()...)
+	}
+	a, err := r.applyAll(entries)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	r.announce(a.events)
 	r.do(func() {
 		a.finish()
-		r.respond(m)
+		for _, m := range messages {
+			r.respond(m)
+		}
 		if len(a.changes) > 0 && r.leading() {
 			r.tend()
 		}
 	})
-	return nil
+	return a.bytes, nil
 }
 
-func (a *applier) applyEntry(entry *raftpb.Entry) error {
+// foresee decodes the first few entries, and lets the machines warm what those will use.
+// An entry that holds no well-formed Batch gives nil.
+func (a *applier) foresee(entries []*raftpb.Entry) (batches []*Batch) {
+	for bytes := 0; len(batches) < len(entries) && bytes < foreseenBytes; {
+		entry, b := entries[len(batches)], new(Batch)
+		if entry.GetType() != raftpb.EntryNormal || b.UnmarshalVTUnsafe(entry.GetData()) != nil || len(b.Machines) != len(b.Commands) {
+			b = nil
+		}
+		batches, bytes = append(batches, b), bytes+len(entry.GetData())
+	}
+	for machine, foresee := range a.config.Foresee {
+		commands := a.foreseen[:0]
+		for _, b := range batches {
+			for i, command := range b.GetCommands() {
+				if rsm.Machine(b.Machines[i]) == machine {
+					commands = append(commands, command)
+				}
+			}
+		}
+		foresee(a.writer, commands)
+		clear(commands)
+		a.foreseen = commands
+	}
+	return batches
+}
+
+func (a *applier) applyEntry(entry *raftpb.Entry, b *Batch) error {
 	a.writer.Index, a.writer.Term = entry.GetIndex(), entry.GetTerm()
 	a.at.Index, a.at.Term = entry.GetIndex(), entry.GetTerm()
 	a.bytes += len(entry.GetData()) + entryOverhead
@@ -110,18 +195,15 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 		a.writer.Note, a.changes = encode(charter), append(a.changes, entry)
 		return err
 	}
-	var b Batch
-	if err := b.UnmarshalVTUnsafe(entry.GetData()); err != nil {
-		return err
-	}
-	if len(b.Machines) != len(b.Commands) {
-		return fmt.Errorf("it has %d commands for %d machines", len(b.Commands), len(b.Machines))
+	if b == nil {
+		return errors.New("its commands are malformed")
 	}
 	var outcomes []outcome
 	if a.nextID.Load()-b.Id < 1<<32 { // this node numbered it, most likely
 		outcomes = make([]outcome, len(b.Commands))
 		a.outcomes[b.Id] = outcomes
 	}
+	a.at.Unheard = outcomes == nil
 	for i, command := range b.Commands {
 		a.machine = rsm.Machine(b.Machines[i])
 		apply := a.config.Machines[a.machine]

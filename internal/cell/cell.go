@@ -40,6 +40,9 @@ type Config struct {
 	Dir      string
 	Logger   *slog.Logger
 	Machines map[rsm.Machine]rsm.Apply
+	// Foresee and Uses only make the machines faster.
+	Foresee map[rsm.Machine]rsm.Foresee
+	Uses    []kv.Use
 
 	// WatchDisk, if set, is called as a write to the log begins, and its result when that ends.
 	WatchDisk func() (done func() bool)
@@ -73,6 +76,8 @@ type Cell struct {
 	news     wake.Bell // a waiting poll should be repeated now
 	leader   atomic.Pointer[leadership]
 	advanced atomic.Pointer[chan struct{}] // closed when more has been applied
+	needs    atomic.Int32                  // calls that wait for entries to be applied
+	needed   wake.Bell                     // one has begun
 	incoming incomingSnapshot
 
 	mu       sync.Mutex // guards what follows, and is taken after a replica's
@@ -105,7 +110,7 @@ func Open(config Config) (*Cell, error) {
 	config.tailBytes = cmp.Or(config.tailBytes, defaultTailBytes)
 	c := &Cell{
 		config: config, self: config.Peers.Self(), waiting: "it is starting",
-		started: make(chan struct{}), caughtUp: make(chan struct{}), news: wake.NewBell(),
+		started: make(chan struct{}), caughtUp: make(chan struct{}), news: wake.NewBell(), needed: wake.NewBell(),
 		heard: map[vault.NodeID]*Standing{}, watchers: map[rsm.Machine][]func([]byte){},
 	}
 	var err error
@@ -200,6 +205,10 @@ func (c *Cell) Applied() uint64 { return c.disk.state.Point().Index }
 
 // WaitApplied implements rsm.Log.
 func (c *Cell) WaitApplied(ctx context.Context, index uint64) error {
+	if c.Applied() >= index {
+		return nil
+	}
+	defer c.need()()
 	for {
 		advanced := *c.advanced.Load()
 		if c.Applied() >= index {

@@ -68,7 +68,7 @@ func (d *disk) path(name string) string { return d.config.FS.PathJoin(d.config.D
 // and keeps the cell from being founded anew.
 func (d *disk) openState() (err error) {
 	files := d.config.FS
-	config := state.Config{FS: files, Dir: d.path(stateFolder), Logger: d.config.Logger, FlushBytes: d.config.flushBytes}
+	config := state.Config{FS: files, Dir: d.path(stateFolder), Logger: d.config.Logger, FlushBytes: d.config.flushBytes, Uses: d.config.Uses}
 	if d.state, err = state.Open(config); vault.KindOf(err) == vault.Damaged {
 		d.config.Logger.Warn("setting the cell's damaged state aside; this node will copy it from the others", "error", err)
 		aside := d.path(damagedFolder)

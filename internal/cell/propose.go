@@ -91,6 +91,7 @@ func (c *Cell) proposeBatch(commands []command) ([]outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer c.need()()
 	b := &Batch{Id: id, Machines: make([]byte, len(commands)), Commands: make([][]byte, len(commands))}
 	for i, command := range commands {
 		b.Machines[i], b.Commands[i] = byte(command.machine), command.data
@@ -121,6 +122,7 @@ func (c *Cell) barrierBatch(callers []struct{}) ([]struct{}, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer c.need()()
 	rd := &read{done: make(chan uint64, 1)}
 	r.do(func() { r.reads[id] = rd; r.askIndex(id, rd) })
 	index, err := awaitLeader(c, rd.done)

@@ -74,10 +74,7 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *Bl
 func (s *Service) storeSlots(requests [][]Slot) ([]struct{}, error) {
 	slots := slices.Concat(requests...)
 	err := s.slots.store(slots)
-	// The log may have closed a secret before its shard arrived.
-	for i := range slots {
-		s.notice(slots[i].Backup[:])
-	}
+	s.noticeStored(slots)
 	if err != nil {
 		return nil, vault.Errorf(vault.Unavailable, "store key shards on %s: %v", s.Peers.Self().Name, err)
 	}

@@ -64,7 +64,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 		} else if maps.Equal(now, clean) {
 			continue
 		}
-		isStranded := func(b *catalog.Backup) bool { return s.missingFrom(b, usable) > 0 }
+		isStranded := func(b *catalog.Backup) bool { return missingFrom(s.wrapIn(b), usable) > 0 }
 		stranded := s.survey(usable)
 		if clean = nil; len(stranded) == 0 && time.Since(since) > callTimeout { // by then no write can name another node
 			clean = usable
@@ -106,9 +106,9 @@ func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
 	state, release := s.Log.Snapshot()
 	defer release()
 	worst := 0
-	for b := range catalog.Backups(state) {
-		if missing := s.missingFrom(b, usable); missing > 0 && !b.Keyless(s.Peers.Self().SiteID()) { // those are a rebuild's
-			stranded, worst = append(stranded, b.ID()), max(worst, missing)
+	for id, wrap := range catalog.Wraps(state, s.Peers.Self().SiteID()) {
+		if missing := missingFrom(wrap, usable); missing > 0 && len(wrap.Nodes) > 0 { // a key with none is a rebuild's to fetch
+			stranded, worst = append(stranded, id), max(worst, missing)
 		}
 	}
 	s.worstMissing.Store(int64(worst))
@@ -116,9 +116,9 @@ func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
 	return stranded
 }
 
-func (s *Service) missingFrom(b *catalog.Backup, usable map[uint32]bool) int {
+func missingFrom(wrap *catalog.Wrap, usable map[uint32]bool) int {
 	missing := vault.TotalShards
-	for _, node := range s.wrapIn(b).GetNodes() {
+	for _, node := range wrap.GetNodes() {
 		if usable[node] {
 			missing--
 		}

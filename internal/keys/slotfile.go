@@ -19,8 +19,9 @@ import (
 const (
 	slotFileName = "slots"
 	// The file grows by this many zeroed slots, so that most syncs change no metadata.
-	growSlots = 512
-	noSlot    = math.MaxUint32
+	growSlots    = 512
+	inspectSlots = 4096
+	noSlot       = math.MaxUint32
 )
 
 var freeSlot [SlotSize]byte
@@ -41,7 +42,7 @@ type slotFile struct {
 }
 
 type slotLink struct {
-	secret uint64
+	secret uint64 // zero in a free slot
 	next   uint32
 }
 
@@ -129,7 +130,7 @@ func (f *slotFile) unlink(name secretName) {
 	for at := f.head(name.backup); at != noSlot; {
 		link := f.links[at]
 		if name.secret == 0 || name.secret == link.secret {
-			f.free = append(f.free, at)
+			f.links[at], f.free = slotLink{}, append(f.free, at)
 		} else {
 			f.links[at].next, head = head, at
 		}
@@ -257,6 +258,34 @@ func (f *slotFile) read(dst []byte, name secretName) (_ []byte, ok bool) {
 	return dst, false
 }
 
+// inspect reads the file, a piece at a time so that no write waits long. It returns the
+// shards that are there, and whether those are all that should be.
+func (f *slotFile) inspect() (held []secretName, whole bool) {
+	held, whole = make([]secretName, 0, f.used()), true
+	piece := make([]byte, inspectSlots*SlotSize)
+	for from, more := 0, true; more; from += inspectSlots {
+		f.writing <- struct{}{}
+		links := f.links[min(from, len(f.links)):]
+		clear(piece)
+		if !f.closed {
+			_, _ = f.file.ReadAt(piece, int64(from)*SlotSize) // what cannot be read is missed below
+		}
+		for i, link := range links[:min(len(links), inspectSlots)] {
+			if link.secret == 0 {
+				continue
+			}
+			if slot, err := ParseSlot(piece[i*SlotSize:]); err == nil && slot.Secret == link.secret {
+				held = append(held, secretName{slot.Backup, slot.Secret})
+			} else {
+				whole = false
+			}
+		}
+		more = len(links) > inspectSlots
+		<-f.writing
+	}
+	return held, whole
+}
+
 // secrets returns the backup's secrets of which this node holds a shard.
 func (f *slotFile) secrets(id vault.BackupID) (secrets []uint64) {
 	f.mu.RLock()
@@ -269,6 +298,17 @@ func (f *slotFile) secrets(id vault.BackupID) (secrets []uint64) {
 
 func (f *slotFile) holds(name secretName) bool {
 	return slices.Contains(f.secrets(name.backup), name.secret)
+}
+
+// holdsOther reports whether this node holds a shard of another of the backup's secrets.
+func (f *slotFile) holdsOther(name secretName) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	at := f.head(name.backup)
+	for at != noSlot && f.links[at].secret == name.secret {
+		at = f.links[at].next
+	}
+	return at != noSlot
 }
 
 func (f *slotFile) backups() []vault.BackupID {

@@ -26,12 +26,12 @@ const (
 // idSet is a set of backups that wakes one worker when it gains a member.
 type idSet struct {
 	mu   sync.Mutex
-	ids  map[vault.BackupID]struct{}
+	ids  map[vault.BackupID]uint64 // to the only secret of which this node holds a shard, where that is known
 	wake wake.Bell
 }
 
 func newIDSet() *idSet {
-	return &idSet{ids: map[vault.BackupID]struct{}{}, wake: wake.NewBell()}
+	return &idSet{ids: map[vault.BackupID]uint64{}, wake: wake.NewBell()}
 }
 
 // add returns the new size.
@@ -39,7 +39,7 @@ func (s *idSet) add(ids ...vault.BackupID) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range ids {
-		s.ids[id] = struct{}{}
+		s.ids[id] = 0
 	}
 	if len(ids) > 0 {
 		s.wake.Ring()
@@ -51,30 +51,53 @@ func (s *idSet) take() []vault.BackupID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ids := slices.Collect(maps.Keys(s.ids))
-	s.ids = map[vault.BackupID]struct{}{}
+	s.ids = map[vault.BackupID]uint64{}
 	return ids
 }
 
 // notice takes a catalog event: the ID of a backup whose slots may no longer match the log.
 func (s *Service) notice(event []byte) {
 	if _, isNew := catalog.NewBackupIn(event); isNew {
-		s.excuse(event)
+		if kept, _ := parseName(event); s.excuse(kept) {
+			return
+		}
+		event = event[:idSize]
 	}
 	if event == nil || len(event) == idSize && s.noticed.add(vault.BackupID(event)) > maxNoticed {
-		s.noticed.take()
-		s.examineAll.Ring()
+		s.noticeAll()
+	}
+}
+
+func (s *Service) noticeAll() {
+	s.noticed.take()
+	s.examineAll.Ring()
+}
+
+// noticeStored sees to shards whose secrets the log may have closed before they arrived.
+func (s *Service) noticeStored(slots []Slot) {
+	s.noticed.mu.Lock()
+	for _, slot := range slots {
+		if s.noticed.ids[slot.Backup] = slot.Secret; s.slots.holdsOther(secretName{slot.Backup, slot.Secret}) {
+			s.noticed.ids[slot.Backup] = 0
+		}
+	}
+	size := len(s.noticed.ids)
+	s.noticed.mu.Unlock()
+	if s.noticed.wake.Ring(); size > maxNoticed {
+		s.noticeAll()
 	}
 }
 
 // excuse saves examining a new backup of which this node holds nothing but the open secret.
 // A shard that is stored meanwhile is noticed after it can be seen, so the lock orders the two.
-func (s *Service) excuse(event []byte) {
-	kept, _ := parseName(event)
+func (s *Service) excuse(kept secretName) bool {
 	s.noticed.mu.Lock()
 	defer s.noticed.mu.Unlock()
-	if !slices.ContainsFunc(s.slots.secrets(kept.backup), func(secret uint64) bool { return secret != kept.secret }) {
-		delete(s.noticed.ids, kept.backup)
+	if only := s.noticed.ids[kept.backup]; (only == 0 || only != kept.secret) && s.slots.holdsOther(kept) {
+		return false
 	}
+	delete(s.noticed.ids, kept.backup)
+	return true
 }
 
 // Run keeps this node's slots in step with the log until ctx ends.

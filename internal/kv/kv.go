@@ -19,9 +19,28 @@ type Reader interface {
 // Writer also changes keys, and reads its own changes.
 type Writer interface {
 	Reader
-	// Set copies key and keeps value, which must not be empty or change afterwards.
+	// Set copies key and value. The value must not be empty.
 	Set(key, value []byte)
 	Delete(key []byte)
+}
+
+// Warmer is a Reader that is faster if it knows what is coming.
+type Warmer interface {
+	Reader
+	// Warm says that the keys are about to be read or written.
+	Warm(keys [][]byte)
+}
+
+// Use tells a store how a table, the keys that share their first two bytes, is read.
+// It bears only on speed: every read of every table gives the right answer.
+type Use struct {
+	Prefix []byte
+	// ScanOnly says that nothing gets a single key.
+	ScanOnly bool
+	// SeldomAbsent says that keys are looked up where they are known to be.
+	SeldomAbsent bool
+	// GrowsAfter is how many bytes lie between the prefix and a part of the key that grows with time.
+	GrowsAfter int
 }
 
 // ScanPrefix yields the keys that start with prefix.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/tidwall/btree"
@@ -25,7 +26,7 @@ func (m *Mem) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
 }
 
 // Set implements Writer.
-func (m *Mem) Set(key, value []byte) { m.tree.Set(string(key), value) }
+func (m *Mem) Set(key, value []byte) { m.tree.Set(string(key), bytes.Clone(value)) }
 
 // Delete implements Writer.
 func (m *Mem) Delete(key []byte) { m.tree.Delete(string(key)) }

@@ -11,7 +11,9 @@ import (
 const cellIDSize = 2
 
 // SiteWhole reports whether no cell of this site is known to lack packs that its twin holds.
-func SiteWhole(r kv.Reader) bool { return r.Get(key(lackTable, nil)) == nil }
+func SiteWhole(r kv.Reader) bool { return r.Get(lackKey) == nil }
+
+var lackKey = key(lackTable, nil)
 
 // Lacking returns the cells of this site that are known to lack packs which their twins hold.
 func Lacking(r kv.Reader) (cells []vault.CellID) {

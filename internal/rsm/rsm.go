@@ -35,7 +35,9 @@ type Entry struct {
 	Term  uint64
 	Site  vault.Site
 	Cell  vault.CellID
-	// Emit hands an event to this node's watchers once the change can be seen.
+	// Unheard says that nobody on this node waits for the result, so Apply may leave it out.
+	Unheard bool
+	// Emit hands a copy of an event to this node's watchers once the change can be seen.
 	Emit func(event []byte)
 }
 
@@ -43,6 +45,9 @@ type Entry struct {
 // right outcome if the same command comes again at any later time. It may keep
 // slices of command. A refusal is an error, and changes nothing.
 type Apply func(store kv.Writer, at *Entry, command []byte) (result []byte, err error)
+
+// Foresee warms the keys that a machine's next commands will use. They may be malformed.
+type Foresee func(store kv.Warmer, commands [][]byte)
 
 // Log is one node's replica of its cell's log.
 type Log interface {

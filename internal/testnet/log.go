@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -35,7 +36,7 @@ func (l *sharedLog) Propose(_ context.Context, machine rsm.Machine, command []by
 	var events [][]byte
 	l.mu.Lock()
 	l.index++
-	at := &rsm.Entry{Index: l.index, Term: 1, Site: l.site, Cell: l.cell, Emit: func(e []byte) { events = append(events, e) }}
+	at := &rsm.Entry{Index: l.index, Term: 1, Site: l.site, Cell: l.cell, Emit: func(e []byte) { events = append(events, bytes.Clone(e)) }}
 	result, err := l.machines[machine](&l.store, at, command)
 	watchers := l.watchers[machine]
 	l.mu.Unlock()

@@ -1,33 +1,32 @@
 package state
 
 import (
-	"encoding/binary"
+	"slices"
 	"sync/atomic"
 )
 
 const (
-	firstFilterWords = 1 << 11
+	firstFilterWords = 1 << 8
 	// Each level is larger than the last: eight times up to largeFilterWords, then twice.
 	largeFilterWords = 1 << 20
 	keysPerWord      = 3
-	// tableSpread keeps the tables of different machines, whose names are letters, mostly apart.
-	tableSpread = 27
 )
 
-// filter is a Bloom filter over the keys on disk, so that looking up a new key
-// costs no disk read. It only gains keys. One goroutine adds while any may ask.
+// filter knows roughly which keys are on disk, so that looking up a new key costs no
+// disk read. It only gains keys. One goroutine adds while any may ask.
 type filter struct {
-	levels atomic.Pointer[[][]atomic.Uint64]
-	room   int // keys that the last level still takes
-	// highest has the greatest rank of any key in each table; a few tables may share one. Keys that
-	// grow with time are beyond it, and need no look at the levels, which are too large for any cache.
-	highest [256]atomic.Uint64
+	tables byPrefix[tableFilter]
+	uses   uses
 }
 
-func newFilter() *filter {
-	f := new(filter)
-	f.levels.Store(new([][]atomic.Uint64))
-	return f
+// tableFilter is a Bloom filter over one table.
+type tableFilter struct {
+	// highest is the greatest rank of any key. Keys that grow with time are beyond it,
+	// and need no look at the levels, which are too large for any cache.
+	highest atomic.Uint64
+	use     use
+	levels  atomic.Pointer[[][]uint64]
+	room    int // keys that the last level still takes
 }
 
 // probe returns the hash that picks a key's word, and its five bits there.
@@ -35,49 +34,74 @@ func probe(h uint64) (word, bits uint64) {
 	return h >> 30, 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
 }
 
-// rank returns where a key's table keeps its highest rank, and the key's own: the bytes after the table's.
-func (f *filter) rank(key []byte) (highest *atomic.Uint64, rank uint64) {
-	var start [10]byte
-	copy(start[:], key)
-	return &f.highest[start[0]*tableSpread+start[1]], binary.BigEndian.Uint64(start[2:])
+func (f *filter) empty() bool { return len(f.tables.all().items) == 0 }
+
+// reaching returns the filter of the key's table, unless the key is beyond all that it holds.
+func (f *filter) reaching(s *sought) *tableFilter {
+	if t := f.tables.get(s.prefix); t != nil && t.use.rank(s) <= t.highest.Load() {
+		return t
+	}
+	return nil
 }
 
-func (f *filter) mayHold(key []byte, hash uint64) bool {
-	highest, rank := f.rank(key)
-	return rank <= highest.Load() && f.passes(hash)
+func (f *filter) mayHold(s *sought) bool {
+	t := f.reaching(s)
+	return t != nil && t.passes(s.hash)
 }
 
-func (f *filter) passes(hash uint64) bool {
+func (t *tableFilter) passesAll() bool { return t.use.ScanOnly || t.use.SeldomAbsent }
+
+func (t *tableFilter) passes(hash uint64) bool {
 	word, bits := probe(hash)
-	for _, level := range *f.levels.Load() {
-		if level[word&uint64(len(level)-1)].Load()&bits == bits {
+	for _, level := range slices.Backward(*t.levels.Load()) {
+		if atomic.LoadUint64(&level[word&uint64(len(level)-1)])&bits == bits {
 			return true
 		}
 	}
-	return false
+	return t.passesAll()
+}
+
+// appendWords adds the words that passes reads.
+func (t *tableFilter) appendWords(words []*uint64, hash uint64) []*uint64 {
+	word, _ := probe(hash)
+	for _, level := range *t.levels.Load() {
+		words = append(words, &level[word&uint64(len(level)-1)])
+	}
+	return words
 }
 
 func (f *filter) add(key []byte) {
-	if highest, rank := f.rank(key); rank > highest.Load() {
-		highest.Store(rank)
+	s := seek(key)
+	t := f.tables.get(s.prefix)
+	if t == nil {
+		t = &tableFilter{use: f.uses.of(s.prefix)}
+		t.levels.Store(new([][]uint64))
+		f.tables.put(s.prefix, t)
 	}
-	hash := hashOf(key)
-	if f.passes(hash) {
+	if rank := t.use.rank(&s); rank > t.highest.Load() {
+		t.highest.Store(rank)
+	} else if t.passes(s.hash) {
 		return
 	}
-	levels := *f.levels.Load()
-	if f.room == 0 {
+	if !t.passesAll() {
+		t.add(s.hash)
+	}
+}
+
+func (t *tableFilter) add(hash uint64) {
+	levels := *t.levels.Load()
+	if t.room == 0 {
 		words := firstFilterWords
 		if len(levels) > 0 {
 			last := len(levels[len(levels)-1])
 			words = max(min(8*last, largeFilterWords), 2*last)
 		}
-		grown := append(levels[:len(levels):len(levels)], make([]atomic.Uint64, words))
-		f.levels.Store(&grown)
-		levels, f.room = grown, words*keysPerWord
+		grown := append(levels, make([]uint64, words))
+		t.levels.Store(&grown)
+		levels, t.room = grown, words*keysPerWord
 	}
-	f.room--
+	t.room--
 	word, bits := probe(hash)
 	last := levels[len(levels)-1]
-	last[word&uint64(len(last)-1)].Or(bits)
+	atomic.OrUint64(&last[word&uint64(len(last)-1)], bits)
 }

@@ -33,7 +33,7 @@ func (s *Store) lockDisk() bool {
 // startFlush takes over the disk lock. After a failure it is never released.
 func (s *Store) startFlush() {
 	s.logBytes, s.commits = 0, 0
-	v := s.publish(func(v *Version) { v.flushing, v.recent, v.asOf = v.recent, newLayer(), 0 })
+	v := s.publish(func(v *Version) { v.flushing, v.recent, v.asOf = v.recent, s.newLayer(), 0 })
 	go func() {
 		liveBytes, err := s.flush(v)
 		if err != nil {
@@ -51,7 +51,7 @@ func (s *Store) startFlush() {
 // day does not push a busy night out.
 func (s *Store) keep(kept []*layer, flushed *layer, liveBytes int) []*layer {
 	if small := s.config.FlushBytes / 4; liveBytes < small {
-		merged := newLayer()
+		merged := s.newLayer()
 		if len(kept) > 0 && kept[0].bytes < 3*small {
 			merged.absorb(kept[0])
 			kept = kept[1:]
@@ -73,17 +73,17 @@ func (s *Store) flush(v *Version) (liveBytes int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	l, key, wasLarge := v.flushing, []byte{v.base.half}, false
-	for _, changes := range runs {
-		large := len(changes) >= ownFileKeys
+	key, wasLarge := []byte{v.base.half}, false
+	for _, run := range runs {
+		large := len(run.changes) >= ownFileKeys
 		if large || wasLarge {
 			if err := files.finish(); err != nil {
 				return 0, err
 			}
 		}
 		wasLarge = large
-		for _, r := range changes {
-			c := l.at(r)
+		for _, r := range run.changes {
+			c := run.table.at(r)
 			key, liveBytes = append(key[:1], c.key()...), liveBytes+changeBytes+len(c.key())+len(c.value())
 			v.base.filter.add(c.key())
 			if err := files.add(key, c.value()); err != nil {
@@ -97,8 +97,14 @@ func (s *Store) flush(v *Version) (liveBytes int, err error) {
 	return liveBytes, s.db.Ingest(context.Background(), files.paths)
 }
 
+// run is some of a table's changes, in order.
+type run struct {
+	table   *table
+	changes []ref
+}
+
 // runs returns the layer's changes in order, cut wherever a table ends and wherever a file on disk does.
-func (s *Store) runs(l *layer, half byte) (runs [][]ref, _ error) {
+func (s *Store) runs(l *layer, half byte) (runs []run, _ error) {
 	levels, err := s.db.SSTables()
 	if err != nil {
 		return nil, err
@@ -110,16 +116,16 @@ func (s *Store) runs(l *layer, half byte) (runs [][]ref, _ error) {
 		}
 	}
 	slices.SortFunc(ends, bytes.Compare)
-	for _, t := range l.tables {
-		for changes := l.sorted(t, l.last); len(changes) > 0; {
-			first, cut := l.at(changes[0]).key(), len(changes)
+	for _, t := range l.tables.all().items {
+		for changes := t.sorted(newest); len(changes) > 0; {
+			first, cut := t.at(changes[0]).key(), len(changes)
 			for len(ends) > 0 && bytes.Compare(ends[0], first) <= 0 {
 				ends = ends[1:]
 			}
 			if len(ends) > 0 {
-				cut, _ = l.search(changes, ends[0])
+				cut, _ = t.search(changes, ends[0])
 			}
-			runs, changes = append(runs, changes[:cut]), changes[cut:]
+			runs, changes = append(runs, run{t, changes[:cut]}), changes[cut:]
 		}
 	}
 	return runs, nil

@@ -19,7 +19,7 @@ import (
 // replica, then opens it again. With -cpu 1 the times include flushes and compactions.
 func BenchmarkMillionBackups(b *testing.B) {
 	const nights, sources, perRound = 20, 52_000, 40
-	config := Config{FS: vfs.Default, Dir: b.TempDir(), Logger: slog.Default()}
+	config := Config{FS: vfs.Default, Dir: b.TempDir(), Logger: slog.Default(), Uses: catalog.Uses()}
 	store, err := Open(config)
 	require.NoError(b, err)
 	random := rand.NewChaCha8([32]byte{})
@@ -47,6 +47,7 @@ func BenchmarkMillionBackups(b *testing.B) {
 		for ; len(night) > 0; night = night[perRound:] {
 			w := store.Begin()
 			at.Index++
+			catalog.Foresee(w, night[:perRound])
 			for _, command := range night[:perRound] {
 				if _, err := catalog.Apply(w, at, command); err != nil {
 					b.Fatal(err)

@@ -3,25 +3,13 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // keptOrders lets readers of a few different versions each reuse their sorting.
 const keptOrders = 4
-
-// table is a layer's keys that share their first two bytes. They are put in order only
-// when something scans them, so a write to a table that nothing scans sorts nothing.
-type table struct {
-	prefix uint16
-	newest atomic.Uint32
-
-	mu     sync.Mutex
-	orders []order // the last used first
-}
 
 // order is each key's last change up to a ref, by key, without traceless deletions.
 type order struct {
@@ -29,28 +17,13 @@ type order struct {
 	changes []ref
 }
 
-func prefixOf(key []byte) uint16 {
-	var prefix [2]byte
-	copy(prefix[:], key)
-	return uint16(prefix[0])<<8 | uint16(prefix[1])
-}
-
-func (l *layer) tableOf(key []byte) *table {
-	prefix := prefixOf(key)
-	t := l.byPrefix[prefix]
-	if t == nil {
-		t = &table{prefix: prefix}
-		l.byPrefix[prefix] = t
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.tables = append(slices.Clone(l.tables), t)
-		slices.SortFunc(l.tables, func(a, b *table) int { return cmp.Compare(a.prefix, b.prefix) })
+// sorted brings the nearest earlier order up to a step. Keys are put in order only when
+// something scans them, so a write to a table that nothing scans sorts nothing.
+func (t *table) sorted(at step) []ref {
+	asOf := ref(t.newest.Load())
+	for asOf != 0 && t.at(asOf).step() > at {
+		asOf = ref(t.at(asOf).number(earlierAt))
 	}
-	return t
-}
-
-// sorted brings the nearest earlier order up to asOf.
-func (l *layer) sorted(t *table, asOf ref) []ref {
 	var base order
 	t.mu.Lock()
 	for _, o := range t.orders {
@@ -59,22 +32,30 @@ func (l *layer) sorted(t *table, asOf ref) []ref {
 		}
 	}
 	t.mu.Unlock()
+	if base.asOf == asOf {
+		return base.changes
+	}
 
-	var fresh []keyed
+	spare := spareKeyed.Get().(*[]keyed)
+	defer spareKeyed.Put(spare)
+	fresh := (*spare)[:0]
 	var replaced refSet
-	for r := ref(t.newest.Load()); r > base.asOf; {
-		c := l.at(r)
-		if r <= asOf {
-			if older := ref(c.number(olderAt)); older > base.asOf {
-				replaced.add(asOf - older)
+	for r := asOf; r > base.asOf; {
+		c := t.at(r)
+		if older := ref(c.number(olderAt)); older > base.asOf {
+			replaced.add(asOf - older)
+		}
+		if !replaced.has(asOf-r) && (len(base.changes) > 0 || !c.traceless()) {
+			if len(fresh) == cap(fresh) {
+				fresh = slices.Grow(fresh, 3*len(fresh)+1)
 			}
-			if !replaced.has(asOf-r) && (len(base.changes) > 0 || !c.traceless()) {
-				fresh = append(fresh, keyedOf(c, r))
-			}
+			fresh = append(fresh, keyedOf(c, r))
 		}
 		r = ref(c.number(earlierAt))
 	}
-	next := order{asOf, l.merge(base.changes, fresh)}
+	*spare = fresh
+	slices.Reverse(fresh) // most are then in order
+	next := order{asOf, t.merge(base.changes, fresh)}
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -106,28 +87,39 @@ type keyed struct {
 	traceless bool
 }
 
+var spareKeyed = sync.Pool{New: func() any { return new([]keyed) }}
+
 func keyedOf(c change, r ref) keyed {
-	var start [18]byte
-	copy(start[:], c.key())
-	return keyed{binary.BigEndian.Uint64(start[2:]), binary.BigEndian.Uint64(start[10:]), r, c.traceless()}
+	return keyed{numberAt(c.key(), prefixBytes), numberAt(c.key(), prefixBytes+8), r, c.traceless()}
 }
 
-func (l *layer) compare(a, b keyed) int {
-	if order := cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low)); order != 0 {
-		return order
+func (t *table) compare(a, b keyed) int {
+	switch {
+	case a.high != b.high:
+		return cmp.Compare(a.high, b.high)
+	case a.low != b.low:
+		return cmp.Compare(a.low, b.low)
 	}
-	return bytes.Compare(l.at(a.ref).key(), l.at(b.ref).key())
+	return bytes.Compare(t.at(a.ref).key(), t.at(b.ref).key())
 }
 
-func (l *layer) merge(old []ref, fresh []keyed) []ref {
+func (t *table) merge(old []ref, fresh []keyed) []ref {
 	if len(fresh) == 0 {
 		return old
 	}
-	slices.SortFunc(fresh, l.compare)
+	slices.SortFunc(fresh, func(a, b keyed) int {
+		if order := t.compare(a, b); order != 0 {
+			return order
+		}
+		return cmp.Compare(b.ref, a.ref)
+	})
+	if t.use.ScanOnly { // nothing has told a key's earlier changes from its last
+		fresh = slices.CompactFunc(fresh, func(a, b keyed) bool { return t.compare(a, b) == 0 })
+	}
 	merged := make([]ref, 0, len(old)+len(fresh))
 	for _, f := range fresh {
 		if len(old) > 0 {
-			at, replaces := l.search(old, l.at(f.ref).key())
+			at, replaces := t.search(old, t.at(f.ref).key())
 			if merged, old = append(merged, old[:at]...), old[at:]; replaces {
 				old = old[1:]
 			}
@@ -139,54 +131,48 @@ func (l *layer) merge(old []ref, fresh []keyed) []ref {
 	return append(merged, old...)
 }
 
-func (l *layer) search(sorted []ref, key []byte) (int, bool) {
-	return slices.BinarySearchFunc(sorted, key, func(r ref, key []byte) int { return bytes.Compare(l.at(r).key(), key) })
+func (t *table) search(sorted []ref, key []byte) (int, bool) {
+	return slices.BinarySearchFunc(sorted, key, func(r ref, key []byte) int { return bytes.Compare(t.at(r).key(), key) })
 }
 
-// cursor walks a layer's changes to the keys in [from, to), as of one ref.
+// cursor walks a layer's changes to the keys in [from, to), as of one step.
 type cursor struct {
-	layer    *layer
-	asOf     ref
+	asOf     step
 	from, to []byte
-	tables   []*table
+	ahead    prefixList[table]
+	table    *table
 	changes  []ref
-}
-
-func (l *layer) cursor(asOf ref, from, to []byte) *cursor {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return &cursor{layer: l, asOf: asOf, from: from, to: to, tables: l.tables}
 }
 
 // next returns nil at the end.
 func (c *cursor) next() change {
 	for len(c.changes) == 0 {
-		if len(c.tables) == 0 {
+		if len(c.ahead.items) == 0 {
 			return nil
 		}
-		t := c.tables[0]
-		c.tables = c.tables[1:]
-		first := bytes.TrimSuffix([]byte{byte(t.prefix >> 8), byte(t.prefix)}, []byte{0})
-		if t.prefix < prefixOf(c.from) || c.to != nil && t.prefix > 0 && bytes.Compare(first, c.to) >= 0 {
+		prefix, t := c.ahead.prefixes[0], c.ahead.items[0]
+		c.ahead = prefixList[table]{c.ahead.prefixes[1:], c.ahead.items[1:]}
+		first := bytes.TrimSuffix([]byte{byte(prefix >> 8), byte(prefix)}, []byte{0})
+		if prefix < prefixOf(c.from) || c.to != nil && prefix > 0 && bytes.Compare(first, c.to) >= 0 {
 			continue
 		}
-		c.changes = c.layer.sorted(t, c.asOf)
+		c.table, c.changes = t, t.sorted(c.asOf)
 		if c.to != nil {
-			end, _ := c.layer.search(c.changes, c.to)
+			end, _ := t.search(c.changes, c.to)
 			c.changes = c.changes[:end]
 		}
-		start, _ := c.layer.search(c.changes, c.from)
+		start, _ := t.search(c.changes, c.from)
 		c.changes = c.changes[start:]
 	}
 	r := c.changes[0]
 	c.changes = c.changes[1:]
-	return c.layer.at(r)
+	return c.table.at(r)
 }
 
 // over lays the layer's changes to [from, to) over the pairs below.
-func (l *layer) over(asOf ref, from, to []byte, below iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+func (l *layer) over(asOf step, from, to []byte, below iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		changes := l.cursor(asOf, from, to)
+		changes := &cursor{asOf: asOf, from: from, to: to, ahead: l.tables.all()}
 		head := changes.next()
 		pass := func() bool {
 			if value := head.value(); value != nil && !yield(head.key(), value) {

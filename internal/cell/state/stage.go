@@ -21,7 +21,7 @@ func (s *Store) Stage() (*Stage, error) {
 	if err := s.empty(s.db, half); err != nil {
 		return nil, fmt.Errorf("clear room for a snapshot: %w", err)
 	}
-	return &Stage{store: s, half: half, filter: newFilter()}, nil
+	return &Stage{store: s, half: half, filter: &filter{uses: s.config.Uses}}, nil
 }
 
 // empty deletes a half's keys, if it has any. Every table that is flushed over a deletion has to be compacted.
@@ -57,7 +57,7 @@ func (st *Stage) Install(at Point) error {
 		return s.Err()
 	}
 	s.logBytes, s.commits = 0, 0
-	s.rebase(st.half, st.filter, nil, func(v *Version) { v.Point, v.recent, v.asOf = at, newLayer(), 0 })
+	s.rebase(st.half, st.filter, nil, func(v *Version) { v.Point, v.recent, v.asOf = at, s.newLayer(), 0 })
 	s.durable.Store(at.Index)
 	<-s.disk
 	return nil

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -58,6 +59,7 @@ type Config struct {
 	Logger *slog.Logger
 	// FlushBytes of changes in memory start a flush. Zero means the default.
 	FlushBytes int
+	Uses       []kv.Use
 }
 
 // Store is one replica's state.
@@ -78,6 +80,7 @@ type Store struct {
 
 	// The writer's own.
 	logBytes, commits int
+	warmer            warmer
 }
 
 // Open reads the whole store, so that damage is found before anything relies on it.
@@ -149,13 +152,13 @@ func (s *Store) load(options *pebble.Options) error {
 	}
 	checked := make(chan error, 1)
 	go func() { checked <- s.verify(options.MakeReaderOptions()) }()
-	keys := newFilter()
+	keys := &filter{uses: s.config.Uses}
 	err = scanDisk(s.db, half, nil, nil, func(key, _ []byte) bool { keys.add(key); return true })
 	if err := errors.Join(err, <-checked); err != nil {
 		return err
 	}
 	s.durable.Store(at.Index)
-	s.current.Store(&Version{Point: at, recent: newLayer(), base: s.newBase(half, keys, nil)})
+	s.current.Store(&Version{Point: at, recent: s.newLayer(), base: s.newBase(half, keys, nil)})
 	return nil
 }
 
@@ -206,6 +209,8 @@ func (s *Store) publish(change func(*Version)) *Version {
 	s.current.Store(&next)
 	return &next
 }
+
+func (s *Store) newLayer() *layer { return &layer{uses: s.config.Uses} }
 
 func (s *Store) newBase(half byte, keys *filter, kept []*layer) *base {
 	b := &base{store: s, snapshot: s.db.NewSnapshot(), half: half, filter: keys, kept: kept}

@@ -14,7 +14,6 @@ const (
 	// itemBytes is about what a cached key costs besides its own bytes.
 	itemBytes      = 96
 	maxCachedBytes = 4 << 20
-	newest         = ^ref(0)
 )
 
 // base is the disk as it was after one flush.
@@ -53,16 +52,16 @@ func (b *base) disk() *pebble.Snapshot {
 	return b.snapshot
 }
 
-func (b *base) get(key []byte, hash uint64) []byte {
-	if !b.filter.mayHold(key, hash) {
+func (b *base) get(s *sought) []byte {
+	if !b.filter.mayHold(s) {
 		return nil
 	}
 	for _, l := range b.kept {
-		if r := l.find(key, hash, newest); r != 0 {
-			return l.at(r).value()
+		if c := l.find(s, newest); c != nil {
+			return c.value()
 		}
 	}
-	return b.read(key)
+	return b.read(s.key)
 }
 
 func (b *base) read(key []byte) []byte {
@@ -89,7 +88,7 @@ func (b *base) read(key []byte) []byte {
 type Version struct {
 	Point
 	recent   *layer
-	asOf     ref
+	asOf     step
 	flushing *layer // older changes on their way to disk, or nil
 	base     *base
 }
@@ -99,28 +98,28 @@ func (v *Version) Release() { v.base.unref() }
 
 // Get implements kv.Reader.
 func (v *Version) Get(key []byte) []byte {
-	hash := hashOf(key)
-	if r := v.recent.find(key, hash, v.asOf); r != 0 {
-		return v.recent.at(r).value()
+	s := seek(key)
+	if c := v.recent.find(&s, v.asOf); c != nil {
+		return c.value()
 	}
-	if r := v.flushing.find(key, hash, newest); r != 0 {
-		return v.flushing.at(r).value()
+	if c := v.flushing.find(&s, newest); c != nil {
+		return c.value()
 	}
-	return v.base.get(key, hash)
+	return v.base.get(&s)
 }
 
 // Scan implements kv.Reader.
 func (v *Version) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
 	pairs := v.base.scan(from, to)
 	if v.flushing != nil {
-		pairs = v.flushing.over(v.flushing.last, from, to, pairs)
+		pairs = v.flushing.over(newest, from, to, pairs)
 	}
 	return v.recent.over(v.asOf, from, to, pairs)
 }
 
 func (b *base) scan(from, to []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		if len(*b.filter.levels.Load()) == 0 || to != nil && bytes.Compare(from, to) >= 0 {
+		if b.filter.empty() || to != nil && bytes.Compare(from, to) >= 0 {
 			return
 		}
 		if err := scanDisk(b.disk(), b.half, from, to, yield); err != nil {

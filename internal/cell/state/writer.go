@@ -8,17 +8,18 @@ func (s *Store) Begin() *Writer { return &Writer{*s.Acquire()} }
 
 // Set implements kv.Writer.
 func (w *Writer) Set(key, value []byte) {
-	w.recent.add(key, value, hashOf(key), 0)
+	s := seek(key)
+	w.recent.add(&s, value, 0)
 	w.asOf = w.recent.last
 }
 
 // Delete implements kv.Writer. A key that never reached the disk leaves no trace there.
 func (w *Writer) Delete(key []byte) {
-	hash, flags := hashOf(key), uint32(0)
-	if w.flushing.find(key, hash, newest) == 0 && !w.base.filter.mayHold(key, hash) {
+	s, flags := seek(key), uint32(0)
+	if w.flushing.find(&s, newest) == nil && !w.base.filter.mayHold(&s) {
 		flags = traceless
 	}
-	w.recent.add(key, nil, hash, flags)
+	w.recent.add(&s, nil, flags)
 	w.asOf = w.recent.last
 }
 
