@@ -1,12 +1,16 @@
 package catalog
 
 import (
-	"io"
 	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lockvault/lockvault/internal/kv"
 	"github.com/lockvault/lockvault/internal/vault"
 )
+
+// The numbers of the fields of Backup that a glance reads.
+const backupSource, backupFiles, backupWraps, backupDamaged, backupGone = 2, 6, 9, 18, 22
 
 // glance is what the busiest readers need of a stored Backup. It borrows the record and allocates nothing.
 type glance struct {
@@ -18,8 +22,9 @@ type glance struct {
 
 func glanceAt(raw []byte) glance {
 	g, wraps := glance{live: raw != nil}, 0
-	f := fields{rest: raw}
-	for f.next() {
+	for len(raw) > 0 {
+		var f field
+		f, raw = nextField(raw)
 		switch f.number {
 		case backupSource:
 			g.source = f.bytes
@@ -33,10 +38,31 @@ func glanceAt(raw []byte) glance {
 			g.wraps[wraps], wraps = f.bytes, wraps+1 // no command stores more
 		}
 	}
-	if f.malformed {
-		mustDecode(io.ErrUnexpectedEOF)
-	}
 	return g
+}
+
+type field struct {
+	number protowire.Number
+	bytes  []byte // of one that has a length
+	value  uint64 // of a varint
+}
+
+func nextField(raw []byte) (f field, rest []byte) {
+	number, kind, size := protowire.ConsumeTag(raw)
+	if f.number = number; size > 0 {
+		switch raw = raw[size:]; kind {
+		case protowire.BytesType:
+			f.bytes, size = protowire.ConsumeBytes(raw)
+		case protowire.VarintType:
+			f.value, size = protowire.ConsumeVarint(raw)
+		default:
+			size = protowire.ConsumeFieldValue(number, kind, raw)
+		}
+	}
+	if size < 0 {
+		mustDecode(protowire.ParseError(size))
+	}
+	return f, raw[size:]
 }
 
 // parent returns how many files a live backup has, and whether the source's next may build on it (R3).

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -20,8 +19,6 @@ const (
 	// A leader keeps up to lagTails times as much while a member needs it.
 	defaultTailBytes = 4 << 20
 	lagTails         = 32
-	// foreseenBytes of entries use about as many keys as the processor's cache holds.
-	foreseenBytes = 64 << 10
 	// A run of busyBytes is followed by a rest.
 	busyBytes   = 4 << 10
 	longestRest = 100 * time.Millisecond
@@ -122,15 +119,11 @@ func (r *replica) applyAll(entries []*raftpb.Entry) (*applier, error) {
 		a.emitted = append(a.emitted, data...)
 		a.events = append(a.events, event{a.machine, a.emitted[from:len(a.emitted):len(a.emitted)]})
 	}}
-	for len(entries) > 0 {
-		batches := a.foresee(entries)
-		for i, b := range batches {
-			if err := a.applyEntry(entries[i], b); err != nil {
-				a.writer.Release()
-				return nil, vault.Errorf(vault.Failed, "apply entry %d of the cell's log: %w", entries[i].GetIndex(), err)
-			}
+	for _, entry := range entries {
+		if err := a.applyEntry(entry); err != nil {
+			a.writer.Release()
+			return nil, vault.Errorf(vault.Failed, "apply entry %d of the cell's log: %w", entry.GetIndex(), err)
 		}
-		entries = entries[len(batches):]
 	}
 	a.writer.Commit(a.bytes)
 	return a, nil
@@ -158,33 +151,7 @@ func (r *replica) apply(messages []*raftpb.Message) (bytes int, _ error) {
 	return a.bytes, nil
 }
 
-// foresee decodes the first few entries, and lets the machines warm what those will use.
-// An entry that holds no well-formed Batch gives nil.
-func (a *applier) foresee(entries []*raftpb.Entry) (batches []*Batch) {
-	for bytes := 0; len(batches) < len(entries) && bytes < foreseenBytes; {
-		entry, b := entries[len(batches)], new(Batch)
-		if entry.GetType() != raftpb.EntryNormal || b.UnmarshalVTUnsafe(entry.GetData()) != nil || len(b.Machines) != len(b.Commands) {
-			b = nil
-		}
-		batches, bytes = append(batches, b), bytes+len(entry.GetData())
-	}
-	for machine, foresee := range a.config.Foresee {
-		commands := a.foreseen[:0]
-		for _, b := range batches {
-			for i, command := range b.GetCommands() {
-				if rsm.Machine(b.Machines[i]) == machine {
-					commands = append(commands, command)
-				}
-			}
-		}
-		foresee(a.writer, commands)
-		clear(commands)
-		a.foreseen = commands
-	}
-	return batches
-}
-
-func (a *applier) applyEntry(entry *raftpb.Entry, b *Batch) error {
+func (a *applier) applyEntry(entry *raftpb.Entry) error {
 	a.writer.Index, a.writer.Term = entry.GetIndex(), entry.GetTerm()
 	a.at.Index, a.at.Term = entry.GetIndex(), entry.GetTerm()
 	a.bytes += len(entry.GetData()) + entryOverhead
@@ -195,8 +162,12 @@ func (a *applier) applyEntry(entry *raftpb.Entry, b *Batch) error {
 		a.writer.Note, a.changes = encode(charter), append(a.changes, entry)
 		return err
 	}
-	if b == nil {
-		return errors.New("its commands are malformed")
+	var b Batch
+	if err := b.UnmarshalVTUnsafe(entry.GetData()); err != nil {
+		return err
+	}
+	if len(b.Machines) != len(b.Commands) {
+		return fmt.Errorf("it has %d commands for %d machines", len(b.Commands), len(b.Machines))
 	}
 	var outcomes []outcome
 	if a.nextID.Load()-b.Id < 1<<32 { // this node numbered it, most likely

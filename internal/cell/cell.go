@@ -40,9 +40,8 @@ type Config struct {
 	Dir      string
 	Logger   *slog.Logger
 	Machines map[rsm.Machine]rsm.Apply
-	// Foresee and Uses only make the machines faster.
-	Foresee map[rsm.Machine]rsm.Foresee
-	Uses    []kv.Use
+	// Uses says how the machines read their tables.
+	Uses []kv.Use
 
 	// WatchDisk, if set, is called as a write to the log begins, and its result when that ends.
 	WatchDisk func() (done func() bool)

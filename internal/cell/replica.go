@@ -33,8 +33,6 @@ type replica struct {
 	applies workQueue
 	lost    wake.Bell // asks for a poll
 
-	foreseen [][]byte // the applier's own
-
 	lock    sync.Mutex // guards all that follows
 	stopped bool
 	raft    *raft.RawNode

@@ -24,13 +24,6 @@ type Writer interface {
 	Delete(key []byte)
 }
 
-// Warmer is a Reader that is faster if it knows what is coming.
-type Warmer interface {
-	Reader
-	// Warm says that the keys are about to be read or written.
-	Warm(keys [][]byte)
-}
-
 // Use tells a store how a table, the keys that share their first two bytes, is read.
 // It bears only on speed: every read of every table gives the right answer.
 type Use struct {

@@ -80,7 +80,6 @@ func (n *node) openCell() (err error) {
 		WatchDisk:          n.peers.WatchDisk,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
-		Foresee:            map[rsm.Machine]rsm.Foresee{rsm.Catalog: catalog.Foresee},
 		Uses:               catalog.Uses(),
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,

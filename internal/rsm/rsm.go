@@ -46,9 +46,6 @@ type Entry struct {
 // slices of command. A refusal is an error, and changes nothing.
 type Apply func(store kv.Writer, at *Entry, command []byte) (result []byte, err error)
 
-// Foresee warms the keys that a machine's next commands will use. They may be malformed.
-type Foresee func(store kv.Warmer, commands [][]byte)
-
 // Log is one node's replica of its cell's log.
 type Log interface {
 	// Propose logs a command from any node, batched with others, and returns what

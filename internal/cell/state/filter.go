@@ -36,17 +36,9 @@ func probe(h uint64) (word, bits uint64) {
 
 func (f *filter) empty() bool { return len(f.tables.all().items) == 0 }
 
-// reaching returns the filter of the key's table, unless the key is beyond all that it holds.
-func (f *filter) reaching(s *sought) *tableFilter {
-	if t := f.tables.get(s.prefix); t != nil && t.use.rank(s) <= t.highest.Load() {
-		return t
-	}
-	return nil
-}
-
 func (f *filter) mayHold(s *sought) bool {
-	t := f.reaching(s)
-	return t != nil && t.passes(s.hash)
+	t := f.tables.get(s.prefix)
+	return t != nil && t.use.rank(s) <= t.highest.Load() && t.passes(s.hash)
 }
 
 func (t *tableFilter) passesAll() bool { return t.use.ScanOnly || t.use.SeldomAbsent }
@@ -59,15 +51,6 @@ func (t *tableFilter) passes(hash uint64) bool {
 		}
 	}
 	return t.passesAll()
-}
-
-// appendWords adds the words that passes reads.
-func (t *tableFilter) appendWords(words []*uint64, hash uint64) []*uint64 {
-	word, _ := probe(hash)
-	for _, level := range *t.levels.Load() {
-		words = append(words, &level[word&uint64(len(level)-1)])
-	}
-	return words
 }
 
 func (f *filter) add(key []byte) {

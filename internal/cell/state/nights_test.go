@@ -47,7 +47,6 @@ func BenchmarkMillionBackups(b *testing.B) {
 		for ; len(night) > 0; night = night[perRound:] {
 			w := store.Begin()
 			at.Index++
-			catalog.Foresee(w, night[:perRound])
 			for _, command := range night[:perRound] {
 				if _, err := catalog.Apply(w, at, command); err != nil {
 					b.Fatal(err)

@@ -80,7 +80,6 @@ type Store struct {
 
 	// The writer's own.
 	logBytes, commits int
-	warmer            warmer
 }
 
 // Open reads the whole store, so that damage is found before anything relies on it.

@@ -51,9 +51,9 @@ type table struct {
 	newest atomic.Uint32
 
 	// The writer's own.
-	used, usedBefore int    // of the last chunk; as of the last Warm
-	keys             []int  // in each part
-	highest          uint64 // of any key's rank
+	used    int    // of the last chunk
+	keys    []int  // in each part
+	highest uint64 // of any key's rank
 
 	mu     sync.Mutex
 	orders []order // the last used first
@@ -123,11 +123,6 @@ func (t *table) slot(slots []uint64, s *sought) (*uint64, ref) {
 	}
 }
 
-func (t *table) slotsOf(s *sought) []uint64 {
-	parts := *t.parts.Load()
-	return parts[partOf(parts, t.use.rank(s))].slots
-}
-
 func (t *table) find(s *sought, asOf step) change {
 	if t.use.ScanOnly {
 		sorted := t.sorted(asOf)
@@ -136,7 +131,8 @@ func (t *table) find(s *sought, asOf step) change {
 		}
 		return nil
 	}
-	for _, r := t.slot(t.slotsOf(s), s); r != 0; {
+	parts := *t.parts.Load()
+	for _, r := t.slot(parts[partOf(parts, t.use.rank(s))].slots, s); r != 0; {
 		c := t.at(r)
 		if c.step() <= asOf {
 			return c
