@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -60,6 +61,25 @@ func (q *workQueue) take(ctx context.Context) []work {
 		}
 	}
 	return nil
+}
+
+// staysEmpty waits for work, and reports whether none has come for so long.
+func (q *workQueue) staysEmpty(ctx context.Context, longest time.Duration) bool {
+	empty := func() bool {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		return len(q.items) == 0
+	}
+	silence(q.wake)
+	return empty() && wake.Await(ctx, q.wake, longest) && empty()
+}
+
+// silence drops a ring that nobody has heard.
+func silence(bell wake.Bell) {
+	select {
+	case <-bell:
+	default:
+	}
 }
 
 // appendLoop writes the log. After a failed write nothing more is acknowledged.

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,6 +20,8 @@ const (
 	// A leader keeps up to lagTails times as much while a member needs it.
 	defaultTailBytes = 4 << 20
 	lagTails         = 32
+	// A flush that is due waits for a lull of one to two flushLulls, so that replicas do not all load their disks at once.
+	flushLull = time.Second
 	// A run of busyBytes is followed by a rest.
 	busyBytes   = 4 << 10
 	longestRest = 100 * time.Millisecond
@@ -52,6 +55,9 @@ func (r *replica) applyLoop() {
 		if bytes >= busyBytes {
 			r.rest()
 		}
+		if store := r.disk.state; store.FlushDue() && r.applies.staysEmpty(r.life, flushLull+rand.N(flushLull)) {
+			store.Flush()
+		}
 	}
 }
 
@@ -81,10 +87,7 @@ func (r *replica) applyItems(items []work) (bytes int, _ error) {
 // rest lets entries gather while nothing on this node waits for them, since a long run finds its code
 // and most of its keys in the processor's caches. Such a node lags, as any may, until it asks for something.
 func (r *replica) rest() {
-	select {
-	case <-r.needed:
-	default:
-	}
+	silence(r.needed)
 	if leader, _ := r.Leader(); r.needs.Load() == 0 && leader != r.self.NodeID() {
 		wake.Await(r.life, r.needed, longestRest)
 	}

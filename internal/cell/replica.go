@@ -164,6 +164,7 @@ func (r *replica) dispatch(ready raft.Ready) {
 
 func (r *replica) leaderChanged() {
 	r.leader.Store(&leadership{nodeOf(r.lead), r.term})
+	r.needed.Ring()
 	r.setReign(0)
 	r.resetPacer()
 	r.steward = steward{}

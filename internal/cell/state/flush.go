@@ -16,7 +16,8 @@ const (
 	// ownFileKeys in a run give it a file of its own. Most large tables grow only at a few
 	// ends, so the file overlaps no other and is never compacted.
 	ownFileKeys = 1024
-	// keptLayers stay in memory after their flush: tonight's backups read last night's.
+	// Up to keptLayers stay in memory after their flush, until they hold as many times
+	// FlushBytes: tonight's backups read last night's.
 	keptLayers = 3
 )
 
@@ -59,7 +60,13 @@ func (s *Store) keep(kept []*layer, flushed *layer, liveBytes int) []*layer {
 		merged.absorb(flushed)
 		flushed = merged
 	}
-	return slices.Concat([]*layer{flushed}, kept[:min(len(kept), keptLayers-1)])
+	all, bytes := []*layer{flushed}, flushed.bytes
+	for _, l := range kept[:min(len(kept), keptLayers-1)] {
+		if bytes < keptLayers*s.config.FlushBytes {
+			all, bytes = append(all, l), bytes+l.bytes
+		}
+	}
+	return all
 }
 
 // flush writes the layer as finished table files, which Pebble takes all at once.

@@ -22,7 +22,9 @@ import (
 )
 
 func config(fs vfs.FS) Config {
-	return Config{FS: fs, Dir: "/state", Logger: slog.Default(), FlushBytes: 2 << 10}
+	return Config{FS: fs, Dir: "/state", Logger: slog.Default(), FlushBytes: 1 << 10, Uses: []kv.Use{
+		{Prefix: []byte("10"), ScanOnly: true}, {Prefix: []byte("11"), SeldomAbsent: true}, {Prefix: []byte("12"), GrowsAfter: 1},
+	}}
 }
 
 func pairs(r kv.Reader, from, to []byte) (all []string) {
@@ -72,6 +74,40 @@ func TestVersionsMatchAModelThroughFlushesAndPowerLoss(t *testing.T) {
 		}
 	}
 	old.Release()
+	require.NoError(t, store.Close())
+}
+
+// The keys come roughly in order, as IDs do, and are enough for many parts of an index.
+func TestKeysThatGrowWithTimeAreFoundAsOfEveryVersion(t *testing.T) {
+	config := config(vfs.NewMem())
+	config.FlushBytes = 128 << 10
+	store, err := Open(config)
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(3, 4))
+	key := func(n int) []byte { return append(binary.BigEndian.AppendUint64([]byte("id"), uint64(n/3)), byte(n%3)) }
+	const keys = 40 * partKeys
+	model, versions := new(kv.Mem), map[*Version]*kv.Mem{}
+	for n := range keys {
+		w := store.Begin()
+		for _, writer := range []kv.Writer{w, model} {
+			writer.Set(key(n+n*7919%partKeys), fmt.Append(nil, n))
+			writer.Delete(key(n * 104729 % (n + 1) / 2))
+		}
+		old := key(random.IntN(n + partKeys))
+		require.Equal(t, model.Get(old), w.Get(old))
+		if w.Commit(0); n%3001 == 0 {
+			versions[store.Acquire()] = model.Clone()
+		}
+	}
+	for version, model := range versions {
+		for n := range keys + partKeys {
+			if !bytes.Equal(model.Get(key(n)), version.Get(key(n))) {
+				t.Fatal("key", n, "differs")
+			}
+		}
+		require.Equal(t, pairs(model, nil, nil), pairs(version, nil, nil))
+		version.Release()
+	}
 	require.NoError(t, store.Close())
 }
 

@@ -39,6 +39,7 @@ const (
 
 	defaultFlushBytes = 32 << 20
 	logPerFlush       = 4       // a flush is due after this many times FlushBytes of log
+	patientFlushes    = 2       // so many may be due before a busy writer starts one
 	commitsPerFlush   = 1 << 14 // keeps a quiet node small
 	cacheBytes        = 32 << 20
 	blockBytes        = 8 << 10
@@ -57,7 +58,7 @@ type Config struct {
 	FS     vfs.FS
 	Dir    string
 	Logger *slog.Logger
-	// FlushBytes of changes in memory start a flush. Zero means the default.
+	// FlushBytes of changes in memory make a flush due. Zero means the default.
 	FlushBytes int
 	Uses       []kv.Use
 }

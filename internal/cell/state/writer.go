@@ -3,7 +3,7 @@ package state
 // Writer is a kv.Writer whose changes become visible together.
 type Writer struct{ Version }
 
-// Begin starts a change. One goroutine at a time calls Begin, Commit and Install.
+// Begin starts a change. One goroutine at a time calls Begin, Commit, Install and the flush methods.
 func (s *Store) Begin() *Writer { return &Writer{*s.Acquire()} }
 
 // Set implements kv.Writer.
@@ -30,16 +30,29 @@ func (w *Writer) Commit(logBytes int) {
 	w.Release()
 	s.logBytes, s.commits = s.logBytes+logBytes, s.commits+1
 	s.publish(func(v *Version) { v.Point, v.asOf = w.Point, w.asOf })
-	switch overdue := max(w.recent.bytes/s.config.FlushBytes, s.logBytes/(logPerFlush*s.config.FlushBytes)); {
-	case overdue > 1:
+	switch overdue := s.overdue(); {
+	case overdue > patientFlushes:
 		if s.lockDisk() {
 			s.startFlush()
 		}
-	case overdue == 1 || s.commits > commitsPerFlush:
-		select {
-		case s.disk <- struct{}{}:
-			s.startFlush()
-		default:
-		}
+	case overdue == patientFlushes || s.commits > commitsPerFlush:
+		s.Flush()
+	}
+}
+
+// overdue is how many flushes' worth of changes, or of log, is only in memory.
+func (s *Store) overdue() int {
+	return max(s.current.Load().recent.bytes/s.config.FlushBytes, s.logBytes/(logPerFlush*s.config.FlushBytes))
+}
+
+// FlushDue reports whether the writer should call Flush at its next lull. Without one, Commit flushes a little later.
+func (s *Store) FlushDue() bool { return s.overdue() > 0 }
+
+// Flush starts to write the changes to disk, unless the last ones are still being written.
+func (s *Store) Flush() {
+	select {
+	case s.disk <- struct{}{}:
+		s.startFlush()
+	default:
 	}
 }
