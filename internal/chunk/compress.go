@@ -14,8 +14,8 @@ const (
 	minCompressed = 64
 	// The test for random bytes reads this many runs of this many bytes, spread over the chunk.
 	sampleRuns, sampleRunBytes = 64, 16
-	// The decoder is faster when it may write a little past the end.
-	decodeSlack = 16
+	// The decoder is faster when it may write a little past the end. It needs 32 bytes, but does not promise that.
+	decodeSlack = 64
 )
 
 // worthCompressing is false for bytes that look random: two of them, drawn from
@@ -100,7 +100,9 @@ func (z *decompressor) decompress(dst []byte) ([]byte, error) {
 		return nil, errors.New("its frame states no size, or one past the limit")
 	}
 	start, size := len(dst), int(header.FrameContentSize)
-	dst = slices.Grow(dst, size)
+	if cap(dst)-start < size {
+		dst = slices.Grow(dst, size+decodeSlack)
+	}
 	// The caller's room may end with this chunk, and what follows it may be in use.
 	plain, err := z.decoder.DecodeAll(z.packed, dst[start:start:min(cap(dst), start+size+decodeSlack)])
 	if err != nil {
