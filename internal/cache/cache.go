@@ -4,6 +4,7 @@
 package cache
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"io"
@@ -91,6 +92,9 @@ func (f Folder) Get(key [32]byte) []byte {
 
 // Put implements Cache.
 func (f Folder) Put(key [32]byte, value []byte) {
+	if kept := f.Get(key); kept != nil && bytes.Equal(kept, value) {
+		return // replacing a file makes some file systems write it out at once
+	}
 	path := f.file(key)
 	shelf := filepath.Dir(path)
 	file, err := os.CreateTemp(shelf, "new")

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
+	"sync/atomic"
 )
 
 // Resumption spares a client that has been here before the six signature operations
@@ -40,7 +41,12 @@ func KeepTickets(client *tls.Config, own *Credential, shelf Shelf) *tls.Config {
 	block, _ := aes.NewCipher(key[:]) // neither fails with a key of this size
 	seal, _ := cipher.NewGCMWithRandomNonce(block)
 	client.SessionTicketsDisabled = false
-	client.ClientSessionCache = &tickets{shelf, derive("lockvault session name v1"), seal}
+	kept, verify := &tickets{shelf: shelf, name: derive("lockvault session name v1"), seal: seal}, client.VerifyConnection
+	client.ClientSessionCache = kept
+	client.VerifyConnection = func(state tls.ConnectionState) error {
+		kept.serving.Store(state.DidResume)
+		return verify(state)
+	}
 	return client
 }
 
@@ -49,6 +55,8 @@ type tickets struct {
 	shelf Shelf
 	name  [32]byte
 	seal  cipher.AEAD
+	// serving is set while nodes take the ticket. It does not age, so a new one would only cost a write.
+	serving atomic.Bool
 }
 
 func (t *tickets) Get(string) (*tls.ClientSessionState, bool) {
@@ -66,6 +74,9 @@ func (t *tickets) Get(string) (*tls.ClientSessionState, bool) {
 }
 
 func (t *tickets) Put(_ string, session *tls.ClientSessionState) {
+	if t.serving.Load() {
+		return
+	}
 	ticket, state, err := session.ResumptionState()
 	if err != nil || state == nil { // a failed handshake says nothing against the ticket: another node may take it
 		return

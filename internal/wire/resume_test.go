@@ -35,8 +35,9 @@ func TestASessionResumesAtAnyNodeButOnlyForItsOwnClient(t *testing.T) {
 		c.serve("b", 2)
 		kept := &shelf{}
 		visit := func(own *pki.Credential, address string, node vault.NodeID) (resumed bool, err error) {
-			config := pki.KeepTickets(c.trust.ClientTLS(own), own, kept)
+			config := c.trust.ClientTLS(own)
 			config.VerifyConnection = func(state tls.ConnectionState) error { resumed = state.DidResume; return nil }
+			config = pki.KeepTickets(config, own, kept)
 			pool := wire.NewPool(wire.PoolConfig{Network: c.network, TLS: config, Identify: pki.Identify})
 			defer pool.Close()
 			err = call(t, echo, pool.At(address, node))
@@ -50,10 +51,13 @@ func TestASessionResumesAtAnyNodeButOnlyForItsOwnClient(t *testing.T) {
 		}
 		laptop, neighbour, node := c.credential(source), c.credential(source), c.credential(nodeIdentity(3))
 		require.False(t, served(laptop, "a", 1))
+		first := kept.value
 		require.True(t, served(laptop, "b", 2))
+		require.Equal(t, first, kept.value, "a ticket that serves is not written again")
 
 		kept.value[40]++
 		require.False(t, served(laptop, "a", 1), "a damaged ticket costs only time")
+		require.True(t, served(laptop, "a", 1), "and is replaced")
 		require.False(t, served(neighbour, "a", 1), "another's ticket is of no use")
 
 		require.False(t, served(node, "a", 1))
