@@ -3,6 +3,8 @@ package backup
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/lockvault/lockvault/internal/huge"
 )
 
 // Buffers come in four sizes for each doubling, from 4 KiB to 32 MiB.
@@ -33,7 +35,7 @@ func (s shelf) get(size int) *buffer {
 	case b := <-s:
 		return b
 	default:
-		return &buffer{bytes: make([]byte, size), home: s}
+		return &buffer{bytes: huge.Make(size), home: s}
 	}
 }
 

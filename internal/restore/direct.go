@@ -3,10 +3,10 @@ package restore
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/fetch"
+	"github.com/lockvault/lockvault/internal/huge"
 	"github.com/lockvault/lockvault/internal/tree"
 )
 
@@ -117,7 +117,9 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch, buffer *[]by
 }
 
 func aligned(buffer *[]byte, size int) []byte {
-	*buffer = slices.Grow((*buffer)[:0], size+2*blockBytes)
+	if cap(*buffer) < size+2*blockBytes {
+		*buffer = huge.Make(size + size/8 + 2*blockBytes) // the next batch may be a little larger
+	}
 	skip := int(-reflect.ValueOf(*buffer).Pointer() % blockBytes)
 	return (*buffer)[skip : skip+size]
 }
