@@ -201,7 +201,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	result.Counts, result.Retries = r.counts, r.upload.retries.Load()
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
 	// A first backup says nothing of the size of the next.
-	job.Cluster.NoteFronts(job.Source, begun.Fronts, result.SentBytes <= smallBackupBytes || len(begun.Parent) == 0)
+	job.Cluster.NoteSize(job.Source, result.SentBytes > smallBackupBytes && len(begun.Parent) > 0)
 	return result, len(begun.Parent) > 0, err
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/site"
 )
 
-func TestBackupsMeetAtTheFrontsThatTheirSourceLastHeardOf(t *testing.T) {
+func TestBackupsMeetAtTheFrontsThatWereLastHeardOf(t *testing.T) {
 	m, kept := mapAt(1, 0), cache.Folder{Path: t.TempDir(), Bytes: cache.DefaultBytes}
 	m.Nodes = []*site.Node{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}
 	client := func() *Cluster {
@@ -24,15 +24,19 @@ func TestBackupsMeetAtTheFrontsThatTheirSourceLastHeardOf(t *testing.T) {
 	m.Cells = make([]*site.Cell, 50)
 	require.Equal(t, 1, first(0))
 	require.Equal(t, 4, first(1))
-	client().NoteFronts("b", 4, true)
-	require.Equal(t, 1, first(0))
-	client().NoteFronts("a", 3, true)
+	client().Anywhere(1).NoteFronts(4)
+	require.Equal(t, 1, first(0), "that was another cell")
+	client().Anywhere(0).NoteFronts(3)
 	require.Equal(t, 3, first(0))
-	client().NoteFronts("a", 1, false)
+	client().Anywhere(0).NoteFronts(1)
+	client().NoteSize("b", true)
+	require.Equal(t, 1, first(0))
+	client().NoteSize("a", true)
 	require.Equal(t, 3, first(0))
 
 	m.Cells = m.Cells[:1]
-	client().NoteFronts("a", 2, true)
+	client().Anywhere(0).NoteFronts(2)
+	client().NoteSize("a", false)
 	require.Equal(t, 1, first(0))
 
 	c := client()
