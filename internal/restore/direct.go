@@ -18,6 +18,8 @@ const (
 	directBytes, directRunBytes = 32 << 20, 4 << 20
 	// maxRuns bounds the blocks that wait for the file's end, two for each run.
 	maxRuns = 4096
+	// directWriteBytes is the most that one write takes, unless a chunk is larger. Each writer holds that much.
+	directWriteBytes = 1 << 20
 	// blockBytes is the alignment of a direct write, in the file and in memory.
 	blockBytes = 4096
 )
@@ -84,7 +86,7 @@ func (d *direct) open(in handle, name string) {
 	d.handle, d.usable = file, true
 }
 
-// writePart writes each run of the part's chunks in one call.
+// writePart writes the part's chunks, several in one call.
 func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch, buffer *[]byte) (err error) {
 	offset := p.Offset
 	for rest := p.Extents; len(rest) > 0; {
@@ -92,8 +94,8 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch, buffer *[]by
 			offset, rest = offset+rest[0].Length, rest[1:]
 			continue
 		}
-		count, length := 0, 0
-		for ; count < len(rest) && !rest[count].IsHole(); count++ {
+		count, length := 1, int(rest[0].Size)
+		for ; count < len(rest) && !rest[count].IsHole() && length+int(rest[count].Size) <= directWriteBytes; count++ {
 			length += int(rest[count].Size)
 		}
 		head := int(offset % blockBytes)
@@ -118,7 +120,7 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch, buffer *[]by
 
 func aligned(buffer *[]byte, size int) []byte {
 	if cap(*buffer) < size+2*blockBytes {
-		*buffer = huge.Make(size + size/8 + 2*blockBytes) // the next batch may be a little larger
+		*buffer = huge.Make(max(size, directWriteBytes) + 4*blockBytes)
 	}
 	skip := int(-reflect.ValueOf(*buffer).Pointer() % blockBytes)
 	return (*buffer)[skip : skip+size]

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/lockvault/lockvault/internal/huge"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -77,11 +78,17 @@ const (
 	stepBits = 3
 )
 
+// framePool holds frames of one size, in one of its fields.
+type framePool struct {
+	small sync.Pool
+	bulk  huge.Pool[frame]
+}
+
 // framePools holds a pool for each size of buffer.
-var framePools [26 << stepBits]sync.Pool
+var framePools [26 << stepBits]framePool
 
 // poolFor returns the pool of the smallest buffers that hold size bytes, and their size.
-func poolFor(size int) (pool *sync.Pool, capacity int) {
+func poolFor(size int) (pool *framePool, capacity int) {
 	last := max(size, smallestFrame) - 1
 	power := bits.Len(uint(last))
 	if size <= bulkBytes {
@@ -94,9 +101,14 @@ func poolFor(size int) (pool *sync.Pool, capacity int) {
 
 func allocate(size int) *frame {
 	pool, capacity := poolFor(size)
-	f, ok := pool.Get().(*frame)
-	if !ok {
-		f = &frame{bytes: make([]byte, capacity)}
+	var f *frame
+	if capacity > bulkBytes {
+		f = pool.bulk.Get()
+	} else if f, _ = pool.small.Get().(*frame); f == nil {
+		f = new(frame)
+	}
+	if f.bytes == nil {
+		f.bytes = huge.Make(capacity)
 	}
 	f.bytes = f.bytes[:size]
 	return f
@@ -109,8 +121,11 @@ func (f *frame) release() {
 		f.gone()
 		f.gone = nil
 	}
-	pool, _ := poolFor(cap(f.bytes))
-	pool.Put(f)
+	if pool, capacity := poolFor(cap(f.bytes)); capacity > bulkBytes {
+		pool.bulk.Put(f)
+	} else {
+		pool.small.Put(f)
+	}
 }
 
 func (f *frame) setCall(call uint32) { binary.BigEndian.PutUint32(f.bytes[4:], call) }

@@ -1,14 +1,13 @@
 package wire
 
 import (
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestALargeFrameHoldsLittleMoreThanItIsChargedFor(t *testing.T) {
-	capacities := map[*sync.Pool]int{}
+	capacities := map[*framePool]int{}
 	for size := 1; size <= MaxMessageBytes+headerBytes+maxMethodBytes; size += 1 + size/1000 {
 		pool, capacity := poolFor(size)
 		require.GreaterOrEqual(t, capacity, size)
