@@ -27,7 +27,7 @@ func (h handle) pathTo(name string) string { return "/proc/self/fd/" + strconv.I
 // syncAll makes all that is on the handle's file system durable.
 func (h handle) syncAll() error { return unix.Syncfs(h.fd) }
 
-// writeBack starts the disk on a stretch, without waiting. The later sync reports any failure.
+// writeBack starts the disk on a stretch, or with no length on all, without waiting. The later sync reports any failure.
 func (h handle) writeBack(offset, length int64) {
 	_ = unix.SyncFileRange(h.fd, offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }

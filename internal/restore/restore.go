@@ -65,6 +65,7 @@ type job struct {
 	mu           sync.Mutex // guards the rest, and the functions of Options
 	result       Result
 	done         uint64
+	unsynced     []handle
 	shortFolders map[shortFolder]bool
 	firstCause   error // of a miss
 }

@@ -123,7 +123,7 @@ func (j *job) stage() error {
 	})
 	batcher.Singly = j.resuming
 	workers.Go(func() error { return s.walk(root, batcher) })
-	err := cmp.Or(workers.Wait(), j.syncs.Wait())
+	err := cmp.Or(workers.Wait(), j.awaitSyncs())
 	for n := range s.open.Range {
 		n.(*node).direct.close()
 		_ = n.(*node).handle.close()

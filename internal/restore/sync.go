@@ -1,14 +1,18 @@
 package restore
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Contents are durable before they get their names, and names before the restore
 // succeeds: whoever hears of that may erase the backup. A few entries are synced one by
 // one; many, with their whole file system, which waits for others' writes too.
 
 const (
-	// maxSyncs run at once, so that they share the file system's journal writes.
-	maxSyncs = 16
+	// A group of entries is on its way to the disk before the first is synced, so they share the
+	// file system's own writes, and one thread can wait for them all. maxSyncs groups run at once.
+	syncGroup, maxSyncs = 16, 8
 	// The disk starts on a stretch of this size at once, which leaves little for the last sync.
 	writeBackBytes = 1 << 20
 	// Likewise it starts on small files whenever there are this many more.
@@ -26,15 +30,34 @@ func (j *job) finishWith(h handle) error {
 		}
 		return h.close()
 	}
-	j.syncs.Go(func() error {
-		if err := h.sync(); err != nil {
-			_ = h.close()
-			return fmt.Errorf("write to the disk: %w", err)
-		}
-		return h.close()
-	})
+	h.writeBack(0, 0)
+	j.mu.Lock()
+	var full []handle
+	if j.unsynced = append(j.unsynced, h); len(j.unsynced) == syncGroup {
+		full, j.unsynced = j.unsynced, nil
+	}
+	j.mu.Unlock()
+	if full != nil {
+		j.syncs.Go(func() error { return syncAndClose(full) })
+	}
 	return nil
 }
+
+func syncAndClose(handles []handle) (err error) {
+	for _, h := range handles {
+		if err == nil {
+			err = h.sync()
+		}
+		err = cmp.Or(err, h.close())
+	}
+	if err != nil {
+		return fmt.Errorf("write to the disk: %w", err)
+	}
+	return nil
+}
+
+// awaitSyncs follows the last finishWith.
+func (j *job) awaitSyncs() error { return cmp.Or(syncAndClose(j.unsynced), j.syncs.Wait()) }
 
 // syncEarly starts a sync unless one is running. Its failure counts, since the last sync may not hear of it again.
 func (j *job) syncEarly() {
