@@ -16,7 +16,7 @@ const (
 	// A file that is read again has a budget of its own, as the first may be used up.
 	rereadBudget = 32 << 20
 	// maxBatches bounds those between the walk and the tree.
-	maxBatches = 64
+	maxBatches = 96
 
 	// Limits of one batch. They keep it within one Put.
 	maxBlockBytes  = 3 << 20

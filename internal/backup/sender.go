@@ -65,32 +65,19 @@ type parcel struct {
 	// The buffer holds share of budget, if that is set.
 	budget *semaphore.Weighted
 	share  int64
+	// lodging, if set, holds the sealed bytes instead.
+	lodging *lodging
 }
 
-// shrink moves a few sealed chunks out of a large buffer, which others can then
-// use while these become durable.
-func (p *parcel) shrink(sealed []byte) []byte {
-	_, size := bufferClass(len(sealed))
-	if p.buffer.home == nil || size >= largeBuffer {
-		return sealed
-	}
-	fitting := getBuffer(size)
-	sealed = append(fitting.bytes[:0], sealed...)
-	p.buffer.free()
-	p.budget.Release(p.share - int64(size))
-	p.buffer, p.share = fitting, int64(size)
-	return sealed
-}
-
-// finish gives the buffer back, and lets those go on who wait for refs.
-func (p *parcel) finish(ctx context.Context) {
+// spare gives the parcel's buffer back.
+func (p *parcel) spare(ctx context.Context) {
 	if p.buffer != nil && ctx.Err() == nil { // a Put that was given up may still read it
 		p.buffer.free()
 	}
-	if p.buffer = nil; p.budget != nil {
+	if p.budget != nil {
 		p.budget.Release(p.share)
 	}
-	close(p.done)
+	p.buffer, p.budget = nil, nil
 }
 
 // sealingRoom keeps sealed chunks from catching up with plain ones.
@@ -107,6 +94,7 @@ type sender struct {
 
 	mu            sync.Mutex // guards the rest
 	recent, older map[vault.ChunkKey]*piece
+	vacancy       *lodging
 	askedBytes    int64
 	lane          int
 }
@@ -125,11 +113,12 @@ func (s *sender) count(plain, sealed int) {
 
 // send gets a ref for each piece that has none, or fails the run.
 func (s *sender) send(p *parcel) {
-	defer p.finish(s.run.ctx)
+	defer close(p.done)
+	defer s.leave(p)
 	wanted, lane := s.adopt(p)
 	request, wanted, err := s.prepare(p, wanted, lane)
 	if err == nil && len(wanted) > 0 {
-		request.Sealed = p.shrink(request.Sealed)
+		request.Sealed = s.lodge(p, request.Sealed)
 		err = s.put(request, wanted, lane)
 	}
 	s.run.check(err)
