@@ -21,7 +21,7 @@ const (
 	defaultTailBytes = 4 << 20
 	lagTails         = 32
 	// A flush that is due waits for a lull of one to two flushLulls, so that replicas do not all load their disks at once.
-	flushLull = time.Second
+	flushLull = 200 * time.Millisecond
 	// A run of busyBytes is followed by a rest.
 	busyBytes   = 4 << 10
 	longestRest = 100 * time.Millisecond

@@ -36,7 +36,10 @@ const (
 	maxKeptBuffer = 1 << 20
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	zeros      [maxGrowBytes]byte
+)
 
 type segment struct {
 	number uint64
@@ -87,7 +90,9 @@ func (l *Log) append(mark uint64, records []Record) (err error) {
 	end := l.offset + int64(len(out))
 	if end > l.size {
 		grow := min(max(end, minGrowBytes), maxGrowBytes)
-		out = append(out, make([]byte, grow)...)
+		if _, err := l.file.WriteAt(zeros[:grow], end); err != nil {
+			return err
+		}
 		l.size = end + grow
 	}
 	if _, err := l.file.WriteAt(out, l.offset); err != nil {
