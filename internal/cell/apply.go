@@ -38,6 +38,7 @@ type applier struct {
 	writer   *state.Writer
 	at       rsm.Entry
 	machine  rsm.Machine
+	apply    rsm.Apply // the machine's
 	events   []event
 	emitted  []byte               // their data
 	outcomes map[uint64][]outcome // by batch, for this node's own
@@ -179,12 +180,13 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 	}
 	a.at.Unheard = outcomes == nil
 	for i, command := range b.Commands {
-		a.machine = rsm.Machine(b.Machines[i])
-		apply := a.config.Machines[a.machine]
-		if apply == nil {
+		if machine := rsm.Machine(b.Machines[i]); machine != a.machine {
+			a.machine, a.apply = machine, a.config.Machines[machine]
+		}
+		if a.apply == nil {
 			return fmt.Errorf("this program has no state machine %q: run a newer Lockvault", a.machine)
 		}
-		result, err := apply(a.writer, &a.at, command[:len(command):len(command)])
+		result, err := a.apply(a.writer, &a.at, command[:len(command):len(command)])
 		if outcomes != nil {
 			outcomes[i] = outcome{result, err}
 		}
@@ -201,8 +203,12 @@ func (c *Cell) announce(events []event) {
 	c.mu.Lock()
 	watchers := c.watchers
 	c.mu.Unlock()
-	for _, e := range events {
-		for _, see := range watchers[e.machine] {
+	var seeing []func([]byte)
+	for i, e := range events {
+		if i == 0 || e.machine != events[i-1].machine {
+			seeing = watchers[e.machine]
+		}
+		for _, see := range seeing {
 			see(e.data)
 		}
 	}
