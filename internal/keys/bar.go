@@ -10,14 +10,18 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// maxBarred bounds the removals that a node knows of ahead of its replica.
-const maxBarred = 1 << 16
+const (
+	// From pruneBarred removals on, a node looks which of them its replica has applied.
+	pruneBarred = 1 << 13
+	// maxBarred bounds those that it knows of ahead of its replica.
+	maxBarred = 1 << 16
+)
 
 // bar keeps out the shards of removed backups. A repeat of a commit may still be sending
 // some when the erasure is acknowledged (R15).
 //
 // The replica knows the removals, and after a restart has caught up before any shard
-// arrives (R16). So only those that it has yet to apply are kept here.
+// arrives (R16). So only those that it may have yet to apply are kept here.
 type bar struct {
 	log   rsm.Log
 	ahead map[vault.BackupID]struct{}
@@ -25,9 +29,11 @@ type bar struct {
 
 // add fails if the replica is so far behind that the node cannot vouch for these backups.
 func (b *bar) add(names []secretName) error {
-	b.log.View(func(state kv.Reader) {
+	if len(b.ahead) >= pruneBarred {
+		state, release := b.log.Snapshot()
 		maps.DeleteFunc(b.ahead, func(id vault.BackupID, _ struct{}) bool { return catalog.GetTombstone(state, id) != nil })
-	})
+		release()
+	}
 	if len(b.ahead) >= maxBarred {
 		return vault.Errorf(vault.Unavailable, "this node's log is %d erasures behind", len(b.ahead))
 	}

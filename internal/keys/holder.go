@@ -72,9 +72,8 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *Bl
 }
 
 func (s *Service) storeSlots(requests [][]Slot) ([]struct{}, error) {
-	slots := slices.Concat(requests...)
-	err := s.slots.store(slots)
-	s.noticeStored(slots)
+	gained, err := s.slots.store(slices.Concat(requests...))
+	s.noticeStored(gained)
 	if err != nil {
 		return nil, vault.Errorf(vault.Unavailable, "store key shards on %s: %v", s.Peers.Self().Name, err)
 	}

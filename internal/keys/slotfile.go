@@ -193,21 +193,26 @@ func (f *slotFile) bar(names []secretName) error {
 	return f.barred.add(names)
 }
 
-// store writes the shards, durably.
-func (f *slotFile) store(slots []Slot) error {
+// store writes the shards, durably. Even if it fails, it returns the backups that may have
+// gained one, each with its secret unless this node holds another shard of it too. It changes slots.
+func (f *slotFile) store(slots []Slot) (gained []secretName, _ error) {
 	f.writing <- struct{}{}
 	defer func() { <-f.writing }()
-	slots = f.barred.sift(slices.Clone(slots))
+	slots = f.barred.sift(slots)
 	if err := f.reserve(len(slots)); err != nil {
-		return err
+		return nil, err
 	}
 	// Slots are linked before they are written, so that those of a failed write are wiped too.
 	f.mu.Lock()
 	places := slices.Clone(f.free[len(f.free)-len(slots):])
 	f.free = f.free[:len(f.free)-len(slots)]
 	slices.Sort(places)
+	gained = make([]secretName, len(slots))
 	for i := range slots {
 		f.link(&slots[i], places[i])
+		if gained[i].backup = slots[i].Backup; f.links[places[i]].next == noSlot {
+			gained[i].secret = slots[i].Secret
+		}
 	}
 	f.mu.Unlock()
 
@@ -216,12 +221,12 @@ func (f *slotFile) store(slots []Slot) error {
 		run = slots[i].append(run)
 		if i+1 == len(slots) || places[i+1] != places[i]+1 {
 			if err := f.writeAt(run, places[i]+1-uint32(len(run)/SlotSize)); err != nil {
-				return err
+				return gained, err
 			}
 			run = run[:0]
 		}
 	}
-	return f.file.SyncData()
+	return gained, f.file.SyncData()
 }
 
 // reserve grows the file until count slots are free.

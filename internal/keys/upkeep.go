@@ -74,12 +74,10 @@ func (s *Service) noticeAll() {
 }
 
 // noticeStored sees to shards whose secrets the log may have closed before they arrived.
-func (s *Service) noticeStored(slots []Slot) {
+func (s *Service) noticeStored(gained []secretName) {
 	s.noticed.mu.Lock()
-	for _, slot := range slots {
-		if s.noticed.ids[slot.Backup] = slot.Secret; s.slots.holdsOther(secretName{slot.Backup, slot.Secret}) {
-			s.noticed.ids[slot.Backup] = 0
-		}
+	for _, name := range gained {
+		s.noticed.ids[name.backup] = name.secret
 	}
 	size := len(s.noticed.ids)
 	s.noticed.mu.Unlock()

@@ -16,9 +16,10 @@ const (
 	// ownFileKeys in a run give it a file of its own. Most large tables grow only at a few
 	// ends, so the file overlaps no other and is never compacted.
 	ownFileKeys = 1024
-	// Up to keptLayers stay in memory after their flush, until they hold as many times
-	// FlushBytes: tonight's backups read last night's.
-	keptLayers = 3
+	// Up to keptLayers stay in memory after their flush, until they hold keptFlushes
+	// times FlushBytes: tonight's backups read last night's.
+	keptLayers  = 3
+	keptFlushes = 1.5
 )
 
 // lockDisk waits for the running flush, and reports false if the store has failed.
@@ -36,12 +37,11 @@ func (s *Store) startFlush() {
 	s.logBytes, s.commits = 0, 0
 	v := s.publish(func(v *Version) { v.flushing, v.recent, v.asOf = v.recent, s.newLayer(), 0 })
 	go func() {
-		liveBytes, err := s.flush(v)
-		if err != nil {
+		if err := s.flush(v); err != nil {
 			s.fail(err)
 			return
 		}
-		kept := s.keep(v.base.kept, v.flushing, liveBytes)
+		kept := s.keep(v.base.kept, v.flushing)
 		s.rebase(v.base.half, v.base.filter, kept, func(v *Version) { v.flushing = nil })
 		s.durable.Store(v.Index)
 		<-s.disk
@@ -50,58 +50,53 @@ func (s *Store) startFlush() {
 
 // keep adds a flushed layer to those in memory. Small ones are merged, so that a quiet
 // day does not push a busy night out.
-func (s *Store) keep(kept []*layer, flushed *layer, liveBytes int) []*layer {
-	if small := s.config.FlushBytes / 4; liveBytes < small {
-		merged := s.newLayer()
-		if len(kept) > 0 && kept[0].bytes < 3*small {
-			merged.absorb(kept[0])
-			kept = kept[1:]
-		}
-		merged.absorb(flushed)
-		flushed = merged
+func (s *Store) keep(kept []*layer, flushed *layer) []*layer {
+	flushed = forLookups(flushed)
+	if small := s.config.FlushBytes / 8; flushed.bytes < small && len(kept) > 0 && kept[0].bytes < 3*small {
+		flushed, kept = forLookups(kept[0], flushed), kept[1:]
 	}
 	all, bytes := []*layer{flushed}, flushed.bytes
-	for _, l := range kept[:min(len(kept), keptLayers-1)] {
-		if bytes < keptLayers*s.config.FlushBytes {
+	for _, l := range kept {
+		if float64(bytes) < keptFlushes*float64(s.config.FlushBytes) {
 			all, bytes = append(all, l), bytes+l.bytes
 		}
 	}
-	return all
+	return all[:min(len(all), keptLayers)]
 }
 
 // flush writes the layer as finished table files, which Pebble takes all at once.
-func (s *Store) flush(v *Version) (liveBytes int, err error) {
+func (s *Store) flush(v *Version) (err error) {
 	files := &tableFiles{store: s}
 	defer func() { err = errors.Join(err, files.finish()) }()
 	if err := files.add([]byte(pointKey), encodePoint(v.base.half, v.Point)); err != nil {
-		return 0, err
+		return err
 	}
 	runs, err := s.runs(v.flushing, v.base.half)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	key, wasLarge := []byte{v.base.half}, false
 	for _, run := range runs {
 		large := len(run.changes) >= ownFileKeys
 		if large || wasLarge {
 			if err := files.finish(); err != nil {
-				return 0, err
+				return err
 			}
 		}
 		wasLarge = large
 		for _, r := range run.changes {
 			c := run.table.at(r)
-			key, liveBytes = append(key[:1], c.key()...), liveBytes+changeBytes+len(c.key())+len(c.value())
+			key = append(key[:1], c.key()...)
 			v.base.filter.add(c.key())
 			if err := files.add(key, c.value()); err != nil {
-				return 0, err
+				return err
 			}
 		}
 	}
 	if err := files.finish(); err != nil {
-		return 0, err
+		return err
 	}
-	return liveBytes, s.db.Ingest(context.Background(), files.paths)
+	return s.db.Ingest(context.Background(), files.paths)
 }
 
 // run is some of a table's changes, in order.

@@ -76,19 +76,38 @@ func (l *layer) add(s *sought, value []byte, flags uint32) {
 		l.tables.put(s.prefix, t)
 	}
 	l.last++
-	l.bytes += changeBytes + len(s.key) + len(value)
+	size := changeBytes + len(s.key) + len(value)
+	l.bytes, t.bytes, t.changes = l.bytes+size, t.bytes+size, t.changes+1
 	t.add(s, value, l.last, flags)
 }
 
-// absorb adds each key's last change in a full layer.
-func (l *layer) absorb(full *layer) {
-	for _, t := range full.tables.all().items {
-		for _, r := range t.sorted(newest) {
-			c := t.at(r)
-			s := seek(c.key())
-			l.add(&s, c.value(), 0)
+// absorb adds each key's last change in a table of a full layer.
+func (l *layer) absorb(full *table) {
+	for _, r := range full.sorted(newest) {
+		c := full.at(r)
+		s := seek(c.key())
+		l.add(&s, c.value(), 0)
+	}
+}
+
+// forLookups returns a layer with what lookups need of some full ones, oldest first.
+// Of a single one it shares the tables that hold little else.
+func forLookups(full ...*layer) *layer {
+	l := &layer{uses: full[0].uses}
+	for _, from := range full {
+		tables := from.tables.all()
+		for i, t := range tables.items {
+			switch {
+			case t.use.ScanOnly:
+			case len(full) == 1 && 2*len(t.sorted(newest)) > t.changes:
+				l.tables.put(tables.prefixes[i], t)
+				l.bytes += t.bytes
+			default:
+				l.absorb(t)
+			}
 		}
 	}
+	return l
 }
 
 // byPrefix holds something for each table. One goroutine puts while any may get.

@@ -51,9 +51,10 @@ type table struct {
 	newest atomic.Uint32
 
 	// The writer's own.
-	used    int    // of the last chunk
-	keys    []int  // in each part
-	highest uint64 // of any key's rank
+	changes, bytes int
+	used           int    // of the last chunk
+	keys           []int  // in each part
+	highest        uint64 // of any key's rank
 
 	mu     sync.Mutex
 	orders []order // the last used first
