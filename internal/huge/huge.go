@@ -1,4 +1,4 @@
-// Package huge makes and keeps buffers of about a megabyte and more.
+// Package huge makes and keeps buffers of hundreds of kilobytes and more.
 package huge
 
 // pageBytes is the size of a huge page on the usual machines.

@@ -8,17 +8,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestASpareIsGivenOutOnceAndOutlivesNoCollection(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	var pool Pool[[]byte]
-	first := pool.Get()
-	*first = Make(3 << 20)
-	require.Len(t, *first, 3<<20)
-	pool.Put(first)
-	require.Same(t, first, pool.Get())
-	require.Empty(t, *pool.Get())
-
-	pool.Put(new(Make(3 << 20)))
+func TestASpareIsGivenOutOnceAndOnlyIfItFits(t *testing.T) {
 	runtime.GC()
-	require.Empty(t, *pool.Get())
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	first := Take(4 << 20)
+	first.Release()
+	require.NotSame(t, first, Take(4<<20+1))
+	require.NotSame(t, first, Take(3<<20))
+	require.Same(t, first, Take(7<<19))
+	require.Len(t, first.Bytes, 7<<19)
+	require.NotSame(t, first, Take(7<<19))
+}
+
+func TestASpareOutlivesNoCollection(t *testing.T) {
+	used := Take(3 << 20)
+	used.Bytes[0] = 1
+	used.Release()
+	runtime.GC()
+	require.Zero(t, Take(3 << 20).Bytes[0])
 }

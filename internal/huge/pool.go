@@ -1,34 +1,58 @@
 package huge
 
 import (
+	"math/bits"
+	"slices"
 	"sync"
 	"weak"
 )
 
-// Pool keeps spare values until the next garbage collection. A sync.Pool would keep one for
-// each core that no other core can take: with large buffers of many sizes, most are never used again.
-type Pool[T any] struct {
-	mu     sync.Mutex
-	spares []weak.Pointer[T]
+// Buffer is memory that is used again once it is released. One that never is, is only garbage.
+type Buffer struct{ Bytes []byte }
+
+type spare struct {
+	capacity int
+	buffer   weak.Pointer[Buffer]
 }
 
-// Get returns the spare that was used last, or else a zero value.
-func (p *Pool[T]) Get() *T {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for last := len(p.spares) - 1; last >= 0; last-- {
-		spare := p.spares[last].Value()
-		if p.spares = p.spares[:last]; spare != nil {
-			return spare
+// spares last until the next garbage collection, and are sorted by capacity. A sync.Pool would keep
+// one of each size for each core, which no other core can take, so most would never be used again.
+var spares struct {
+	sync.Mutex
+	list []spare
+}
+
+func firstHolding(size int) int {
+	at, _ := slices.BinarySearchFunc(spares.list, size, func(s spare, size int) int { return s.capacity - size })
+	return at
+}
+
+// Take returns size bytes that hold anything. Their capacity is at most a quarter more.
+func Take(size int) *Buffer {
+	if b := takeSpare(size); b != nil {
+		b.Bytes = b.Bytes[:size]
+		return b
+	}
+	step := 1 << max(bits.Len(uint(size))-4, 0) // an eighth at most
+	return &Buffer{Make((size + step - 1) / step * step)[:size]}
+}
+
+func takeSpare(size int) *Buffer {
+	spares.Lock()
+	defer spares.Unlock()
+	for at := firstHolding(size); at < len(spares.list) && spares.list[at].capacity <= size+size/4; {
+		b := spares.list[at].buffer.Value()
+		if spares.list = slices.Delete(spares.list, at, at+1); b != nil {
+			return b
 		}
 	}
-	return new(T)
+	return nil
 }
 
-// Put takes a value that is no longer in use.
-func (p *Pool[T]) Put(value *T) {
-	spare := weak.Make(value)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.spares = append(p.spares, spare)
+// Release ends the life of the bytes.
+func (b *Buffer) Release() {
+	s := spare{cap(b.Bytes), weak.Make(b)}
+	spares.Lock()
+	defer spares.Unlock()
+	spares.list = slices.Insert(spares.list, firstHolding(s.capacity), s)
 }

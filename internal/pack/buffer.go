@@ -1,12 +1,20 @@
 package pack
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/huge"
+)
+
+// ownBytes is the size from which a Take has memory of its own, and no share of the block.
+const ownBytes = 128 << 10
 
 // Buffer is memory for shards that is used again, which saves clearing it and collecting it.
 // It holds none until the first Take. A nil Buffer allocates.
 type Buffer struct {
 	block *[]byte
 	used  int // goes past the block's end when it is too small
+	large []*huge.Buffer
 }
 
 var blocks = sync.Pool{New: func() any { return new([]byte) }}
@@ -19,7 +27,10 @@ func (b *Buffer) Reset() {
 	if b.block != nil && b.used > len(*b.block) {
 		*b.block = make([]byte, b.used+b.used/4)
 	}
-	b.used = 0
+	for _, large := range b.large {
+		large.Release()
+	}
+	b.used, b.large = 0, nil
 }
 
 // Release resets the Buffer and gives its memory up.
@@ -34,6 +45,11 @@ func (b *Buffer) Release() {
 func (b *Buffer) Take(size int) []byte {
 	if b == nil {
 		return make([]byte, size)
+	}
+	if size >= ownBytes {
+		large := huge.Take(size)
+		b.large = append(b.large, large)
+		return large.Bytes[:size:size]
 	}
 	if b.block == nil {
 		b.block = blocks.Get().(*[]byte)

@@ -87,7 +87,7 @@ func (d *direct) open(in handle, name string) {
 }
 
 // writePart writes the part's chunks, several in one call.
-func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch, buffer *[]byte) (err error) {
+func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch) error {
 	offset := p.Offset
 	for rest := p.Extents; len(rest) > 0; {
 		if rest[0].IsHole() {
@@ -98,19 +98,7 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch, buffer *[]by
 		for ; count < len(rest) && !rest[count].IsHole() && length+int(rest[count].Size) <= directWriteBytes; count++ {
 			length += int(rest[count].Size)
 		}
-		head := int(offset % blockBytes)
-		blocks := aligned(buffer, (head+length+blockBytes-1)/blockBytes*blockBytes)
-		filled := blocks[:head]
-		for i := range count {
-			// There is room, so the chunks land in blocks.
-			if filled, err = chunks.Open(s.ctx, filled, &rest[i].Pointer); err != nil {
-				return err
-			}
-		}
-		if &filled[0] != &blocks[0] {
-			return fmt.Errorf("write at byte %d: the chunks left their buffer", offset)
-		}
-		if err := d.write(blocks, offset-int64(head), head, head+length); err != nil {
+		if err := d.writeChunks(s, chunks, rest[:count], offset, length); err != nil {
 			return err
 		}
 		offset, rest = offset+int64(length), rest[count:]
@@ -118,12 +106,23 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch, buffer *[]by
 	return nil
 }
 
-func aligned(buffer *[]byte, size int) []byte {
-	if cap(*buffer) < size+2*blockBytes {
-		*buffer = huge.Make(max(size, directWriteBytes) + 4*blockBytes)
+func (d *direct) writeChunks(s *stager, chunks *fetch.Batch, extents []tree.Extent, offset int64, length int) (err error) {
+	// One size serves nearly all. It has a block for aligning, and one for each end.
+	buffer := huge.Take(max(length, directWriteBytes) + 3*blockBytes)
+	defer buffer.Release()
+	head := int(offset % blockBytes)
+	blocks := buffer.Bytes[-reflect.ValueOf(buffer.Bytes).Pointer()%blockBytes:][:(head+length+blockBytes-1)/blockBytes*blockBytes]
+	filled := blocks[:head]
+	for i := range extents {
+		// There is room, so the chunks land in blocks.
+		if filled, err = chunks.Open(s.ctx, filled, &extents[i].Pointer); err != nil {
+			return err
+		}
 	}
-	skip := int(-reflect.ValueOf(*buffer).Pointer() % blockBytes)
-	return (*buffer)[skip : skip+size]
+	if &filled[0] != &blocks[0] {
+		return fmt.Errorf("write at byte %d: the chunks left their buffer", offset)
+	}
+	return d.write(blocks, offset-int64(head), head, head+length)
 }
 
 // write takes whole blocks at start, of which only blocks[from:to] is known.

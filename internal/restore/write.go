@@ -2,9 +2,9 @@ package restore
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/fetch"
-	"github.com/lockvault/lockvault/internal/huge"
 	"github.com/lockvault/lockvault/internal/snapshot"
 	"github.com/lockvault/lockvault/internal/tree"
 )
@@ -14,15 +14,17 @@ const writeBytes = 256 << 10
 
 type part = snapshot.Part[*node]
 
-var buffers huge.Pool[[]byte]
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // write is a worker's job: it fetches one batch and stages it.
 func (s *stager) write(batch *snapshot.Batch[*node]) error {
 	parts := batch.Parts
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
 	var t tally
 	if s.resuming {
 		for i := range parts {
-			t.reused += s.reuse(&parts[i])
+			t.reused += s.reuse(&parts[i], buffer)
 		}
 	}
 	chunks, err := batch.Fetch(s.ctx)
@@ -30,8 +32,6 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 		return err
 	}
 	defer batch.Done()
-	buffer := buffers.Get()
-	defer buffers.Put(buffer)
 	made := 0
 	for i := range parts {
 		p := &parts[i]
@@ -63,7 +63,7 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 
 func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err error) {
 	if p.Item.direct.inUse() {
-		return p.Item.direct.writePart(s, p, chunks, buffer)
+		return p.Item.direct.writePart(s, p, chunks)
 	}
 	file, offset, pending := p.Item.handle, p.Offset, (*buffer)[:0]
 	defer func() { *buffer = pending }()
@@ -95,7 +95,7 @@ func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err er
 
 // reuse finds the chunks that an earlier try has staged, and turns them into holes,
 // which are neither fetched nor written. It hashes each, so nothing had to be synced.
-func (s *stager) reuse(p *part) (bytes uint64) {
+func (s *stager) reuse(p *part, buffer *[]byte) (bytes uint64) {
 	if len(p.Extents) == 0 || s.make(p.Item.parent) != nil {
 		return 0
 	}
@@ -104,8 +104,7 @@ func (s *stager) reuse(p *part) (bytes uint64) {
 		return 0
 	}
 	defer func() { _ = file.close() }()
-	buffer, offset := buffers.Get(), p.Offset
-	defer buffers.Put(buffer)
+	offset := p.Offset
 	for i := range p.Extents {
 		extent := &p.Extents[i]
 		*buffer = slices.Grow((*buffer)[:0], int(extent.Size))

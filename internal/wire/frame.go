@@ -67,48 +67,25 @@ func parseHeader(raw *[headerBytes]byte) (header, error) {
 // frame is an encoded frame in a pooled buffer.
 type frame struct {
 	bytes []byte
-	lent  []byte // follows bytes, and is the caller's
-	gone  func() // if set, runs once the frame is written or dropped
+	bulk  *huge.Buffer // holds bytes, if they are many
+	lent  []byte       // follows bytes, and is the caller's
+	gone  func()       // if set, runs once the frame is written or dropped
 }
 
-const (
-	smallestFrame = 512
-	// From bulkBytes on, each doubling has 1<<stepBits sizes. Budgets count a message's length,
-	// and a full one is a little over a power of two, which would hold twice that.
-	stepBits = 3
-)
+const smallestFrame = 512
 
-// framePool holds frames of one size, in one of its fields.
-type framePool struct {
-	small sync.Pool
-	bulk  huge.Pool[frame]
-}
-
-// framePools holds a pool for each size of buffer.
-var framePools [26 << stepBits]framePool
-
-// poolFor returns the pool of the smallest buffers that hold size bytes, and their size.
-func poolFor(size int) (pool *framePool, capacity int) {
-	last := max(size, smallestFrame) - 1
-	power := bits.Len(uint(last))
-	if size <= bulkBytes {
-		return &framePools[power], 1 << power
-	}
-	shift := power - 1 - stepBits
-	steps := last >> shift
-	return &framePools[(power-1)<<stepBits+steps], (steps + 1) << shift
-}
+// framePools holds a pool for each power of two up to bulkBytes.
+var framePools [20]sync.Pool
 
 func allocate(size int) *frame {
-	pool, capacity := poolFor(size)
-	var f *frame
-	if capacity > bulkBytes {
-		f = pool.bulk.Get()
-	} else if f, _ = pool.small.Get().(*frame); f == nil {
-		f = new(frame)
+	if size > bulkBytes {
+		bulk := huge.Take(size)
+		return &frame{bytes: bulk.Bytes, bulk: bulk}
 	}
-	if f.bytes == nil {
-		f.bytes = huge.Make(capacity)
+	power := bits.Len(uint(max(size, smallestFrame) - 1))
+	f, ok := framePools[power].Get().(*frame)
+	if !ok {
+		f = &frame{bytes: make([]byte, 1<<power)}
 	}
 	f.bytes = f.bytes[:size]
 	return f
@@ -121,10 +98,10 @@ func (f *frame) release() {
 		f.gone()
 		f.gone = nil
 	}
-	if pool, capacity := poolFor(cap(f.bytes)); capacity > bulkBytes {
-		pool.bulk.Put(f)
+	if f.bulk != nil {
+		f.bulk.Release()
 	} else {
-		pool.small.Put(f)
+		framePools[bits.Len(uint(cap(f.bytes)-1))].Put(f)
 	}
 }
 

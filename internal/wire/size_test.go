@@ -7,18 +7,12 @@ import (
 )
 
 func TestALargeFrameHoldsLittleMoreThanItIsChargedFor(t *testing.T) {
-	capacities := map[*framePool]int{}
-	for size := 1; size <= MaxMessageBytes+headerBytes+maxMethodBytes; size += 1 + size/1000 {
-		pool, capacity := poolFor(size)
-		require.GreaterOrEqual(t, capacity, size)
+	for size := MaxMessageBytes + headerBytes + maxMethodBytes; size > 0; size -= 1 + size/1000 {
+		f := allocate(size)
+		require.Equal(t, size, len(f.bytes))
 		if size > bulkBytes {
-			require.LessOrEqual(t, capacity, size+size/8)
+			require.LessOrEqual(t, cap(f.bytes), size+size/4)
 		}
-		if known, ok := capacities[pool]; ok {
-			require.Equal(t, known, capacity, "one pool holds two sizes")
-		}
-		capacities[pool] = capacity
-		back, _ := poolFor(capacity)
-		require.Same(t, pool, back)
+		f.release()
 	}
 }
