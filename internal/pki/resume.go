@@ -75,7 +75,10 @@ func (t *tickets) Get(string) (*tls.ClientSessionState, bool) {
 
 func (t *tickets) Put(_ string, session *tls.ClientSessionState) {
 	if t.serving.Load() {
-		return
+		if kept := t.shelf.Get(t.name); kept != nil {
+			t.shelf.Put(t.name, kept) // a shelf may keep only what was put lately
+			return
+		}
 	}
 	ticket, state, err := session.ResumptionState()
 	if err != nil || state == nil { // a failed handshake says nothing against the ticket: another node may take it

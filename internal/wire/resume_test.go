@@ -16,6 +16,7 @@ import (
 type shelf struct {
 	mu    sync.Mutex
 	value []byte
+	puts  int
 }
 
 func (s *shelf) Get([32]byte) []byte {
@@ -28,6 +29,7 @@ func (s *shelf) Put(_ [32]byte, value []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.value = value
+	s.puts++
 }
 
 func TestASessionResumesAtAnyNodeButOnlyForItsOwnClient(t *testing.T) {
@@ -53,7 +55,8 @@ func TestASessionResumesAtAnyNodeButOnlyForItsOwnClient(t *testing.T) {
 		require.False(t, served(laptop, "a", 1))
 		first := kept.value
 		require.True(t, served(laptop, "b", 2))
-		require.Equal(t, first, kept.value, "a ticket that serves is not written again")
+		require.Equal(t, first, kept.value, "a ticket that serves is not replaced")
+		require.Equal(t, 2, kept.puts, "but the shelf hears that it is still wanted")
 
 		kept.value[40]++
 		require.False(t, served(laptop, "a", 1), "a damaged ticket costs only time")
