@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,8 @@ const (
 	// ownFileKeys in a run give it a file of its own. Most large tables grow only at a few
 	// ends, so the file overlaps no other and is never compacted.
 	ownFileKeys = 1024
+	// A file does not reach across spannedBytes of others, which its compaction would rewrite for nothing.
+	spannedBytes = 1 << 20
 	// Up to keptLayers stay in memory after their flush, until they hold keptFlushes
 	// times FlushBytes: tonight's backups read last night's.
 	keptLayers  = 3
@@ -78,7 +81,7 @@ func (s *Store) flush(v *Version) (err error) {
 	key, wasLarge := []byte{v.base.half}, false
 	for _, run := range runs {
 		large := len(run.changes) >= ownFileKeys
-		if large || wasLarge {
+		if large || wasLarge || run.spanned >= spannedBytes {
 			if err := files.finish(); err != nil {
 				return err
 			}
@@ -103,6 +106,7 @@ func (s *Store) flush(v *Version) (err error) {
 type run struct {
 	table   *table
 	changes []ref
+	spanned uint64 // bytes of the files that lie wholly between it and the run before
 }
 
 // runs returns the layer's changes in order, cut wherever a table ends and wherever a file on disk does.
@@ -111,23 +115,22 @@ func (s *Store) runs(l *layer, half byte) (runs []run, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	var ends [][]byte
-	for _, file := range slices.Concat(levels...) {
-		if last := file.Largest.UserKey; len(last) > 0 && last[0] == half {
-			ends = append(ends, append(slices.Clone(last[1:]), 0))
-		}
-	}
-	slices.SortFunc(ends, bytes.Compare)
+	files := slices.Concat(levels...)
+	slices.SortFunc(files, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
+	last := []byte(pointKey)
 	for _, t := range l.tables.all().items {
 		for changes := t.sorted(newest); len(changes) > 0; {
-			first, cut := t.at(changes[0]).key(), len(changes)
-			for len(ends) > 0 && bytes.Compare(ends[0], first) <= 0 {
-				ends = ends[1:]
+			first, cut, spanned := diskKey(half, t.at(changes[0]).key()), len(changes), uint64(0)
+			for ; len(files) > 0 && bytes.Compare(files[0].Largest.UserKey, first) < 0; files = files[1:] {
+				if bytes.Compare(files[0].Smallest.UserKey, last) > 0 {
+					spanned += files[0].Size
+				}
 			}
-			if len(ends) > 0 {
-				cut, _ = t.search(changes, ends[0])
+			if len(files) > 0 && files[0].Largest.UserKey[0] == half {
+				cut, _ = t.search(changes, slices.Concat(files[0].Largest.UserKey[1:], []byte{0}))
 			}
-			runs, changes = append(runs, run{t, changes[:cut]}), changes[cut:]
+			last = diskKey(half, t.at(changes[cut-1]).key())
+			runs, changes = append(runs, run{t, changes[:cut], spanned}), changes[cut:]
 		}
 	}
 	return runs, nil

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,4 +53,39 @@ func TestTablesThatOnlyGrowStayOutOfCompactions(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A flush's few changes to other tables must not tie a large table into their compaction.
+func TestNoFlushedFileSpansALargeOneThatItLeavesAlone(t *testing.T) {
+	config := config(vfs.NewMem())
+	config.FlushBytes = 1 << 30
+	store, err := Open(config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	flush := func(value []byte, keys ...string) {
+		w := store.Begin()
+		for _, key := range keys {
+			w.Set([]byte(key), value)
+		}
+		w.Commit(0)
+		store.Flush()
+		require.True(t, store.lockDisk())
+		<-store.disk
+	}
+	var backups []string
+	for n := range ownFileKeys {
+		backups = append(backups, fmt.Sprint("cb", n))
+	}
+	flush(make([]byte, spannedBytes/ownFileKeys), backups...)
+	flush([]byte("count"), "ca", "cm", "cz")
+
+	levels, err := store.db.SSTables()
+	require.NoError(t, err)
+	var spanning int
+	for _, file := range slices.Concat(levels...) {
+		if string(file.Smallest.UserKey) <= "\x01cb5" && "\x01cb5" <= string(file.Largest.UserKey) {
+			spanning++
+		}
+	}
+	require.Equal(t, 1, spanning)
 }
