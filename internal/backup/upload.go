@@ -76,7 +76,7 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		route.NoteFronts(reply.Fronts)
 		if reply.MapVersion > known.Version {
 			// Cells may have been added. The source's next backup would look for this one in its new cell.
-			if newer, _ := job.Cluster.Refresh(ctx); newer.CellFor(job.Source) != cell {
+			if newer, _ := job.Cluster.RefreshFrom(ctx, u.route); newer.CellFor(job.Source) != cell {
 				u.abort(ctx)
 				continue
 			}
