@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"os"
-	"runtime"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -22,15 +21,21 @@ const (
 func adviseHugePages() {
 	var system unix.Sysinfo_t
 	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled") // absent where there are none
-	if !bytes.Contains(mode, []byte("[madvise]")) || unix.Sysinfo(&system) != nil {
+	// Where the kernel does not overcommit, each of a host's nodes would be charged for all that it marks.
+	overcommit, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	if !bytes.Contains(mode, []byte("[madvise]")) || bytes.HasPrefix(overcommit, []byte("2")) || unix.Sysinfo(&system) != nil {
 		return
 	}
 	debug.SetGCPercent(-1)
-	steps := make([][]byte, min(hugeHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/hugeHeapShare)/hugeStepBytes) //nolint:unconvert // 32 bits on some systems
+	markHeap(min(hugeHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/hugeHeapShare) / hugeStepBytes) //nolint:unconvert // 32 bits on some systems
+}
+
+func markHeap(count uint64) {
+	steps := make([][]byte, count)
 	for i := range steps {
 		steps[i] = make([]byte, hugeStepBytes)
 		_ = unix.Madvise(steps[i], unix.MADV_HUGEPAGE) // it costs only speed
 	}
 	clear(steps)
-	runtime.GC()
+	debug.FreeOSMemory() // the marks stay
 }
