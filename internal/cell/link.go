@@ -23,7 +23,7 @@ const (
 	// Appends that nobody waits for are kept back for shortLazyDelay, or in a wide cluster lazyDelay,
 	// up to lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
 	shortLazyDelay = 4 * roundGap
-	lazyDelay      = 400 * time.Millisecond
+	lazyDelay      = 800 * time.Millisecond
 	lazyBytes      = 64 << 10
 	askerLife      = time.Second
 	// While no more than fewAskers have asked within shortLazyDelay, a commit is worth a call to each.
@@ -145,21 +145,21 @@ func (r *replica) flushLinks() {
 		case l.outbox == nil || l.calling || l.held != nil:
 		case r.roundTimerSet && !l.urgent() && (askers > fewAskers || !l.asking()):
 		case !r.lazyDue && r.canWait(l):
-			if !r.lazyTimerSet {
-				r.lazyTimerSet = true
-				r.lazyTimer.Reset(r.lazyDelay())
-			}
+			r.setLazyTimer()
 		default:
-			r.startCall(l)
+			r.startCall(l, r.takeHeartbeat(l))
 		}
 	}
 	r.lazyDue = false
 	r.callMajority()
 }
 
-func (r *replica) startCall(l *link) {
-	l.calling = true
-	go r.call(l, r.take(l))
+// startCall sends the envelope, or else the whole outbox.
+func (r *replica) startCall(l *link, out *Envelope) {
+	if l.calling = true; out == nil {
+		out = r.take(l)
+	}
+	go r.call(l, out)
 }
 
 // canWait reports whether the outbox holds only what no commit depends on: entries for a
@@ -172,6 +172,13 @@ func (r *replica) canWait(l *link) bool {
 	m := out.Messages[0]
 	return m.kind() == raftpb.MsgApp && time.Since(l.asked) > askerLife &&
 		(len(m.Entries) == 0 || !r.roster.votes(m.To) || r.thrifty() && out.lastEntry() >= r.lastIndex)
+}
+
+func (r *replica) setLazyTimer() {
+	if !r.lazyTimerSet {
+		r.lazyTimerSet = true
+		r.lazyTimer.Reset(r.lazyDelay())
+	}
 }
 
 func (r *replica) lazyDelay() time.Duration {

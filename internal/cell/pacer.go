@@ -22,7 +22,8 @@ type pacer struct {
 	seen, older map[uint64]struct{}
 
 	roundEnd      uint64 // the last round's last index
-	roundBegan    time.Time
+	roundBegan    time.Time // zero once it is committed
+	usualRound    time.Duration
 	nextRound     time.Time
 	roundTimer    *time.Timer
 	roundTimerSet bool
@@ -68,6 +69,7 @@ func (r *replica) startRound() {
 	if r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id), Entries: entries}) != nil {
 		return // too much is uncommitted, or the leadership is moving
 	}
+	r.timeRound()
 	if r.roundBegan = time.Now(); len(entries) > 1 {
 		r.nextRound = r.roundBegan.Add(roundGap)
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 // Weights are bytes of encoded refs. Nothing waits for these checks, so a router gathers many.
-var goneLimits = batch.Limits{InFlight: 1, BatchWeight: 2 * gonePartBytes, QueueWeight: 64 << 20, Gap: 2 * time.Second}
+var goneLimits = batch.Limits{InFlight: 1, BatchWeight: 2 * gonePartBytes, QueueWeight: 64 << 20, Gap: 5 * time.Second}
 
 var goneMethod = wire.NewMethod[GoneRequest, GoneReply]("index.gone", vault.RoleNode)
 
