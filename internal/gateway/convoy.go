@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/wake"
 )
 
 // In a wide cluster a gateway gets too few small backups for any batch to fill by itself.
@@ -29,6 +32,9 @@ const (
 	// With fewer Begins a second than this, and fewer calls under way, there is nobody to wait for.
 	// Begins alone would not do: a cluster that is overwhelmed gets few.
 	leastBegins = 3
+	// A convoy leaves on a half beat, or on shortestBeat, once the one ahead has arrived. It waits mostAhead
+	// beats for that. Each costs about the same syncs however small, so a second on the way only slows both.
+	mostAhead = 2
 	// An upload waits a beat at most at each halt on its way, and mostHalted beats in all.
 	mostHalted = 2
 	// An upload with a larger call goes on alone.
@@ -53,6 +59,7 @@ type traffic struct {
 
 	mu      sync.Mutex // guards the convoys and their seats too
 	forming *convoy
+	ahead   *convoy // the last to leave
 
 	beat    time.Duration // or zero
 	judged  time.Time     // when beat was last looked at
@@ -112,7 +119,7 @@ func (t *traffic) board(ctx context.Context) *seat {
 		t.mu.Unlock()
 		return nil
 	}
-	untilBeat := t.beat - time.Duration(time.Now().UnixNano())%t.beat
+	step := max(shortestBeat, t.beat/2)
 	if t.forming == nil {
 		t.forming = &convoy{traffic: t, patience: t.beat}
 		for h := range t.forming.open {
@@ -122,8 +129,24 @@ func (t *traffic) board(ctx context.Context) *seat {
 	s := &seat{convoy: t.forming}
 	s.seats = append(s.seats, s)
 	t.mu.Unlock()
-	s.await(ctx, atBegin, untilBeat)
+	for waiting := true; waiting; {
+		waiting = wake.Await(ctx, s.open[atBegin], step-time.Duration(time.Now().UnixNano())%step) && !s.departIfClear()
+	}
 	return s
+}
+
+// departIfClear lets the convoy leave unless the one ahead is still on its way, and reports whether it has left.
+func (c *convoy) departIfClear() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.next == atBegin && (c.ahead == nil || c.ahead.arrived() || time.Since(c.ahead.departed) > mostAhead*c.patience) {
+		c.pass()
+	}
+	return c.next > atBegin
+}
+
+func (c *convoy) arrived() bool {
+	return !slices.ContainsFunc(c.seats, func(s *seat) bool { return s.at < halts })
 }
 
 // convoy is the uploads that began on one beat.
@@ -131,16 +154,17 @@ type convoy struct {
 	*traffic
 	patience time.Duration // the longest wait at a halt
 
-	seats []*seat
-	next  halt                 // the first that it has not passed
-	open  [halts]chan struct{} // each is closed once that halt is passed
+	departed time.Time
+	seats    []*seat
+	next     halt                 // the first that it has not passed
+	open     [halts]chan struct{} // each is closed once that halt is passed
 }
 
 // pass lets the convoy through its next halt, without those who have not reached that,
 // and through any further halts that all have reached.
 func (c *convoy) pass() {
 	if c.next == atBegin {
-		c.forming = nil
+		c.forming, c.ahead, c.departed = nil, c, time.Now()
 	}
 	for _, s := range c.seats {
 		if s.at < c.next {

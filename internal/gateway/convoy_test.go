@@ -117,10 +117,10 @@ func TestTheBeatFollowsTheLoad(t *testing.T) {
 				time.Sleep(longestBeat / 10)
 				at.observe(took)
 			}
-			at.board(t.Context())
-			began := time.Now()
-			at.board(t.Context())
-			return time.Since(began)
+			if seat := at.board(t.Context()); seat != nil {
+				return seat.patience
+			}
+			return 0
 		}
 		require.Zero(t, beatAfter(time.Millisecond))
 		require.Equal(t, longestBeat, beatAfter(slowLog+time.Millisecond))
@@ -152,4 +152,18 @@ func TestOnlyALongCalmShortensTheBeatAndALullForgetsTheLoad(t *testing.T) {
 			require.Equal(t, want, at.board(t.Context()).patience)
 		}
 	})
+}
+
+func TestAConvoyLeavesOnceTheOneAheadHasArrivedOrIsOverdue(t *testing.T) {
+	const step = longestBeat / 2
+	for trip, wait := range map[time.Duration]time.Duration{time.Millisecond: step, 2*step + 1: 3 * step, time.Hour: mostAhead*longestBeat + step} {
+		synctest.Test(t, func(t *testing.T) {
+			at := traffic{beat: longestBeat}
+			ahead := at.board(t.Context())
+			left := time.Now()
+			defer time.AfterFunc(trip, ahead.leave).Stop()
+			at.board(t.Context())
+			require.Equal(t, wait, time.Since(left))
+		})
+	}
 }

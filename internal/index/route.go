@@ -28,6 +28,8 @@ const (
 const (
 	// routerLinger is the longest that a router gathers rows for a hub.
 	routerLinger = 150 * time.Millisecond
+	// Its batches are routerGaps times as far apart as others, since each fans out to a whole cell.
+	routerGaps = 3
 	// stageTimeout is how long an owner that is alive but stuck is waited for.
 	// Each earlier stage waits that much longer, so that it gets the others' answers.
 	stageTimeout = 5 * time.Second
@@ -70,7 +72,7 @@ func (s *Service) limits(to hop) batch.Limits {
 	case to.stage < atRouter && s.peers.Map().Wide(): // there are thousands of such lanes
 		limits.InFlight, limits.Gap = 1, limits.Gap*4/3
 		if to.stage == atHub {
-			limits.Linger, limits.Enough = routerLinger, 0
+			limits.Gap, limits.Linger, limits.Enough = routerGaps*limits.Gap, routerLinger, 0
 		}
 	case to.stage != atOwner:
 		limits.InFlight = 4
