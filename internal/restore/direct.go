@@ -3,6 +3,7 @@ package restore
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/fetch"
@@ -18,8 +19,8 @@ const (
 	directBytes, directRunBytes = 32 << 20, 4 << 20
 	// maxRuns bounds the blocks that wait for the file's end, two for each run.
 	maxRuns = 4096
-	// directWriteBytes is the most that one write takes, unless a chunk is larger. Each writer holds that much.
-	directWriteBytes = 1 << 20
+	// directWriters fill and write a buffer at once, each of directWriteBytes: a batch of default chunks.
+	directWriters, directWriteBytes = 20, 9 << 18
 	// blockBytes is the alignment of a direct write, in the file and in memory.
 	blockBytes = 4096
 )
@@ -107,11 +108,14 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch) error {
 }
 
 func (d *direct) writeChunks(s *stager, chunks *fetch.Batch, extents []tree.Extent, offset int64, length int) (err error) {
-	// One size serves nearly all. It has a block for aligning, and one for each end.
-	buffer := huge.Take(max(length, directWriteBytes) + 3*blockBytes)
-	defer buffer.Release()
+	free := s.directBuffers()
+	buffer := <-free
+	defer func() { free <- buffer }()
+	if len(buffer) < length+2*blockBytes { // one very large chunk
+		buffer = aligned(length + 2*blockBytes)
+	}
 	head := int(offset % blockBytes)
-	blocks := buffer.Bytes[-reflect.ValueOf(buffer.Bytes).Pointer()%blockBytes:][:(head+length+blockBytes-1)/blockBytes*blockBytes]
+	blocks := buffer[:(head+length+blockBytes-1)/blockBytes*blockBytes]
 	filled := blocks[:head]
 	for i := range extents {
 		// There is room, so the chunks land in blocks.
@@ -123,6 +127,22 @@ func (d *direct) writeChunks(s *stager, chunks *fetch.Batch, extents []tree.Exte
 		return fmt.Errorf("write at byte %d: the chunks left their buffer", offset)
 	}
 	return d.write(blocks, offset-int64(head), head, head+length)
+}
+
+// newDirectBuffers cuts them from one piece of memory, so that all are in huge pages.
+// The disk takes those at up to three times the speed.
+func newDirectBuffers() chan []byte {
+	const size = directWriteBytes + 2*blockBytes // a write's ends lie anywhere in a block
+	free := make(chan []byte, directWriters)
+	for buffer := range slices.Chunk(aligned(directWriters*size), size) {
+		free <- buffer
+	}
+	return free
+}
+
+func aligned(size int) []byte {
+	bytes := huge.Make(size + blockBytes)
+	return bytes[-reflect.ValueOf(bytes).Pointer()%blockBytes:][:size]
 }
 
 // write takes whole blocks at start, of which only blocks[from:to] is known.

@@ -30,6 +30,9 @@ func (g *gateways) ragged(path string, stretches ...int) (tree.Entry, []byte) {
 		data := random(byte(i), length)
 		for content = append(content, data...); len(data) > 0; {
 			size := min(len(data), 1+sizes.IntN(100<<10))
+			if sizes.IntN(300) == 0 {
+				size = min(len(data), 3<<20) // more than a direct write's usual buffer
+			}
 			require.NoError(g.t, w.Add(tree.Extent{Pointer: g.store.Put(data[:size]), Length: int64(size)}))
 			data = data[size:]
 		}

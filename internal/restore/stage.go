@@ -18,11 +18,11 @@ import (
 	"github.com/lockvault/lockvault/internal/tree"
 )
 
-// Each worker holds one batch, so their number bounds memory. Even one core needs
-// several, to keep the network busy.
+// Each worker holds one batch, so their number bounds memory. About half of them
+// wait for the network, and even one core needs several to keep that busy.
 const (
 	minWorkers = 2 * snapshot.GroupBatches
-	maxWorkers = 4 * snapshot.GroupBatches
+	maxWorkers = 6 * snapshot.GroupBatches
 )
 
 // maxSiblings is how many files a worker creates in a turn that it had to wait for.
@@ -36,6 +36,8 @@ type stager struct {
 	folder *node // where the walk is
 	inodes map[inodeKey]*inode
 	open   sync.Map // of *node: those with a handle to close
+
+	directBuffers func() chan []byte // the free ones
 }
 
 // node is an entry on its way into the staging.
@@ -106,8 +108,8 @@ func (j *job) stage() error {
 		return j.recall()
 	}
 	workers, ctx := errgroup.WithContext(j.snapshot.Context())
-	workers.SetLimit(1 + min(max(minWorkers, runtime.GOMAXPROCS(0)), maxWorkers))
-	s := &stager{job: j, ctx: ctx, inodes: map[inodeKey]*inode{}}
+	workers.SetLimit(1 + min(max(minWorkers, 2*runtime.GOMAXPROCS(0)), maxWorkers))
+	s := &stager{job: j, ctx: ctx, inodes: map[inodeKey]*inode{}, directBuffers: sync.OnceValue(newDirectBuffers)}
 	root := newNode(impliedFolder(""), nil, "")
 	if s.newVolume(root, j.staging); j.merging {
 		root.present, root.device = &j.root, j.before.device
