@@ -25,7 +25,7 @@ const (
 
 var (
 	smallLane = batch.Limits{InFlight: 2, BatchWeight: 2 << 20, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond}
-	bulkLane  = batch.Limits{InFlight: 3, BatchWeight: 8 << 20, QueueWeight: 256 << 20}
+	bulkLane  = batch.Limits{InFlight: 1, BatchWeight: 8 << 20, QueueWeight: 256 << 20}
 )
 
 // put is a shard on its way to the disk.
