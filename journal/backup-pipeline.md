@@ -59,7 +59,10 @@ waiting to be durable. So we let batches move their sealed bytes into the spare 
 buffers, with 116 MiB of them (b2a7e40). The image then took 2.30 to 2.46 s, but the runs that it alternated with
 were disturbed, so the only comparison is with the table above, from another sitting. The first backup of 58,000
 files went from 1.41 and 1.56 s to between 1.53 and 1.74 s, perhaps because the larger budget leaves the collector
-less room. With no clear gain, it was removed. It deserves another trial with 96 MiB.
+less room. With no clear gain, it was removed.
+
+A second trial, with 108 MiB and in turns on a quiet machine, brought it back (a81b902). The image took 2.06 s against 2.36. The real files
+pay for it: 1.24 s against 1.21, and 12.7 s of the client's CPU time against 10.8. The peaks are 250 MB at most, as before.
 
 ## Not done
 

@@ -35,7 +35,36 @@ backup after 3% of the pages change has gone from 0.86 to 0.92 s to between 0.71
 near its 300. The nodes' profile is flat: checking chunks 17%, writing to the network 18%, reading from it 15%,
 writing and syncing shards 11%, checksums 6%.
 
-What remains is the disk's 1.2 to 1.6 s for three times the data, and the client's memory, which costs a fifth.
+### After 0.2.0
+
+Two quiet machines of an older kind, three and four runs in turn. CPU is seconds of the client + the nodes.
+
+| First machine | Seconds | CPU |
+| --- | --- | --- |
+| 0.2.0 | 3.03 (2.79 to 3.77) | 17.8 + 38.7 |
+| The client's buffers in huge pages, and zstd's fast copies (kept) | 2.90 (2.77 to 2.98) | 18.0 + 37.5 |
+| And shards written with `O_DIRECT` from huge pages | 2.68 (2.56 to 2.90) | 17.3 + 34.4 |
+| Or twice the buffers, as a bound | 2.52 (2.44 to 2.65) | 20.0 + 35.5 |
+| Both, with batches of 6 MiB | 2.47 (2.41 to 2.78) | 18.5 + 30.3 |
+
+| Second machine | Seconds | CPU |
+| --- | --- | --- |
+| 0.2.0 | 2.39 (2.30 to 3.22) | 15.8 + 32.1 |
+| One stock of large buffers on each node (kept), and huge pages for its heap | 2.36 (2.17 to 2.47) | 15.7 + 28.7 |
+| And sealed batches share their buffers (kept) | 2.06 (1.94 to 2.24) | 15.8 + 28.3 |
+| And one sync at a time on each node (kept) | 1.95 (1.84 to 2.08) | 15.8 + 26.7 |
+| Three syncs, and 124 MiB of buffers | 2.04 (2.00 to 2.24) | 17.3 + 27.7 |
+
+- A seventh of all CPU time went on touching fresh memory at the nodes. Each `sync.Pool` kept a buffer of each size for each core,
+  and the coder's grew step by step. With one list of spares for the process (`internal/huge`), that is 4%.
+- Direct shard writes leave nothing in the cache, so the restore that followed took 1.43 s instead of 1.20. They were not kept.
+- zstd's decoder wants 32 spare bytes after its output, and was given 16, so it used its slow copies nearly always.
+- Blocks of 128 KiB instead of 64, to spare zstd its history on larger chunks, saved no time and cost 0.6% in space.
+
+What remains is the disk, which on the second machine needs 1.1 s for three times the data with one sync for each file, and 1.5 s
+with one for each shard; and 42 processor seconds, or 1.3 s of the 32 cores. Their profile is flat: zstd a quarter, SHA-256 at
+client and gateway a tenth, AES for chunks and 4.6 TLS crossings a tenth, the scheduler a tenth. Four times the peers leaves
+neither any room.
 
 ## The restore: missed narrowly
 
@@ -64,7 +93,29 @@ buffers. Replies are now lent and returned. That is safe to try on this path, be
 | Buffered writes of 2 MiB, not aligned | 1.17, 2.44, 4.57 |
 | Direct writes and lent replies (kept), six runs | 1.04 to 1.24 |
 
-What remains is the disk, which alone takes 0.7 to 1.1 s. The processors are half idle.
+### After 0.2.0
+
+We had taken 0.7 to 1.1 s for the disk's limit. It was the limit of small pages: a direct write reaches a virtual disk as one
+piece for each stretch of contiguous memory. On the first machine above, the same 2 GiB took 1.28 to 1.53 s from small pages and 0.45 to
+0.74 s from huge ones.
+
+| | First machine, s | Second machine, s |
+| --- | --- | --- |
+| 0.2.0 | 1.54 (1.52 to 1.56) | 1.23 (1.14 to 1.28) |
+| Write buffers in huge pages | 1.20 (1.10 to 1.25) | |
+| And 48 workers, with a higher memory limit | 1.22 (0.97 to 1.32) | |
+| And 64 workers, likewise | 1.43 (1.32 to 1.43) | |
+| Replies and 1 MiB write buffers from one stock | | 1.16 (1.05 to 1.28) |
+| And 48 workers | | 1.17 (0.97 to 1.33) |
+| And writes of 2.25 MiB | | 1.04 (0.96 to 1.26) |
+
+More workers at first only fed the collector: nearly every reply was allocated afresh, with 20 collections in a restore, where
+there are now 4. Buffers from the common stock then turned out to be in huge pages less than half of the time, since their
+neighbours had been touched first. So the last row was kept with its write buffers cut from one slab of 45 MiB.
+[The figures](../docs/figures.md#against-other-tools) have the result.
+
+What remains is the disk's 0.5 s, and as much in processor time. They overlap only as far as the client's 300 MB let it fetch ahead:
+with the writes left out, a restore took 0.6 s with 20 workers and 0.5 s with 48.
 
 ## Erasure and cleanup: missed
 
