@@ -117,7 +117,8 @@ type BeginReply struct {
 	Parent         []byte    `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	ParentManifest *Manifest `protobuf:"bytes,3,opt,name=parent_manifest,json=parentManifest,proto3" json:"parent_manifest,omitempty"`
 	// Call Renew this often, in nanoseconds.
-	RenewEvery int64  `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
+	RenewEvery int64 `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
+	// A client with an older map should fetch the newest.
 	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The source's next small backup should begin at one of this many nodes, from the cell's first.
 	Fronts        uint32 `protobuf:"varint,16,opt,name=fronts,proto3" json:"fronts,omitempty"`

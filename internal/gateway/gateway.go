@@ -46,6 +46,8 @@ type Config struct {
 	Claims *claim.Service
 	Index  *index.Service
 	Quotas *quota.Service
+	// MapVersion returns the oldest version of the map that a client may go on using.
+	MapVersion func() uint64
 
 	DedupSecret [32]byte
 	GrantSecret [32]byte

@@ -45,7 +45,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	reply := &api.BeginReply{
 		Upload:     record.Id,
 		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
-		MapVersion: current.Version,
+		MapVersion: g.MapVersion(),
 		Fronts:     uint32(g.fronts()),
 	}
 	u.seat, u.began = seat, asked

@@ -211,7 +211,7 @@ func (n *node) openGateway() error {
 	}
 	door, err := gateway.New(gateway.Config{
 		Peers: n.gated, Server: wary{n}, Log: n.cell, Logger: n.logger,
-		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index,
+		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning),
 	})
 	if err != nil {

@@ -40,6 +40,8 @@ type Service struct {
 	logged  wake.Bell // cell 0's log has a new map
 	changed wake.Bell // current has; for the leader
 
+	clientsNeed atomic.Uint64
+
 	taking sync.Mutex
 	saved  uint64 // the version that a restart would find
 }
@@ -51,6 +53,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{config: config, saved: m.Version, logged: wake.NewBell(), changed: wake.NewBell()}
+	s.clientsNeed.Store(m.Version)
 	if s.current.Store(m); m != config.Peers.Map() {
 		config.OnChange(m)
 	}
@@ -76,7 +79,10 @@ func (s *Service) take(m *site.Map) error {
 		if err := checkChange(s.Map(), m); err != nil {
 			return err
 		}
-		s.current.Store(m)
+		alike := alikeForClients(s.Map(), m)
+		if s.current.Store(m); !alike {
+			s.clientsNeed.Store(m.Version)
+		}
 		s.config.OnChange(m)
 		s.changed.Ring()
 	}
