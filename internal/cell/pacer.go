@@ -21,7 +21,7 @@ type pacer struct {
 	queuedBytes int
 	seen, older map[uint64]struct{}
 
-	roundEnd      uint64 // the last round's last index
+	roundEnd      uint64    // the last round's last index
 	roundBegan    time.Time // zero once it is committed
 	usualRound    time.Duration
 	nextRound     time.Time

@@ -247,10 +247,7 @@ func (c *Cluster) spawn(nodeDir string) (command *exec.Cmd, err error) {
 	// A later entry wins, so the caller's own GOMAXPROCS does.
 	threads := threadsPerNode(runtime.GOMAXPROCS(0), len(c.Secrets.Map.Nodes))
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads)}, os.Environ()...)
-	if threads == 1 {
-		return command, startCrowded(command)
-	}
-	return command, command.Start()
+	return command, startNode(command, threads == 1)
 }
 
 // threadsPerNode lets a busy node use several times its share of the cores, without

@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/huge"
 )
 
 const (
@@ -29,7 +31,7 @@ func paceCollector() {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var afterCollection func(last pace)
-	var huge sync.Once
+	var busy sync.Once
 	afterCollection = func(last pace) {
 		metrics.Read(samples)
 		now := pace{at: time.Now(), allocated: samples[0].Value.Uint64()}
@@ -37,8 +39,8 @@ func paceCollector() {
 		// A short burst, such as the start, must not set the allowance by itself.
 		garbage := min(rate*collectEvery.Seconds(), 4*float64(now.allocated-last.allocated), mostGarbage)
 		if garbage >= busyGarbage {
-			huge.Do(func() {
-				adviseHugePages()
+			busy.Do(func() {
+				huge.AdviseHeap()
 				metrics.Read(samples)
 				now.allocated = samples[0].Value.Uint64()
 			})

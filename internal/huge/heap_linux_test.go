@@ -1,4 +1,4 @@
-package node
+package huge
 
 import (
 	"runtime/debug"
@@ -18,5 +18,5 @@ func TestTheHeapThatIsMarkedForHugePagesIsNotHeld(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	before := held()
 	markHeap(16)
-	require.Less(t, held()-before, int64(4*hugeStepBytes))
+	require.Less(t, held()-before, int64(4*stepBytes))
 }

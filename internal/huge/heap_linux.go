@@ -1,4 +1,4 @@
-package node
+package huge
 
 import (
 	"bytes"
@@ -9,16 +9,16 @@ import (
 )
 
 const (
-	// hugeHeapBytes of the heap get huge pages, but no more than one part in hugeHeapShare of the machine's memory.
-	hugeHeapBytes, hugeHeapShare = 2 << 30, 8
-	// hugeStepBytes is small, since the runtime clears all of a step if any of it has been used before.
-	hugeStepBytes = 32 << 20
+	// heapBytes of the heap get huge pages, but no more than one part in heapShare of the machine's memory.
+	heapBytes, heapShare = 2 << 30, 8
+	// stepBytes is small, since the runtime clears all of a step if any of it has been used before.
+	stepBytes = 32 << 20
 )
 
-// adviseHugePages asks for huge pages on a system that gives them only when asked. The runtime
+// AdviseHeap asks for huge pages for the heap, on a system that gives them only when asked. The runtime
 // has no way to ask, but it never unmaps its heap: so this makes it map more, marks that, and
 // gives it back untouched. It leaves the collector off.
-func adviseHugePages() {
+func AdviseHeap() {
 	var system unix.Sysinfo_t
 	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled") // absent where there are none
 	// Where the kernel does not overcommit, each of a host's nodes would be charged for all that it marks.
@@ -27,14 +27,13 @@ func adviseHugePages() {
 		return
 	}
 	debug.SetGCPercent(-1)
-	markHeap(min(hugeHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/hugeHeapShare) / hugeStepBytes) //nolint:unconvert // 32 bits on some systems
+	markHeap(min(heapBytes, uint64(system.Totalram)*uint64(system.Unit)/heapShare) / stepBytes) //nolint:unconvert // 32 bits on some systems
 }
 
 func markHeap(count uint64) {
 	steps := make([][]byte, count)
 	for i := range steps {
-		steps[i] = make([]byte, hugeStepBytes)
-		_ = unix.Madvise(steps[i], unix.MADV_HUGEPAGE) // it costs only speed
+		steps[i] = Make(stepBytes)
 	}
 	clear(steps)
 	debug.FreeOSMemory() // the marks stay
