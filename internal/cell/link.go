@@ -235,8 +235,6 @@ func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Enve
 			l.held = held
 		}
 		r.receive(in)
-		// A held reply would keep back this node's next commands, and the news of its last. Its next call has the acknowledgement.
-		appends = appends && (len(r.proposals) == 0 || r.config.Peers.Map().Wide())
 	})
 	reply := &Envelope{Lineage: r.lineage, From: r.id}
 	if held != nil {
