@@ -32,5 +32,8 @@ The first version made all 16 nodes read each new backup's record, to see whethe
 317 CPU-seconds in the baseline's profile. The commit's event now carries the secret that stays open, so a node that
 holds nothing else reads nothing.
 
+The scrub read each slot singly and decoded every backup, which cost 2.5 CPU-seconds where it fell inside a night. It now reads the file in order, and only each
+record's wrap.
+
 The file never shrinks. Truncating it would free 64 bytes a backup, and would hand blocks that once held shards back
 to the file system.
