@@ -58,6 +58,7 @@ type Remote struct {
 
 // Call implements Caller.
 func (r *Remote) Call(ctx context.Context, method string, request, reply Message) error {
+	growStack()
 	got, err := r.send(ctx, method, request, borrows(reply))
 	if errors.Is(err, errStale) {
 		got, err = r.send(ctx, method, request, borrows(reply))
