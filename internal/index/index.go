@@ -6,6 +6,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -24,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wake"
 	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/yield"
 )
 
 // Config is what a Service needs.
@@ -35,16 +37,19 @@ type Config struct {
 	Dir    string // the index's own folder
 	Clock  *clock.Wall
 	Logger *slog.Logger
+	// Clients is the node's meter. Without one, the service never gives way.
+	Clients *yield.Meter
 }
 
 // Service asks the index on behalf of this node, and keeps this node's partitions.
 type Service struct {
-	peers  site.Peers
-	log    rsm.Log
-	clock  *clock.Wall
-	logger *slog.Logger
-	store  *store
-	isNew  bool // the folder did not exist
+	peers   site.Peers
+	log     rsm.Log
+	clock   *clock.Wall
+	logger  *slog.Logger
+	clients *yield.Meter
+	store   *store
+	isNew   bool // the folder did not exist
 
 	current   atomic.Pointer[layout]
 	remapping sync.Mutex // orders changes of current
@@ -69,7 +74,8 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	s := &Service{
 		peers: config.Peers, log: config.Log, clock: config.Clock, logger: config.Logger,
-		dirty: wake.NewBell(), brimming: wake.NewBell(),
+		clients: cmp.Or(config.Clients, yield.NewMeter()),
+		dirty:   wake.NewBell(), brimming: wake.NewBell(),
 	}
 	_, err := config.FS.Stat(config.Dir)
 	s.isNew = err != nil

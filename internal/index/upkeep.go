@@ -95,6 +95,8 @@ func (s *Service) keepWhole(ctx context.Context) {
 			return
 		}
 		s.gaps.mended()
+		// A purge reads every entry, and a stale one only costs a claim that misses.
+		s.clients.AwaitLull(ctx, 1, func() bool { return len(s.gaps.wake) == 0 })
 		if err := s.purge(ctx); err != nil { // tried again, but not ahead of the next refill
 			s.logger.Debug("cannot purge the index yet", "error", err)
 			s.gaps.open(noGap)

@@ -120,7 +120,7 @@ func (n *node) openRebuild() error {
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: paceCompactions(n.host.FS, n.clients), Dir: n.dir("index"),
-		Clock: &n.clock, Logger: n.logger,
+		Clock: &n.clock, Logger: n.logger, Clients: n.clients,
 	}); err != nil {
 		return err
 	}
