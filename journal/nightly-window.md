@@ -153,3 +153,73 @@ slots, shard trimming and claims all read the local copy today, so it is a large
 
 With a quota on every source the window is a fifth to a quarter longer, far more than the quota code's 5% of the nodes' profile.
 Each commit also reads pack tables from other nodes, and waits for them. Charging from sizes in the grants would avoid that.
+
+## After 0.2.0
+
+### A flat profile means cache misses
+
+Release 0.2.0's profile had nothing over a tenth, yet single map lookups took 0.5 to 1 µs. A pointer chase on the same virtual machine said why:
+
+| Memory chased | Small pages | Huge pages |
+| --- | --- | --- |
+| 8 MiB | 12 to 22 ns | 13 to 16 ns |
+| 64 MiB | 150 to 159 ns | 138 to 140 ns |
+| 1 GiB | 236 ns | 156 ns |
+
+Sixteen nodes and a generator share 32 MiB of cache, and a backup wakes about 35 goroutines, each of which finds its stack, its
+connection and its socket cold. So a night's cost follows the wakings and the bytes touched more than the instructions.
+
+`perf` showed what Go's profiler cannot: a third of the busy time is in the kernel, and 13% of the cores stand idle at the window's
+height, one or two at a time, while threads are being woken. Waking other threads and the runtime's monitor thread were 8% of the nodes' time.
+
+### What was kept
+
+Eight full-size runs in turn, seed 5, on a machine that ran nothing else. It grew faster as they went, so the order matters. The last
+figure of each cell is the nodes' CPU as a multiple of the generator's.
+
+| Run | Variant | Night 1 | Night 2 | Night 5 |
+| --- | --- | --- | --- | --- |
+| 1 | 0.2.0, profiled | 22.1 s | 7.9 s, 2.50 | 9.8 s, 2.99 |
+| 2 | 0.2.0 | 19.1 s | 8.5 s, 2.40 | 9.0 s, 2.78 |
+| 3 | Raw socket calls | 18.9 s | 7.1 s, 2.29 | 7.8 s, 2.73 |
+| 4 | Those and huge pages | 12.9 s | 6.5 s, 2.12 | 7.2 s, 2.43 |
+| 5 | Those calls and slack timers | 16.1 s | 6.5 s, 2.20 | 7.6 s, 2.50 |
+| 6 | 0.2.0 | 15.9 s | 7.3 s, 2.31 | 7.8 s, 2.72 |
+| 7 | Raw socket calls | 14.3 s | 6.4 s, 2.12 | 7.5 s, 2.63 |
+| 8 | Those and huge pages | 12.1 s | 5.9 s, 2.17 | 6.7 s, 2.56 |
+
+- **Raw socket calls.** A write over a short path runs the receiver's side of TCP too. That takes long enough for the runtime to hand the
+  processor to a second thread, although the socket cannot block.
+- **Huge pages**, which the table above this section had dismissed on one run each. Only a busy node asks, since they would bloat a thousand idle ones.
+  Runs 4 and 8 gave them to the generator too; the product does not, so that old and new generators stay alike.
+  The first version left its 2 GiB of marked heap counted as the node's memory.
+- **Slack timers**, 300 µs. On twelve cores at 0.375 scale the multiple went from 2.79, 3.07 and 2.89 to 2.59, 2.60 and 2.70, with slack for the generator too.
+- **Growing a caller's stack once.** Stack copying went from 2.1% to 1.5% of the nodes' profile.
+- **The index's purge waits for a lull.** In one profile it had read the whole index on every node during night 5.
+- The catalog's share is in [replica-state.md](replica-state.md), and one pack for locked and unlocked backups in [shard-store.md](shard-store.md).
+
+### What was not
+
+On twelve cores of a busy machine at 0.375 scale, twice each in turn. The figures are means over nights 2 to 5.
+
+| Attempt | Window, s | Multiple | Verdict |
+| --- | --- | --- | --- |
+| None | 4.54, 4.59 | 3.05, 3.10 | |
+| A round goes to just a majority, as in a wide cluster | 4.91, 4.34 | 2.94, 2.99 | 3% of the nodes' CPU, and every slow voter would hold up a round |
+| Batches twice as large off the critical path, and more commands in each | 5.12, 4.91 | 2.97, 2.93 | Cheaper and slower |
+| One front with twelve threads | 4.65, 4.62 | 2.95, 2.97 | Night 5 was a fifth longer, and its p99 over twice |
+| The kernel's batch scheduling (nights 2 and 3, three runs) | 4.36, 4.04, 4.64 against 4.13, 5.06, 4.47 | 2.69, 2.69, 2.71 | No more than slack timers give, with longer waits |
+
+Counted on paper and not built:
+
+| Design | Why not |
+| --- | --- |
+| TLS 1.2's resumption, which has no key exchange | It would save about 6% of all CPU. But whoever later held the master secret could open recorded traffic, and so erased backups. |
+| Chunks and commit in one exchange | The gateway would rewrite the tree and the client build it twice, which costs about the 2% that it saves. |
+| The intent travels with the pack | 20 ms of about 165, for a twin that must fetch missing packs before it can decide. |
+
+### The first night's stall
+
+The first touch of memory that the host has not yet backed costs this virtual machine 8 µs a page, against 1.4 µs later, and a first night
+touches about 13 GB of heap. Run 1 above was the machine's first: its slowest backup took 9.8 s and it waited 35 s for its host's processors.
+In the seven runs after it, the slowest took 1.5 to 2.8 s. Both earlier stalls had followed a build too. That fits, but the stall itself was not traced.

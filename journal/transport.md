@@ -24,6 +24,7 @@ What makes it cheap:
 - `crypto/tls` makes a system call for each 16 KiB record. A socket under it gathers and reads ahead up to 240 KiB, in buffers that it borrows only during a burst.
 - There is no writer goroutine. Whoever finds the connection free writes, and takes along what others queue meanwhile.
 - Calls queue during the handshake, and the first leaves in the same packet as the client's Finished.
+- On Linux, reads and writes skip the scheduler's bookkeeping for blocking calls: see [the nightly window](nightly-window.md#what-was-kept).
 - A caller closes with a reset, so 52,000 connections leave no ports in TIME_WAIT.
 
 ## The handshake
