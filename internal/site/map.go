@@ -67,8 +67,10 @@ func (m *Map) Wide() bool { return len(m.Cells) > mostNarrowCells }
 
 // Thinning returns how long a batch for one cell should wait for company under load, where gap suits
 // a site of one cell. Each gateway deals its requests over all cells, so each batch fills more slowly.
+// Past a few gaps, the wait would cost a backup more than the fuller batches save.
 func (m *Map) Thinning(gap time.Duration) time.Duration {
-	return gap * time.Duration(min(len(m.Cells), mostNarrowCells)-1)
+	const mostGaps = 3
+	return gap * time.Duration(min(len(m.Cells)-1, mostGaps))
 }
 
 // SiteNamed finds a site by its name.
