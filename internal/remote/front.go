@@ -13,6 +13,9 @@ import (
 // everyNode is a count of fronts that spreads backups over the whole cell.
 const everyNode = math.MaxUint8
 
+// manyFronts or more leave out the first node. It tends to lead, and a cell that needs so many is as fast as its leader.
+const manyFronts = 4
+
 const largePurpose = "large source v1 "
 
 // Together returns a route whose lane 0 starts at one of the fronts that were last heard of.
@@ -38,7 +41,9 @@ func (r Route) Gathered() Route {
 
 // start returns where in a cell's list of nodes the route begins.
 func (r Route) start(nodes int) int {
-	if r.lane == 0 && r.fronts > 0 {
+	if r.lane == 0 && r.fronts >= manyFronts && r.fronts != everyNode && nodes > 1 {
+		return 1 + r.cluster.spread%min(r.fronts, nodes-1)
+	} else if r.lane == 0 && r.fronts > 0 {
 		return r.cluster.spread % min(r.fronts, nodes)
 	}
 	return (r.cluster.spread + r.lane) % nodes

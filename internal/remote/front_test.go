@@ -28,6 +28,8 @@ func TestBackupsMeetAtTheFrontsThatWereLastHeardOf(t *testing.T) {
 	require.Equal(t, 1, first(0), "that was another cell")
 	client().Anywhere(0).NoteFronts(3)
 	require.Equal(t, 3, first(0))
+	client().Anywhere(0).NoteFronts(manyFronts)
+	require.Equal(t, 4, first(0), "the first node is left out")
 	client().Anywhere(0).NoteFronts(1)
 	client().NoteSize("b", true)
 	require.Equal(t, 1, first(0))
