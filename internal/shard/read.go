@@ -17,8 +17,9 @@ const maxOpenFiles = 16
 
 // The disk is asked ahead for all of a shard that is small, or of which one slot in
 // wholeShardPart is wanted. Of the others it is asked for the head, which holds the table.
+// Small covers a night's changes: a restore comes back to those, and one read costs less than several.
 const (
-	wholeShardBytes, wholeShardPart = 64 << 10, 3
+	wholeShardBytes, wholeShardPart = 512 << 10, 3
 	shardHeadBytes                  = 16 << 10
 )
 
