@@ -2,6 +2,9 @@ package gateway
 
 import (
 	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lockvault/lockvault/internal/api"
 	"github.com/lockvault/lockvault/internal/catalog"
@@ -12,39 +15,47 @@ import (
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
-// readable returns the backup's ID if the caller may read it.
-func (g *Gateway) readable(ctx context.Context, from *vault.Identity, rawID []byte) (vault.BackupID, error) {
+// readable returns the backup's ID, and its record if the caller may read it.
+func (g *Gateway) readable(ctx context.Context, from *vault.Identity, rawID []byte) (vault.BackupID, *catalog.Backup, error) {
 	id, err := vault.ID16[vault.BackupID](rawID)
 	if err != nil {
-		return id, err
+		return id, nil, err
 	}
 	if self := g.Peers.Self(); id.Cell() != self.CellID() {
-		return id, vault.Errorf(vault.Invalid, "backup %s is not in the cell of %s", id, self.Name)
+		return id, nil, vault.Errorf(vault.Invalid, "backup %s is not in the cell of %s", id, self.Name)
 	}
 	backup, err := g.Twin.Backup(ctx, id)
 	if err != nil {
-		return id, harmless(err)
+		return id, nil, harmless(err)
 	}
 	if !from.Has(vault.RoleRestore) && !from.Owns(backup.Source) {
-		return id, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
+		return id, nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
 	}
-	return id, nil
+	return id, backup, nil
 }
 
 func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.OpenRequest) (*api.OpenReply, error) {
-	id, err := g.readable(ctx, from, request.Backup)
+	id, first, err := g.readable(ctx, from, request.Backup)
 	if err != nil {
 		return nil, err
 	}
 	if request.Critical && from.Has(vault.MayBeCritical) {
 		g.Packs.ExpectCritical()
 		defer g.Packs.ExpectCritical()
+	} else {
+		g.Packs.GiveWay(ctx)
+		defer g.Packs.GiveWay(ctx) // in a storm, the first critical one may have come meanwhile
 	}
+	// The key comes while the lease is taken, and is used only after that (R15).
+	key := g.Keys.StartRead(first)
 	backup, lease, leaseFor, err := g.Twin.Open(ctx, from, id)
 	if err != nil {
 		return nil, harmless(err)
 	}
-	manifest, err := g.Manifest(ctx, backup)
+	if !slices.EqualFunc(first.Wraps, backup.Wraps, func(a, b *catalog.Wrap) bool { return proto.Equal(a, b) }) {
+		key = g.Keys.StartRead(backup) // a repair has replaced a secret meanwhile
+	}
+	manifest, err := key.Manifest(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +63,7 @@ func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.O
 }
 
 func (g *Gateway) lease(ctx context.Context, from *vault.Identity, request *api.LeaseRequest) (*api.LeaseReply, error) {
-	id, err := g.readable(ctx, from, request.Backup)
+	id, _, err := g.readable(ctx, from, request.Backup)
 	// An erasure waits for the lease to be given back, and by then the backup is gone.
 	if err != nil && (!request.Release || vault.KindOf(err) != vault.NotFound) {
 		return nil, err
@@ -110,7 +121,7 @@ func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request 
 	}
 	if !open {
 		// Not finding the backup brings this replica up to date too, and it may then show an upload.
-		_, err = g.readable(ctx, from, request.Backup)
+		_, _, err = g.readable(ctx, from, request.Backup)
 		open = vault.KindOf(err) == vault.NotFound && g.isOpen(id)
 	}
 	if open {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/retry"
 	"github.com/lockvault/lockvault/internal/vault"
 	"github.com/lockvault/lockvault/internal/wire"
 )
@@ -32,6 +33,16 @@ func (s *Service) ExpectCritical() {
 			}
 		}
 	})
+}
+
+// GiveWay waits out the hold that is in force, which is holdFor at most.
+func (s *Service) GiveWay(ctx context.Context) {
+	s.gate.mu.Lock()
+	left := time.Until(s.gate.heldUntil)
+	s.gate.mu.Unlock()
+	if left > 0 {
+		retry.Sleep(ctx, left)
+	}
 }
 
 func (s *Service) serveHold(context.Context, *vault.Identity, *Notice) (*Notice, error) {

@@ -44,3 +44,18 @@ func TestOtherRestoresStandStillForACriticalOneButNotForLong(t *testing.T) {
 		assert.InDelta(t, time.Minute/holdShare, waited, float64(time.Second))
 	})
 }
+
+func TestAnOpeningGivesWayForOneHoldAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s Service
+		wait := func() time.Duration {
+			began := time.Now()
+			s.GiveWay(t.Context())
+			return time.Since(began)
+		}
+		assert.Zero(t, wait())
+		s.gate.hold()
+		time.AfterFunc(noticeGap, s.gate.hold)
+		assert.Equal(t, holdFor, wait())
+	})
+}
