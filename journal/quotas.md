@@ -42,7 +42,7 @@ before it scans. A source that is near its quota pays what all did before.
 
 ### A cost that was not the quota's
 
-Timed on an idle machine, nights 1, 2 and 4 were then no slower with a quota, and nights 3 and 5 still a quarter slower. So was the load generator, which runs none of this code.
+Timed on an idle machine, nights 1, 2 and 4 were then no slower with a quota, and nights 3 and 5 still a quarter slower. The load generator, which runs none of this code, needed a third more CPU on them.
 Setting a quota makes a new version of the map. A client that heard of one fetched it from some other node, at the price of a second handshake, and the benchmark's
 clients forget a cached map every other night. A real fleet would have paid that every night, since the cluster's date is in the map.
 A client now fetches the map over the connection that it has, and a backup does so only for a change of shape or settings, or every 16 days for the date.
