@@ -135,3 +135,22 @@ The product takes 1.2 to 2.0 s, and 1.5 to 1.8 s with one rewriter on each node 
 Zeroing comes near, but `gc --wait` would then free nothing. Writing over emptied files saves a quarter. It was not
 built into the store: it would give up the rule that stored bytes are never overwritten, and needs a truncation that
 the file system of the crash tests lacks.
+
+### A second look
+
+The edits crowd into the file's first tenth, so the two ways might be mixed: copy the files with many dead stretches, and punch the
+rest. The same small program, with 13,000 stretches placed as the edits are (271 in the first file of sixteen, 28 in the last), on another quiet machine:
+
+| The disk alone, with a closing `sync` | Seconds |
+| --- | --- |
+| Copy what lives, as the product does | 1.77 to 1.85 |
+| The same with `copy_file_range` | 1.86 to 1.99 |
+| Punch out each stretch | 1.29 to 1.58 |
+| Copy files with over 100 stretches, and punch the rest | 1.02 to 1.14 |
+| The same with over 60 | 1.00 to 1.41 |
+| Write zeros, which frees nothing | 0.57 to 0.71 |
+| Only remove the files | 0.57 to 0.65 |
+
+The mixture saves two fifths, and is still over three times the aim. It was not built. A shard's table holds pieces of the dead chunks' IDs,
+so it would have to change in place or move, which is a new format with a rule for torn writes. On this disk even zeroing the
+dead bytes takes twice the aim. Only leaving them there would meet it, and `gc --wait` promises to compact.

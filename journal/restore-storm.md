@@ -110,3 +110,45 @@ These restarts also showed that a node scrubs from its start, which after a disa
 disk. A busy node's scrub now rests like its other upkeep.
 
 At this size critical restores ended 0.05 to 0.28 s later than alone, which is 1.06 to 1.53 times as long, and always before all others.
+
+## The disk is the limit
+
+We had blamed the nodes' work for each read. The disk's counters say otherwise: its queue of 256 held 220 to 245 requests on average
+through an aged storm. By itself it gives 105,000 reads of 4 KiB a second, or 2.0 to 2.6 GB/s in large ones. A server wants about 5 of
+the 30 pieces in a night's shard, and comes back to that shard later. The rest belongs to the older backups that are kept.
+
+One cluster of 10 GB on a quiet machine, with the variants taking turns. All but the first also kept their files open, read 1 KiB
+for a table, and all but the first and last read across gaps of only 8 KiB. CPU and the disk's counts are from the last round.
+
+| | Aged, s | Nodes' CPU, s | Thousands of reads | GB from the disk |
+| --- | --- | --- | --- | --- |
+| Shards up to 64 KiB asked for whole | 5.64, 5.58, 5.59 | 64 | 212 | 10.2 |
+| Up to 512 KiB | 5.32, 5.30, 4.99 | 50 | 112 | 11.8 |
+| The same with no kernel read-ahead | 4.91, 5.33, 5.28 | 54 | 113 | 11.6 |
+| Tables first, then exactly the pieces wanted | 4.79, 5.82, 5.81 | 63 | 260 | 6.5 |
+| Direct reads, past the page cache, and three times as many at once | 10.93, 11.82, 10.72 | 80 | 436 | 6.5 |
+
+After a restart the first variant took 4.68, 5.27 and 5.38 s, so the differences in time are within the noise. Letting three times as many
+reads in, or fetching 48 MiB at a time, gave 4.5 to 5.8 s. The fresh storm took 3.16 to 3.97 s as it was, and 3.05 to 3.56 s with the third variant.
+
+Only the 512 KiB is kept (eec1f3f): it is one constant, and halves the requests. At 2 GB on a shared machine it took them from 34,000 to 17,000 with no clear change in time.
+Reading exactly needs too many requests, and reading whole too many bytes. Either is about 5 s of this one disk, which seven nodes share.
+A fresh backup is 4.4 to 5.5 GB in 30,000 reads, and bound by the processors. Only storing a chunk twice would make the two alike.
+
+## Critical restores at the stand-in's size
+
+On a quiet machine they took twice their time alone, not the three to five times seen on a shared one. Milliseconds from the start until the
+last critical restore passed each step; aged, the medians of 15 rounds, with the variants taking turns:
+
+| | Connected | Opened | Done | Others done first |
+| --- | --- | --- | --- | --- |
+| Alone | 4 | 22 | 35 | |
+| In the storm | 17 | 53 | 75 | 18 |
+| Others' openings wait while the hold lasts | 15 | 48 | 67 | 9 |
+| Others' small reads wait too | 18 | 49 | 73 | 14 |
+| Others' openings wait one hold, before and after | 17 | 49 | 71 | 10 |
+| That, and the key is fetched while the lease is taken (kept, ebf152d) | 18 | 39 | 59 | 7 |
+
+The whole storm took 180 to 190 ms each way. An opening used to wait for the lease, the audit entry and the key in turn, each behind its own batch.
+Of the 24 ms that remain, 14 are 190 other handshakes on the same cores, before a node can know who is calling. A mark in the TLS hello could
+rank those, but anybody could set it.

@@ -113,6 +113,31 @@ the same tree without it):
   serves backups or restores. That work is put off, not saved: chunks are reclaimed inside the window,
   and most of their bytes leave the disks just after it.
 
+### One shared pack, whatever the lifetime
+
+The design keeps locked backups' chunks in packs of their own. One backup in twenty is locked, so a third to a half of a night's
+packs held one or two backups, and each still cost twelve shard writes and two log entries. The separation saved no rewriting:
+a node drops dead chunks one by one, both kinds already shared its segment files, and a locked backup inherits most of its
+chunks from packs of unlocked ones. The price is that a pack which stays for seven years is touched by more sweeps, until its other chunks have died.
+
+`bench night --scale 0.2 --at-once 1024 --nights 3 --no-cleanup`, seeds 61 to 63, alternately, on 20 cores at a load of over 200:
+
+| | Apart | Together (e7f568b) |
+| --- | --- | --- |
+| Packs at a site | 3,062, 3,123, 2,934 | 2,044, 2,033, 1,871 |
+| Night 2: nodes' processor seconds | 17.2, 18.6, 16.1 | 15.4, 15.1, 16.3 |
+| Night 3: the same | 18.9, 20.1, 17.0 | 17.1, 18.0, 16.6 |
+| Night 2: median backup, ms | 160, 159, 141 | 146, 143, 145 |
+
+Timers showed where an append's 62 ms go in the quietest run: 13 waiting for the pack to leave, 20 on the link, 10 for the
+slowest of six shards, and 15 to log the pack. A shard spends 3 of those 10 in its lane. So the lanes have little latency to give:
+
+| Attempt | Result |
+| --- | --- |
+| No gap between a lane's syncs | 1.4 ms less in the lane, 14% more syncs, and no change in the slowest of six |
+| That, and packs that leave after 20 ms or 256 KiB | Twice the packs and syncs, and slower backups, though the machine was busier too |
+| Logging the pack while its shards are written | Not built. It would save up to 10 ms, but the directory would name shards that may never exist. |
+
 ## Reusing the memory of requests, and the data it spoilt
 
 Nodes spent about a sixth of a large backup allocating and collecting request bodies. fbb02d5 let a
