@@ -129,3 +129,8 @@ Another cluster's secrets are saved like any file.
 - **An unmounted disk below a PATH** is saved as an empty folder. Only a PATH itself is refused for turning empty, so the manual says to name each file system.
 - **Design.** Outside generated code, the largest repeated runs are imports and declarations. Only tests and the client's users call the
   few functions that no command reaches. The import rule caught three wrong imports that were planted. The certificate shown to release 0.1.0 is gone.
+
+### The changes made beside it
+The product's diffs from 8b2ce2a to c13b781 were read too (ed5c02d only in part). They gave one finding: marking the heap for huge pages
+made `status` count 2 GiB too much for each busy node (fixed in 042e943). A rolling restart of 16 nodes from the previous build, with old and
+new clients backing up, passed each of three times. The changes for wide clusters were read but not run.
