@@ -51,7 +51,7 @@ In profiles of a fifth of a night, the nodes' side of the handshake went from 4.
 
 A client keeps its ticket in its cache, sealed under its private key. All nodes share one ticket key, derived from the master secret, so that the client may come back to any of them. That lets a node forge a client, which it could already, since it issues certificates. It could also forge a node, so nodes may not resume. The ticket carries the certificate, whose expiry and revocation are checked on each call.
 
-The ML-KEM hybrid, which is Go's default, costs 0.2 to 0.5 ms more, on resumed connections too. Without it, recorded traffic is open to a future quantum computer, and that traffic includes chunk keys. This is a real loss, accepted for speed; `pki.baseTLS` is the one place to change it.
+The ML-KEM hybrid, which is Go's default, costs 0.2 to 0.5 ms more, on resumed connections too. Without it, recorded traffic is open to a future quantum computer, and that traffic includes chunk keys. For clients this is a real loss, accepted for speed; `pki.baseTLS` is the one place to change it. Nodes keep their connections, and the link between the sites is the easiest to record, so between nodes the hybrid is used. For clients, a hybrid first handshake would protect the sessions resumed from it too, at a cost to the first night alone. That is not built.
 
 Checking the two certificates' signatures is 11% of the first row. A cache of verified certificates would help a load generator far more than real clients, which are separate processes, so there is none.
 

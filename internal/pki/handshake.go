@@ -11,6 +11,10 @@ import (
 // workingHost is the server name that every caller asks for.
 const workingHost = "working." + nodeHost
 
+// nodeExchanges keep recorded traffic between nodes, which holds backup keys, from a quantum computer.
+// Clients offer only the second: they connect for each backup, and the first costs half as much again.
+var nodeExchanges = []tls.CurveID{tls.SecP256r1MLKEM768, tls.CurveP256}
+
 // ServerTLS returns settings that accept connections with a certificate that is never renewed. Nodes use a Renewer.
 func (t *Trust) ServerTLS(own *Credential) *tls.Config {
 	config := t.serverTLS(func() int64 { return 0 })
@@ -30,7 +34,7 @@ func (t *Trust) ClientTLSAt(own *Credential, date int64) *tls.Config {
 
 func (t *Trust) serverTLS(date func() int64) *tls.Config {
 	config := baseTLS()
-	config.ClientAuth = tls.RequireAnyClientCert
+	config.ClientAuth, config.CurvePreferences = tls.RequireAnyClientCert, nodeExchanges
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if !state.DidResume {
 			if err := verify(state.PeerCertificates, x509.VerifyOptions{Roots: t.anyone, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {

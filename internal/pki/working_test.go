@@ -154,3 +154,18 @@ func BenchmarkWorkingCertificate(b *testing.B) {
 		}
 	}
 }
+
+func TestNodesAgreeOnAPostQuantumKeyAndStillTakeP256(t *testing.T) {
+	c := newCluster(t, 1)
+	exchange := func(client *tls.Config) (used tls.CurveID) {
+		server := c.node(t, 0).ServerTLS()
+		server.VerifyConnection = func(state tls.ConnectionState) error { used = state.CurveID; return nil }
+		_, err := handshake(server, client)
+		require.NoError(t, err)
+		return used
+	}
+	dialler := c.node(t, 0).ClientTLS()
+	require.Equal(t, tls.SecP256r1MLKEM768, exchange(dialler))
+	dialler.CurvePreferences = baseTLS().CurvePreferences
+	require.Equal(t, tls.CurveP256, exchange(dialler))
+}
