@@ -76,6 +76,15 @@ One cost did grow with the store. A flush's first file ran from the applied inde
 sixteenth flush, Pebble rewrote them all: 196 MB at night 13 and 392 MB at night 26. A file now ends where it would reach across others. Over 44 nights,
 compactions read 210 MB and not 700. What they still read is the two tables that are ordered by source.
 
+Two real runs of twenty nights followed, at 07e44f3 with seed 31 and at 4a0056d with seed 32, on a 32-core machine that ran nothing else. Both passed their checks.
+
+| | Nights 2 to 4 | Nights 17 to 19 | The nodes' CPU as a multiple of the generator's | Night 20, with cleanup |
+| --- | --- | --- | --- | --- |
+| Seed 31; the host took 5% of the processor time | 8.5, 8.9, 7.6 s | 7.2, 7.7, 7.0 s | 2.06, then 2.05 | 8.5 s |
+| Seed 32 | 5.7, 6.4, 6.1 s | 5.8, 5.7, 6.1 s | 1.82, then 1.87 | 7.1 s |
+
+So the night does not slow with a million backups. Release 0.2.0 was not run beside them, so how much of its 84% was age stays unknown.
+
 A night larger than the layers (about 100 MB of records in one cell) reads its parents from Pebble again, at the old price.
 
 ## The Raft log

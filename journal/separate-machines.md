@@ -40,4 +40,4 @@ Twenty nights on 16 nodes, at d02b506. Nights 17 to 19 took 11% longer than nigh
   clock skew, which here was all of them.
 
 A second run, at 885bd89, went from 24 s on night 2 to 47 s on night 19, and the nodes' CPU from 178 to 255 s. It had the fault of
-item 3, and its machines were far slower and shared with other runs. **It is not known how much of that is the store's age.**
+item 3, and its machines were far slower and shared with other runs. **It is not known how much of that is the store's age.** [Later runs](replica-state.md#a-million-backups) showed no slowing.
