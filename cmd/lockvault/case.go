@@ -95,7 +95,8 @@ The reference stays in the audit trail for good, so it should not name the perso
 		if err != nil {
 			return err
 		}
-		return a.print(caseAsJSON(opened), caseAsJSON(opened).describe)
+		a.printDone(caseAsJSON(opened), caseAsJSON(opened).describe)
+		return nil
 	}
 	return command
 }
@@ -197,14 +198,15 @@ func (a *app) exportCase(ctx context.Context, c *client.Client, of *client.Case)
 }
 
 func (a *app) closeCase(ctx context.Context, c *client.Client, of *client.Case) error {
-	err := c.CloseCase(ctx, of)
-	if err == nil {
-		of, err = c.Case(ctx, of.Reference)
-	}
-	if err != nil {
+	if err := c.CloseCase(ctx, of); err != nil {
 		return err
 	}
-	return a.print(caseAsJSON(of), caseAsJSON(of).describe)
+	closed, err := c.Case(ctx, of.Reference)
+	if err == nil {
+		err = a.print(caseAsJSON(closed), caseAsJSON(closed).describe)
+	}
+	a.shown(err)
+	return nil
 }
 
 // noteInCase adds a backup to the named case, if one is named, and returns that case's paths.

@@ -199,7 +199,7 @@ func (a *app) listCredentialsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "list [NAME]", Short: "List the credentials and tokens that the cluster has issued", Args: cobra.MaximumNArgs(1),
 		Example: "  lockvault credential list\n  lockvault credential list laptop-17 --json",
-		RunE:    a.showingCredentials((*client.Client).Credentials),
+		RunE:    a.showingCredentials((*client.Client).Credentials, false),
 	}
 }
 
@@ -207,12 +207,12 @@ func (a *app) revokeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "revoke NAME|SERIAL", Short: "End one credential, or all with a name; their backups stay", Args: cobra.ExactArgs(1),
 		Example: "  lockvault credential revoke laptop-17\n  lockvault credential revoke 5f0c2a9be1d34477a0c8e612",
-		RunE:    a.showingCredentials((*client.Client).Revoke),
+		RunE:    a.showingCredentials((*client.Client).Revoke, true),
 	}
 }
 
 func (a *app) showingCredentials(
-	call func(*client.Client, context.Context, string) ([]client.Credential, error),
+	call func(*client.Client, context.Context, string) ([]client.Credential, error), changes bool,
 ) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		c, err := a.connect()
@@ -223,12 +223,17 @@ func (a *app) showingCredentials(
 		if err != nil {
 			return err
 		}
-		return a.print(credentials, func(w io.Writer) {
+		err = a.print(credentials, func(w io.Writer) {
 			rows := make([][]string, len(credentials))
 			for i, r := range credentials {
 				rows[i] = []string{r.Name, r.Serial, strings.Join(r.Roles, ","), r.Source, r.State, show.Time(r.Created)}
 			}
 			show.Table(w, []string{"NAME", "SERIAL", "ROLES", "SOURCE", "STATE", "CREATED"}, rows)
 		})
+		if !changes {
+			return err
+		}
+		a.shown(err)
+		return nil
 	}
 }

@@ -21,7 +21,12 @@ func (a *app) print(value any, forPeople func(w io.Writer)) error {
 
 // printDone is print after a change. It cannot fail, since the exit code would say that nothing has changed.
 func (a *app) printDone(value any, forPeople func(w io.Writer)) {
-	if err := a.print(value, forPeople); err != nil {
+	a.shown(a.print(value, forPeople))
+}
+
+// shown takes the outcome of showing what a change has led to.
+func (a *app) shown(err error) {
+	if err != nil {
 		a.note("it is done, but the result could not be printed: %v", err)
 	}
 }

@@ -39,7 +39,8 @@ func (a *app) policyCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return a.printPolicies(set)
+				a.shown(a.printPolicies(set))
+				return nil
 			}),
 		})
 	return command
@@ -131,7 +132,8 @@ func (a *app) changePolicy(ctx context.Context, c *client.Client, set *client.Po
 		return err
 	}
 	a.note(`the policies would then expire %s and lock %d: see "policy preview", or stop the change with "policy undo"`, show.Count(expired, "backup"), locked)
-	return a.printPolicies(set)
+	a.shown(a.printPolicies(set))
+	return nil
 }
 
 func (a *app) policyPreviewCommand() *cobra.Command {

@@ -42,7 +42,8 @@ func (a *app) setQuota(ctx context.Context, c *client.Client, args []string) err
 	if err := c.SetQuota(ctx, client.Quota{Sources: args[0], Bytes: uint64(size)}); err != nil {
 		return err
 	}
-	return a.listQuotas(ctx, c, nil)
+	a.shown(a.listQuotas(ctx, c, nil))
+	return nil
 }
 
 func (a *app) removeQuota(ctx context.Context, c *client.Client, args []string) error {
@@ -56,7 +57,8 @@ func (a *app) removeQuota(ctx context.Context, c *client.Client, args []string) 
 	if err := c.SetQuota(ctx, client.Quota{Sources: args[0]}); err != nil {
 		return err
 	}
-	return a.listQuotas(ctx, c, nil)
+	a.shown(a.listQuotas(ctx, c, nil))
+	return nil
 }
 
 func (a *app) listQuotas(ctx context.Context, c *client.Client, _ []string) error {

@@ -73,6 +73,11 @@ func TestDefaultsNeitherLeakNorMislead(t *testing.T) {
 			require.Contains(t, said.String(), "could not be printed")
 		}
 		require.Empty(t, c.List("--source", "changed"))
+		for _, args := range [][]string{{"quota", "set", "unprinted", "1GiB"}, {"quota", "remove", "unprinted"}, {"policy", "set", "unprinted", "--sources", "unprinted", "--daily", "3"}} {
+			command := c.Command(args...)
+			command.Stdout = full
+			require.NoError(t, command.Run(), "%q", args)
+		}
 	})
 
 	t.Run("a count with a zero before it is not octal", func(t *testing.T) {
