@@ -47,7 +47,7 @@ func (r *run) audited(ctx context.Context) error {
 // so that holds only for backups begun since their cell last lost a log. It uses the trail up.
 func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 	lost := losses(events)
-	saved, ended := map[client.BackupID]bool{}, map[client.BackupID]bool{}
+	saved, ended := map[client.BackupID]*Event{}, map[client.BackupID]bool{}
 	for kind := range trail {
 		ended[kind.id] = ended[kind.id] || kind.action == verbErase || kind.action == "expire"
 	}
@@ -55,8 +55,10 @@ func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 		kind := entry{e.ID, e.Verb}
 		switch {
 		case e.Verb == verbBackup:
-			saved[e.ID] = e.Answer == done && !slices.ContainsFunc(lossesOf(lost, e.ID), func(f *Event) bool { return e.Start < f.End })
-		case e.Verb == verbRestore && e.Answer == notFound && saved[e.ID] && !ended[e.ID]:
+			if e.Answer == done && !slices.ContainsFunc(lossesOf(lost, e.ID), func(f *Event) bool { return e.Start < f.End }) {
+				saved[e.ID] = e
+			}
+		case e.Verb == verbRestore && e.Answer == notFound && saved[e.ID] != nil && !ended[e.ID] && !mayBeEarly(e, saved[e.ID]):
 			missing = append(missing, e)
 		case e.Answer != done || e.ID == client.BackupID{}:
 		case slices.ContainsFunc(lossesOf(lost, e.ID), func(f *Event) bool { return mayBeLost(e, f) }):
@@ -68,6 +70,11 @@ func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 		}
 	}
 	return missing
+}
+
+// mayBeEarly says whether a restore can have reached the twin before the commit did. The home lists a commit that is under way.
+func mayBeEarly(restore, backup *Event) bool {
+	return restore.Start < backup.End && restore.Site != int(backup.ID.Home())+1
 }
 
 // mayBeLost says whether a request's entry can have been at only the site that then lost its log.
