@@ -73,6 +73,12 @@ read again in full; with 90% of the backups locked that is under a tenth of the 
 (`TestLockedGenerationsAreNotTracedAgain`). Splitting the young generation by age would cut that further. It was
 not built: about a second of one core is under 1% of the nightly window's 160 core-seconds.
 
+### Real against generated
+
+A real store of small backups once cost 400 to 770 ns a slot, and the generated one 7.5. The suspicion was that logs in memory flatter. But marking reads (backup, pack) pairs, not slots,
+and the real store had 0.9 of those for each slot against 0.012. The generator got a second shape, copied from the real store, and a leader now logs its cycle's time, which before had to be guessed from `gc --wait`.
+With the same shape [the two agree](../docs/cleanup.md#figures) within a factor of 1.2 to 2.3. A profile of that shape is flat: 220 ns of CPU a slot, spread over reading, the map and the OR. It was left as it is.
+
 ## Each rule taken out once
 
 Each line is one small edit to the real code, after which the tests were run. Names in capitals are the broken

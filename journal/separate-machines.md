@@ -25,9 +25,29 @@ p99 on 256 was 1.6 to 2.6 s, against 3.0 s. A backup's cost now grows by 35% fro
 
 A source keeps to its cell, so the slowest cell sets the pace of a night: the others finish their share and wait.
 
+### The second curve
+
+All of these ran on one set of machines, faster than those above. The figures are backups a second in night 2.
+
+| | 32 cores, two clusters | 64 | 128 | 256 |
+|---|---|---|---|---|
+| At 427442e | 5,360 and 5,690 | 11,210 | 21,200 | 31,840 |
+| With item 4 | | | | 33,740 |
+| With item 5 | 7,230 and 7,310 | 12,430 | 22,990 | 42,050 |
+
+4. **Item 2's linger went too far.** With eight cells a lookup waited 79 ms and a publish 185, while the machines were 57% busy. It now stops growing at four cells.
+   The guess was that this was the whole loss. It was a fifth of it: the time moved into the commits.
+5. **The leader was also the busiest front.** A table of each machine's CPU by its place in the cell showed every leader at 79 to 96%, and the rest near 55%. One leader on a slow machine made its
+   cell's commits take 700 ms against 230, and that cell then held most of the backups under way. With four fronts or more, the leader is now not one.
+
+Item 5 gained 32% on 32 cores and 25% on 256, so **the share of linear fell**, from 76% to 72%, while every size got faster. What is left is latency, since the number at once is fixed and the machines
+are a third idle. A lookup takes 22 ms with one cell and 59 with eight, and the slowest of 128 machines is slower than the slowest of 16. A first night has no word of fronts, so its leaders still take a share.
+
 ## The storm
 
 It scaled at the first try. A restore reads from each cell by itself and asks no index.
+
+The thousand nodes on 50 machines were not run again after these changes and [those for wide clusters](thousand-nodes.md#the-disk-was-the-limit). Convoys now last longer there, which may cost that night time.
 
 ## A million backups
 

@@ -71,4 +71,4 @@ mends many losses in under 0.15 s, and the node then passes its trial. Simulated
 The test that slows every disk at once failed about one run in fifteen, in two ways. The leader has the most syncs queued, so its
 probe took 1,970 ms against the others' 450, and it was set aside. In another run nobody was accused, but the cell lost its leader for six seconds,
 most likely because the leader found its own disk behind the majority's. Both rules allowed a fixed multiple of the usual wait. Where the usual wait is itself long, they now
-allow the square of that multiple. 236 runs of 236 then passed.
+allow the square of that multiple. 236 runs of 236 then passed. The two rules have since become one, `site.Allowance`, with the trial's multiple of four.
