@@ -25,11 +25,35 @@ import (
 	"github.com/lockvault/lockvault/internal/wire"
 )
 
-// The archive is a stopped development cluster that release 0.1.0 wrote, with secrets
-// that guard nothing else. It never changes: every later release must open it.
-func TestTheFirstReleasesStoreOpensWhole(t *testing.T) {
+// Each archive is a stopped development cluster that a release wrote, with secrets
+// that guard nothing else. None ever changes: every later release must open them.
+func TestTheReleasesStoresOpenWhole(t *testing.T) {
+	t.Run("release 0.1.0", func(t *testing.T) {
+		openStore(t, "store-v1.tar.gz", "7c9be63d89d9d9b316e417c745030000", []string{"locked", "held", "plain"}, func(*client.Client) {})
+	})
+	t.Run("with shared packs, a quota and a case", func(t *testing.T) {
+		openStore(t, "store-v1-second.tar.gz", "a6a3bd784e5230b046b5bfc945030000", []string{"held", "plain", "locked"}, func(c *client.Client) {
+			require.Equal(t, packOfOwnFile(t, c, "locked"), packOfOwnFile(t, c, "plain"))
+			used, err := c.Usage(t.Context(), "plain")
+			require.NoError(t, err)
+			require.Equal(t, &client.Usage{Quota: 1 << 30, Bytes: 10997, Backups: 1}, used)
+			open, err := c.Case(t.Context(), "DSR-1")
+			require.NoError(t, err)
+			var holders []string
+			for found, err := range c.Search(t.Context(), open.Paths, open.Sources) {
+				require.NoError(t, err)
+				require.Empty(t, found.Unreadable)
+				holders = append(holders, found.Backup.Source)
+			}
+			require.Equal(t, []string{"locked"}, holders)
+		})
+	})
+}
+
+// openStore checks at each site the backups that every archive has, and then what else it holds.
+func openStore(t *testing.T, archive, erasedID string, oldestFirst []string, more func(*client.Client)) {
 	dir, network := t.TempDir(), &wire.Memory{}
-	out, err := exec.Command("/bin/sh", "-c", `PATH="$PATH:/usr/bin:/bin" tar -xzf testdata/store-v1.tar.gz -C "$0"`, dir).CombinedOutput()
+	out, err := exec.Command("/bin/sh", "-c", `PATH="$PATH:/usr/bin:/bin" tar -xzf "testdata/$1" -C "$0"`, dir, archive).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))
 	require.NoError(t, err)
@@ -49,7 +73,7 @@ func TestTheFirstReleasesStoreOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	credential, err := secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
 	require.NoError(t, err)
-	erased, err := vault.ParseBackupID("7c9be63d89d9d9b316e417c745030000")
+	erased, err := vault.ParseBackupID(erasedID)
 	require.NoError(t, err)
 	var shared strings.Builder
 	for line := 1; line <= 3000; line++ {
@@ -72,8 +96,9 @@ func TestTheFirstReleasesStoreOpensWhole(t *testing.T) {
 				require.ErrorIs(t, err, client.Locked)
 			}
 		}
-		require.Equal(t, []string{"locked", "held", "plain"}, sources)
+		require.Equal(t, oldestFirst, sources)
 		require.ErrorIs(t, c.Read(ctx, erased, client.ReadOptions{}, nil), client.NotFound)
+		more(c)
 	}
 }
 
@@ -88,4 +113,18 @@ func contentsOf(t *testing.T, c *client.Client, id client.BackupID) map[string]s
 		return err
 	}))
 	return files
+}
+
+func packOfOwnFile(t *testing.T, c *client.Client, source string) (pack vault.PackID) {
+	for listed, err := range c.List(t.Context(), source) {
+		require.NoError(t, err)
+		require.NoError(t, c.Read(t.Context(), listed.ID, client.ReadOptions{}, func(e *client.Entry, _ io.Reader) error {
+			if e.Path == "own" {
+				pack = e.Content.Extents[0].Ref.Pack
+			}
+			return nil
+		}))
+	}
+	require.NotZero(t, pack)
+	return pack
 }
