@@ -52,6 +52,14 @@ Repeating a lost race inside the upload would be a second way to retry beside th
 and behind one front it gained nothing (424 ms, with the shorter waits). Two threads gained on one machine only, and would have to be
 undone for a large job.
 
+## The result
+
+The first backup meets its aim, and the restore does not: [the figures](../docs/figures.md#against-other-tools) have both. On a third quiet
+machine, four runs in turn with 0.2.0 gave 370 to 430 ms against 490 to 520 for the first backup, and 330 to 410 against 350 to 420 for the restore.
+
+The figures' restore, 0.53 s on a faster machine, is unexplained, and 0.2.0 was not timed beside it. One suspect: ext4 without a journal steps over
+recently deleted inodes whenever it makes a file. In earlier runs there that followed deletions, the clients' CPU time rose from 2 s to as much as 7.
+
 ## The limit that remains
 
 Half of the restore's time is the starting of processes, which no change of ours touches. Most of the rest is the clients' CPU
