@@ -129,8 +129,10 @@ func (g *Gateway) settle(ctx context.Context, u *upload, ids []vault.ChunkID, pe
 	winners := g.Index.Publish(ctx, ids, pending.Refs)
 	liveAfter, err := pending.Wait(ctx)
 	if err != nil {
-		// The index also purges such entries by itself, later.
-		_ = g.Index.Drop(ctx, ids, pending.Refs)
+		// The flush outlives a caller that gives up, whose next try can use it. The index purges failed ones by itself too, later.
+		if ctx.Err() == nil {
+			_ = g.Index.Drop(ctx, ids, pending.Refs)
+		}
 		return nil, liveAfter, harmless(err)
 	}
 	if time.Since(began) > index.Grace {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -147,4 +148,23 @@ func TestR7_AClientThatComesBackKeepsItsUpload(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChunksThatWereBeingStoredAtAHangUpAreNotSentAgain(t *testing.T) {
+	withLaptop(t, func(t *testing.T, c *cluster, l *laptop) {
+		data := noiseBytes(2, 1<<20)
+		c.ail(&ailment{sync: time.Second})
+		_, err := l.input.Write(data)
+		require.NoError(t, err)
+		require.NoError(t, l.input.Close())
+		time.Sleep(time.Second / 2)
+		l.hangUp()
+		c.ail(nil)
+		time.Sleep(10 * time.Second)
+
+		again, err := c.client(siteNames[0]).Backup(t.Context(), client.Stream("data", bytes.NewReader(data)), client.BackupOptions{Source: "again"})
+		require.NoError(t, err)
+		require.Less(t, int(again.NewBytes), len(data)/10)
+		require.Error(t, l.finish())
+	})
 }
