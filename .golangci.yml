@@ -117,11 +117,12 @@ linters:
             - pkg: github.com/lockvault/lockvault/internal/claim
             - pkg: github.com/lockvault/lockvault/internal/settings
         machine:
-          files: ["!$test", *tools, *node, *services, *stores, &machine "!**/internal/{cell,shard,peers}/**.go"]
+          files: ["!$test", *tools, *node, *services, *stores, &machine "!**/internal/{cell,shard,peers,lsm}/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/cell
             - pkg: github.com/lockvault/lockvault/internal/shard
             - pkg: github.com/lockvault/lockvault/internal/peers
+            - pkg: github.com/lockvault/lockvault/internal/lsm
             - pkg: github.com/cockroachdb/pebble
             - pkg: go.etcd.io/raft
         state:

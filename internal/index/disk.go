@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/lsm"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -71,7 +72,7 @@ func openDisk(fs vfs.FS, dir string, logger *slog.Logger, corrupt func(error)) (
 	// The default scheduler wakes ten times a second, only to notice a change in a limit that is fixed here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EnsureDefaults()
-	db, err := pebble.Open(dir, options)
+	db, err := lsm.Open(dir, options)
 	if err != nil {
 		return nil, summary{}, err
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/kv"
+	"github.com/lockvault/lockvault/internal/lsm"
 	"github.com/lockvault/lockvault/internal/vault"
 )
 
@@ -131,7 +132,7 @@ func Open(config Config) (*Store, error) {
 func (s *Store) open(options *pebble.Options) (err error) {
 	// The default scheduler wakes ten times a second, only to notice a change in a limit that is fixed here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	if s.db, err = pebble.Open(s.config.Dir, options); err != nil {
+	if s.db, err = lsm.Open(s.config.Dir, options); err != nil {
 		return err
 	}
 	if err = s.load(options); err != nil {
