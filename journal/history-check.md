@@ -119,6 +119,39 @@ a test got the same mark and answer that way. A read of a marked pack now asks
 the twin for the slots that it lacks, and is unavailable if the twin has one (47abf40). The false mark itself is gone too: see
 [shard-store.md](shard-store.md#lost-or-dead).
 
+## A manifest without a sequence number
+
+Seed 12409, at 7c2f4fe, rotted one disk, and that node then panicked at every start, so the cluster never healed. Nothing was lost.
+Pebble's compaction had met one key twice under sequence number 10, the first that it gives out. A manifest opens with a record that lists the tables
+and has no sequence number; the next record has it, and Pebble takes damage there for a torn write. It then hides the old tables and counts
+from 10 again. The damaged manifest was not decoded, but cutting a good one at every length reproduces the hidden tables.
+
+This was the index, but a cell's state opens in the same way, and there old values could have come back over new ones. Both now count a table
+that is not older than the next write as damage (70af28f, `TestAManifestThatIsCutAnywhereNeverHidesATable`). A store that has already
+reused a number is not noticed: empty that node. The same seed then passed, though its files need not have rotted in the same places.
+
+## Chunks dropped at a hang-up
+
+The test of an interrupted backup failed once on two cores: the second try sent all 16 MiB again. A put whose caller had gone took that for a failed
+flush and dropped its index entries, though the pack was stored. With a slow link between the sites, 0.2.0 did the same in two tries of three. The entries now stay
+(7c2f4fe, `TestChunksThatWereBeingStoredAtAHangUpAreNotSentAgain`).
+
+## A restore that outran its commit
+
+Seed 12005 failed on a mistake in the check. A client saw an unconfirmed backup at its home, and asked the twin for it 25 ms before the commit was
+acknowledged. The true answer, "not found", came 7 ms after that, and the audit check asked for an expiry to explain it. It now leaves out a restore that began
+before the acknowledgement and may have gone to the twin (6bdeb93). Porcupine still judges those, and a second reader agreed.
+
+## Damage reported during a repair, again
+
+Not fixed. At 70af28f, seed 12506, with a load average over 1,000, four of a site's disks were emptied. Two restores tied to that site then reported a chunk as "lost or
+damaged at one site, and the other was not asked", 15 and 17 s later. The other site was up, and both backups later restored from each site alone. One
+of them was saved after the disks were emptied. The logs name neither pack, and the cause is not known. That is the right answer when the other site is
+gone, so a guess is that a starved twin was taken for gone.
+
+In the same batch, seed 12508 had 151 requests denied: its killed nodes' ports were taken by another cluster, most likely one of another user's tests.
+Seed 12534, on 160 nodes, was stopped after 6 faults for lack of time, with 5 uploads timed out.
+
 ## Earlier runs
 
 | Where | Faults | Requests | Untrue answers | Data lost, locks freed or erasures undone |
@@ -127,6 +160,7 @@ the twin for the slots that it lacks, and is unavailable if the twin has one (47
 | The same machine, near the release: 10 runs on 16 and 32 nodes | 1,000 | 192,250 | 0 | 0 |
 | The same machine, the release itself: 3 runs | 103 | 28,212 | 0 | 0 |
 | The same machine, with small backups, audit and access checked: 3 runs on 16 nodes and 2 on 200 | 304 | 696,531 | 0 | 0 |
+| The same machine, at 8c0ac2c: 19 runs on 16 to 160 nodes | 1,008 | 1,783,590 | 0 | 0 |
 | 16 one-core virtual machines in two sites, and one for the clients: 2 runs | 38 | 170,773 | 1 | 0 |
 | The same with slow disks and links, and the default upload timeout: 1 run | 6 | 64,669 | 0 | 0 |
 | 16 two-core virtual machines in two sites, and one for the clients: 2 runs | 20 | 143,819 | 1 | 0 |
