@@ -223,3 +223,22 @@ Counted on paper and not built:
 The first touch of memory that the host has not yet backed costs this virtual machine 8 µs a page, against 1.4 µs later, and a first night
 touches about 13 GB of heap. Run 1 above was the machine's first: its slowest backup took 9.8 s and it waited 35 s for its host's processors.
 In the seven runs after it, the slowest took 1.5 to 2.8 s. Both earlier stalls had followed a build too. That fits, but the stall itself was not traced.
+
+### Where it stands after these
+
+Each pair ran alternately, on new seeds, on an EPYC of family 25 that ran nothing else.
+
+| | Old, s | New, s |
+| --- | --- | --- |
+| Night 5: the baseline against 70af28f | not finished when stopped at 135 s, 21.5, 17.0 | 9.4, 7.7, 6.6 |
+| Night 5: 0.2.0 against 4505f55 | 7.9, 7.6, 7.8 | 7.2, 7.1, 9.2 |
+| Night 5: 0.2.0 against 70af28f, on family 26 | 6.2, 6.8, 5.3 | 5.5, 5.2, 5.4 |
+| Night 2: 0.2.0 against 4505f55 | 8.0, 7.3, 7.3 | 6.3, 5.7, 5.6 |
+| Night 1, the same | 20.8, 17.0, 17.5 | 15.5, 13.5, 14.2 |
+
+An ordinary night is a fifth shorter, and costs the nodes about 30% less. Night 5 gained less than a tenth, and two of its six runs took over 9 s,
+which none of 0.2.0's three did. In the first of those the nodes' CPU was ordinary and the p99 was 1.5 s, so something stalled; it was not traced. The suspects are the
+steps that now wait for a lull and run out of patience inside the window: the state's larger flushes and the rewriting of segments.
+
+The limit on that machine is still CPU: about 175 seconds in night 5, where 5 s allows about 140. Night 5's erasures and cleanup add about 20 of them, and are the next
+thing to cut. Each erasure makes five calls of its own between nodes, which could be batched. Connections and handshakes, at both ends, are about a quarter of the whole.
