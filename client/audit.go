@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/audit"
-	"github.com/lockvault/lockvault/internal/remote"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/formats/audit"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // AuditEvent is one entry of the audit trail.

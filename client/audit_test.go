@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/audit"
-	"github.com/lockvault/lockvault/internal/config"
-	"github.com/lockvault/lockvault/internal/pki"
-	"github.com/lockvault/lockvault/internal/site"
-	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/audit"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // trailOf returns a sound trail with an event for each action.

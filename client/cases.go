@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/policy"
-	"github.com/lockvault/lockvault/internal/receipt"
-	"github.com/lockvault/lockvault/internal/snapshot"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/receipt"
 )
 
 // Case is a request to erase some paths from every backup, within 30 days of its receipt.

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/receipt"
-	"github.com/lockvault/lockvault/internal/remote"
-	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/receipt"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const (

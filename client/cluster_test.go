@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/dev"
+	"github.com/lockvault/lockvault/internal/tools/dev"
 )
 
 // scratch holds the examples' cluster, cache and folders.

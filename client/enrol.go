@@ -10,11 +10,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/config"
-	"github.com/lockvault/lockvault/internal/pki"
-	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // Enrol spends a token on a credential whose key is made here, and saves its config

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Reclaimed is what one site freed.

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/api"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Quota limits each of the sources that a pattern stands for.

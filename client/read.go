@@ -5,9 +5,9 @@ import (
 	"io"
 	"iter"
 
-	"github.com/lockvault/lockvault/internal/snapshot"
-	"github.com/lockvault/lockvault/internal/tree"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 type (

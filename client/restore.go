@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/restore"
+	"github.com/lockvault/lockvault/internal/client/restore"
 )
 
 // RestoreOptions adjust Restore. The functions are never called at the same time.

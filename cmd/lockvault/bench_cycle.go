@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/bench/cycle"
-	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/tools/bench/cycle"
 )
 
 func (a *app) benchCycleCommand() *cobra.Command {

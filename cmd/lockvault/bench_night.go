@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/bench/night"
-	"github.com/lockvault/lockvault/internal/bench/stage"
-	"github.com/lockvault/lockvault/internal/dev"
-	"github.com/lockvault/lockvault/internal/show"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/tools/bench/night"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/dev"
 )
 
 // These keep the generated machines, and the record of their backups, within memory.

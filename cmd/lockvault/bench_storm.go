@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/bench/stage"
-	"github.com/lockvault/lockvault/internal/bench/storm"
-	"github.com/lockvault/lockvault/internal/show"
-	"github.com/lockvault/lockvault/internal/site"
-	"github.com/lockvault/lockvault/internal/units"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/bench/storm"
 )
 
 // A storm's servers are generated in memory.

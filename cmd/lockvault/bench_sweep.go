@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/bench/stage"
-	"github.com/lockvault/lockvault/internal/bench/sweep"
-	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/bench/sweep"
 )
 
 func (a *app) benchSweepCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // config loads the file that --config or LOCKVAULT_CONFIG names.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/demo"
+	"github.com/lockvault/lockvault/internal/tools/demo"
 )
 
 func (a *app) demoCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
 func (a *app) lockCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node"
-	"github.com/lockvault/lockvault/internal/retry"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
 // restartPause keeps a node with a failing disk from spinning.

@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/config"
-	"github.com/lockvault/lockvault/internal/install"
-	"github.com/lockvault/lockvault/internal/show"
-	"github.com/lockvault/lockvault/internal/site"
-	"github.com/lockvault/lockvault/internal/units"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 func (a *app) nodeConfigCommand() *cobra.Command {

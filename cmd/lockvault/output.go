@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
 // print writes a command's result: value with --json, and otherwise what forPeople writes.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/bench/night"
+	"github.com/lockvault/lockvault/internal/tools/bench/night"
 )
 
 func TestASmallNightPassesItsChecksWhileALeaderIsKilled(t *testing.T) {

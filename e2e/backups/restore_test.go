@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/show"
+	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
 // slowRestore starts a restore that needs minutes, and returns once it has staged some bytes.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // contested is one backup, and what its client was told about it.

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/config"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
 // testBadInput tries each kind of bad input on a cluster that holds a backup of a folder.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/config"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
 func TestDefaultsNeitherLeakNorMislead(t *testing.T) {

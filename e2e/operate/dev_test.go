@@ -18,7 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/devnode"
+	"github.com/lockvault/lockvault/internal/node/devnode"
 )
 
 // down names the nodes that are not running.

@@ -17,9 +17,9 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/config"
-	"github.com/lockvault/lockvault/internal/install"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 // TestInstallToDisaster follows docs/install.md, from a plan to the loss of a site.

@@ -22,8 +22,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/install"
-	"github.com/lockvault/lockvault/internal/report"
+	"github.com/lockvault/lockvault/internal/tools/install"
+	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 const alertRules = "../../packaging/prometheus/alerts.yml"

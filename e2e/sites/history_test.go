@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/bench/history"
+	"github.com/lockvault/lockvault/internal/tools/bench/history"
 )
 
 func TestEveryPromiseHoldsInAShortHistoryOfFaults(t *testing.T) {

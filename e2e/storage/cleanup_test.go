@@ -18,10 +18,10 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/bench/stage"
-	"github.com/lockvault/lockvault/internal/bench/sweep"
-	"github.com/lockvault/lockvault/internal/cache"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/bench/sweep"
 )
 
 // feed is a backup of standard input that the test keeps open.

@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/cache"
-	"github.com/lockvault/lockvault/internal/chunk"
-	"github.com/lockvault/lockvault/internal/pki"
-	"github.com/lockvault/lockvault/internal/remote"
-	"github.com/lockvault/lockvault/internal/tree"
-	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // rawUpload speaks the upload protocol by hand, as a client with a bug would.

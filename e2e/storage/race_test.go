@@ -11,8 +11,8 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/cache"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
 )
 
 func TestUploadsThatRaceLeaveOneCopy(t *testing.T) {

@@ -3,9 +3,9 @@ package node
 import (
 	"strings"
 
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/rebuild"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 const fetchMap = "settings.fetch"

@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/api"
-	"github.com/lockvault/lockvault/internal/catalog"
-	"github.com/lockvault/lockvault/internal/enrol"
-	"github.com/lockvault/lockvault/internal/kv"
-	"github.com/lockvault/lockvault/internal/rebuild"
-	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/node/enrol"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // A cell that has started without its twin may be on old disks, and must restore all the same (R16).

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/disktest"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
 // wentBack is a cluster whose east has come back on old disks, and has served alone for a while.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lockvault/lockvault/internal/peers"
-	"github.com/lockvault/lockvault/internal/vault"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/stores/peers"
 )
 
 // probeFile is written only to time the disk, and never read.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lockvault/lockvault/internal/retry"
+	"github.com/lockvault/lockvault/internal/base/retry"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/node"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // sharedDisk is one that another program can fill. It then has only the room of a removed ballast.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/bench/fleet"
-	"github.com/lockvault/lockvault/internal/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
 
 // Each backup is one Put, large enough to be borrowed, that is answered before its chunks are stored.

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/site"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // laptop is a client's machine, with a backup under way whose input has yet to end.

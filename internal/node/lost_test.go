@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/shard"
+	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 func TestLostChunksAreSentAgainThoughNobodyRunsACheck(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/huge"
+	"github.com/lockvault/lockvault/internal/base/huge"
 )
 
 const (

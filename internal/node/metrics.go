@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/metrics"
-	"github.com/lockvault/lockvault/internal/web"
+	"github.com/lockvault/lockvault/internal/base/web"
+	"github.com/lockvault/lockvault/internal/node/metrics"
 )
 
 // serveMetrics starts before the node has caught up, so that one which never does is seen.

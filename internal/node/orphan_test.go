@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 func TestR7_ABeginThatIsInterruptedLeavesNoUpload(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lockvault/lockvault/internal/yield"
+	"github.com/lockvault/lockvault/internal/base/yield"
 )
 
 const (

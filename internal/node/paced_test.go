@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/retry"
-	"github.com/lockvault/lockvault/internal/yield"
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/yield"
 )
 
 func TestOnlyCompactionsRestAndOnlyOnABusyNode(t *testing.T) {

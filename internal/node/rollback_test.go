@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/disktest"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
 // Three nodes of a cell of eight answer, but never have a leader. So would a whole cell that is slow to start.

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/wire"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // Time is simulated here, so a stall is made of waits alone and does not depend on the machine.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/disktest"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
 func TestTheTrailKeepsAChangeWhoseHomeIsDestroyedAtOnce(t *testing.T) {

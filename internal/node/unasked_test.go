@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/bench/fleet"
-	"github.com/lockvault/lockvault/internal/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
 
 func TestR4_ASmallChangeIsSentUnaskedAndStillStoredOnce(t *testing.T) {

@@ -1,9 +1,0 @@
-package api
-
-import (
-	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
-)
-
-// Check checks that one cell's backups are whole at one site.
-var Check = wire.NewMethod[CheckRequest, CheckReply]("check.cell", vault.RoleAdmin|vault.RoleAuditor|vault.RoleRestore)

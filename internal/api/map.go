@@ -1,9 +1,0 @@
-package api
-
-import (
-	"github.com/lockvault/lockvault/internal/vault"
-	"github.com/lockvault/lockvault/internal/wire"
-)
-
-// GetMap asks any node for the cluster's shape and settings.
-var GetMap = wire.NewMethod[GetMapRequest, GetMapReply]("settings.map", vault.AnyUser|vault.RoleNode)

@@ -1,0 +1,195 @@
+// Package batch joins concurrent requests into one, for group commit.
+//
+// A batch starts as soon as a slot is free and holds whatever queued up
+// meanwhile, so a lone request does not wait and a crowd shares the cost.
+package batch
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// Limits bounds a Batcher. Weights are in whatever unit the caller gives to Do.
+type Limits struct {
+	InFlight    int // batches that run at once
+	BatchWeight int // a batch takes no further request past this
+	QueueWeight int // requests past this are refused as Busy
+	// Gap is the least time from the start of a batch that is shared or still running to the
+	// start of the next, unless that one is full. It trades latency under load for fewer, larger batches.
+	Gap time.Duration
+	// Enough requests need not wait for the gap: they already share a batch's cost widely. Zero means no such number.
+	Enough int
+	// Linger is the longest that a batch which is not full waits for company, if there has been any
+	// lately. It waits lingerRuns times as long as the last one ran, so only under load.
+	// It suits requests that come in bursts, further apart than Gap.
+	Linger time.Duration
+}
+
+const (
+	// lately is how long after a shared batch the next ones linger.
+	lately     = 2 * time.Second
+	lingerRuns = 4
+	// calmYields is how many yields in a row must bring a batch no request before it leaves.
+	calmYields = 2
+)
+
+// Batcher runs requests in batches. It has no goroutine while idle.
+type Batcher[In, Out any] struct {
+	limits    Limits
+	run       func([]In) ([]Out, error)
+	oneThread bool
+
+	mu        sync.Mutex
+	queue     []*group[In, Out]
+	leaving   *group[In, Out] // has a slot, but still takes requests
+	queued    int             // weight in queue
+	running   int
+	lastStart time.Time
+	lastRun   time.Duration
+	lastShare time.Time // when the last batch of several requests started
+	shared    bool      // the last batch held several requests
+	waking    bool      // a timer will call start
+}
+
+type group[In, Out any] struct {
+	opened time.Time // set only with a Linger
+	ins    []In
+	weight int
+	outs   []Out
+	err    error
+	done   chan struct{}
+}
+
+// New returns a Batcher. run answers every request, in order, or fails them all.
+// It must bound its own time, since no single caller's context can cancel it.
+func New[In, Out any](limits Limits, run func([]In) ([]Out, error)) *Batcher[In, Out] {
+	return &Batcher[In, Out]{limits: limits, run: run, oneThread: runtime.GOMAXPROCS(0) == 1}
+}
+
+// Ticket is a queued request's claim on its answer.
+type Ticket[In, Out any] struct {
+	group *group[In, Out]
+	at    int
+	err   error
+}
+
+// Do queues a request and waits for its answer.
+func (b *Batcher[In, Out]) Do(ctx context.Context, in In, weight int) (Out, error) {
+	return b.Add(in, weight).Wait(ctx)
+}
+
+// Add queues a request without waiting, so that one goroutine can use several
+// Batchers at once. The Batcher keeps in until the batch has run.
+func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.queued > 0 && b.queued+weight > b.limits.QueueWeight {
+		return Ticket[In, Out]{err: vault.Errorf(vault.Busy, "the node is overloaded")}
+	}
+	if g := b.leaving; g != nil && len(b.queue) == 0 && g.weight+weight <= b.limits.BatchWeight {
+		g.ins, g.weight = append(g.ins, in), g.weight+weight
+		b.shared, b.lastShare = true, b.lastStart
+		return Ticket[In, Out]{group: g, at: len(g.ins) - 1}
+	}
+	if n := len(b.queue); n == 0 || b.queue[n-1].weight+weight > b.limits.BatchWeight {
+		b.queue = append(b.queue, &group[In, Out]{done: make(chan struct{})})
+		if b.limits.Linger > 0 {
+			b.queue[n].opened = time.Now()
+		}
+	}
+	g := b.queue[len(b.queue)-1]
+	g.ins = append(g.ins, in)
+	g.weight += weight
+	b.queued += weight
+	ticket := Ticket[In, Out]{group: g, at: len(g.ins) - 1}
+	b.start()
+	return ticket
+}
+
+// Wait returns the request's answer. If ctx ends first, the request may still run.
+func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
+	if t.err != nil {
+		return out, t.err
+	}
+	select {
+	case <-ctx.Done():
+		return out, vault.Errorf(vault.Unknown, "gave up waiting: %w", context.Cause(ctx))
+	case <-t.group.done:
+	}
+	if t.group.err != nil {
+		return out, t.group.err
+	}
+	return t.group.outs[t.at], nil
+}
+
+// start launches what the limits allow. The caller holds mu.
+func (b *Batcher[In, Out]) start() {
+	for len(b.queue) > 0 && b.running < b.limits.InFlight {
+		g := b.queue[0]
+		full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight || b.limits.Enough > 0 && len(g.ins) >= b.limits.Enough
+		if wait := b.limits.Gap - time.Since(b.lastStart); wait > 0 && (b.running > 0 || b.shared) && !full {
+			b.wakeAfter(wait)
+			return
+		}
+		if wait := min(b.limits.Linger, lingerRuns*b.lastRun) - time.Since(g.opened); wait > 0 && time.Since(b.lastShare) < lately && !full {
+			b.wakeAfter(wait)
+			return
+		}
+		b.queue[0] = nil
+		b.queue = b.queue[1:]
+		b.queued -= g.weight
+		b.running++
+		if b.lastStart, b.shared = time.Now(), len(g.ins) > 1; b.shared {
+			b.lastShare = b.lastStart
+		}
+		b.leaving = g
+		go b.finish(g)
+	}
+}
+
+func (b *Batcher[In, Out]) wakeAfter(wait time.Duration) {
+	if b.waking {
+		return
+	}
+	b.waking = true
+	time.AfterFunc(wait, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.waking = false
+		b.start()
+	})
+}
+
+func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
+	// Callers that one answer woke all at once get to join, instead of the first leaving alone.
+	runtime.Gosched()
+	b.mu.Lock()
+	// With one thread they join one by one, and the scheduler comes back here every so often.
+	for had, calm := 0, 0; b.oneThread && calm < calmYields; calm++ {
+		if len(g.ins) > had {
+			had, calm = len(g.ins), 0
+		}
+		b.mu.Unlock()
+		runtime.Gosched()
+		b.mu.Lock()
+	}
+	if b.leaving == g {
+		b.leaving = nil
+	}
+	b.mu.Unlock()
+	began := time.Now()
+	g.outs, g.err = b.run(g.ins)
+	if g.err == nil && len(g.outs) != len(g.ins) {
+		g.err = vault.Errorf(vault.Unknown, "%d answers came back for %d requests", len(g.outs), len(g.ins))
+	}
+	close(g.done)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.running--
+	b.lastRun = time.Since(began)
+	b.start()
+}

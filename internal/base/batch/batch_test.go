@@ -1,0 +1,66 @@
+package batch_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+func TestRequestsThatQueueShareABatchAndOverflowIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batches [][]int
+		b := batch.New(batch.Limits{InFlight: 1, BatchWeight: 3, QueueWeight: 4}, func(ins []int) ([]int, error) {
+			batches = append(batches, ins)
+			time.Sleep(time.Second)
+			return ins, nil
+		})
+		var tickets []batch.Ticket[int, int]
+		for i := range 5 {
+			tickets = append(tickets, b.Add(i, 1))
+			synctest.Wait()
+		}
+		_, err := b.Do(t.Context(), 5, 1)
+		require.ErrorIs(t, err, vault.Busy)
+		for i, ticket := range tickets {
+			out, err := ticket.Wait(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, i, out)
+		}
+		require.Equal(t, [][]int{{0}, {1, 2, 3}, {4}}, batches)
+	})
+}
+
+func TestAShortAnswerFailsTheBatch(t *testing.T) {
+	b := batch.New(batch.Limits{InFlight: 1}, func([]int) ([]int, error) { return nil, nil })
+	_, err := b.Do(t.Context(), 1, 1)
+	require.ErrorIs(t, err, vault.Unknown)
+}
+
+func TestABatchLingersOnlyAfterCompany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linger = 50 * time.Millisecond
+		b := batch.New(batch.Limits{InFlight: 1, BatchWeight: 9, QueueWeight: 9, Linger: linger}, func(ins []int) ([]int, error) {
+			time.Sleep(linger / 2)
+			return ins, nil
+		})
+		took := func() time.Duration {
+			time.Sleep(4 * linger)
+			began := time.Now()
+			_, err := b.Do(t.Context(), 0, 1)
+			require.NoError(t, err)
+			return time.Since(began)
+		}
+		require.Less(t, took(), linger)
+		for i := range 3 {
+			b.Add(i, 1)
+		}
+		require.Greater(t, took(), linger)
+		time.Sleep(2 * time.Second)
+		require.Less(t, took(), linger)
+	})
+}

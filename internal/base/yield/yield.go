@@ -1,0 +1,78 @@
+// Package yield makes upkeep give way to clients. It only ever slows work down, by a bounded
+// factor, so upkeep finishes under any load.
+package yield
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+)
+
+const (
+	// A node is busy while it serves more than quietRate requests a second, and for busyEcho after.
+	quietRate = 20
+	busyEcho  = 500 * time.Millisecond
+	// lull is the pause in such a load that AwaitLull takes for its end.
+	lull = 100 * time.Millisecond
+	// A step waits for one up to longestWait, times its weight. Convoys add burstyWeight: they come to
+	// very many nodes, which with a step or two each would all be done within the rush.
+	longestWait  = 8 * time.Second
+	burstyWeight = 7
+	// On a busy node a step is followed by a rest restFactor times as long, up to longestRest.
+	restFactor  = 16
+	longestRest = 5 * time.Second
+)
+
+// Meter knows whether clients keep a node busy.
+type Meter struct {
+	quiet *rate.Limiter
+	began time.Time
+	until atomic.Int64 // from began
+	// Bursty is set while requests come in convoys, between which a lull means nothing.
+	Bursty atomic.Bool
+}
+
+// NewMeter returns the meter of a node that is not busy.
+func NewMeter() *Meter {
+	return &Meter{quiet: rate.NewLimiter(quietRate, quietRate), began: time.Now()}
+}
+
+// Served counts a request that a client waits for.
+func (m *Meter) Served() {
+	if !m.quiet.Allow() {
+		m.until.Store(int64(time.Since(m.began) + busyEcho))
+	}
+}
+
+// AwaitLull comes before a heavy step that someone may be waiting for, and so does not sit out
+// the echo. It returns once the node is not busy, has been for long, or the step cannot wait.
+func (m *Meter) AwaitLull(ctx context.Context, weight float64, canWait func() bool) {
+	if m.Bursty.Load() {
+		weight += burstyWeight
+	}
+	// At random, or every node's steps would start together and hold up the logs' syncs.
+	patience := time.Duration(weight * float64(longestWait/4+rand.N(longestWait*3/4)))
+	for patience > 0 && m.busy() && canWait() && retry.Sleep(ctx, lull) {
+		patience -= lull
+	}
+}
+
+func (m *Meter) busy() bool {
+	left := time.Duration(m.until.Load()) - time.Since(m.began)
+	return left > busyEcho-lull || left > 0 && m.Bursty.Load()
+}
+
+// Rest follows a step of upkeep that took so long. It ends as soon as the node is not busy.
+func (m *Meter) Rest(ctx context.Context, worked time.Duration) {
+	for end := time.Now().Add(min(restFactor*worked, longestRest)); ; {
+		pause := min(time.Until(end), time.Duration(m.until.Load())-time.Since(m.began))
+		if pause <= 0 || !retry.Sleep(ctx, pause) {
+			return
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package yield
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+)
+
+func TestUpkeepRestsOnlyOnABusyNodeAndNeverForGood(t *testing.T) {
+	rest := func(gap, loadFor, worked time.Duration) (rested time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			m := NewMeter()
+			load, stop := context.WithTimeout(t.Context(), time.Second+loadFor)
+			defer stop()
+			go func() {
+				for retry.Sleep(load, gap) {
+					m.Served()
+				}
+			}()
+			time.Sleep(time.Second)
+			began := time.Now()
+			m.Rest(t.Context(), worked)
+			rested = time.Since(began)
+		})
+		return rested
+	}
+	assert.Zero(t, rest(time.Second/10, time.Hour, time.Second), "a light load")
+	assert.Equal(t, restFactor*time.Second/10, rest(time.Millisecond, time.Hour, time.Second/10))
+	assert.Equal(t, longestRest, rest(time.Millisecond, time.Hour, time.Minute))
+	assert.LessOrEqual(t, rest(time.Millisecond, time.Second, time.Minute), time.Second+busyEcho, "a load that ends")
+}
+
+func TestANodeIsBusyOnlyUntilTheFirstLull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMeter()
+		for range quietRate {
+			m.Served()
+		}
+		assert.False(t, m.busy())
+		m.Served()
+		assert.True(t, m.busy())
+		time.Sleep(lull)
+		assert.False(t, m.busy())
+	})
+}
+
+func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
+	wait := func(weight float64, bursty, canWait bool) (waited time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			m := NewMeter()
+			m.Bursty.Store(bursty)
+			load, stop := context.WithCancel(t.Context())
+			defer stop()
+			go func() {
+				for retry.Sleep(load, 10*time.Millisecond) {
+					m.Served()
+				}
+			}()
+			time.Sleep(time.Second)
+			began := time.Now()
+			m.AwaitLull(t.Context(), weight, func() bool { return canWait })
+			waited = time.Since(began)
+		})
+		return waited
+	}
+	assert.Zero(t, wait(1, false, false))
+	for weight, waited := range map[int]time.Duration{
+		1: wait(1, false, true), 4: wait(4, false, true), 4 + burstyWeight: wait(4, true, true),
+	} {
+		assert.GreaterOrEqual(t, waited, time.Duration(weight)*longestWait/4)
+		assert.LessOrEqual(t, waited, time.Duration(weight)*longestWait+lull)
+	}
+}

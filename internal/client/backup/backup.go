@@ -1,0 +1,292 @@
+// Package backup is the client's side of an upload: it reads a source, sends
+// what the cluster lacks, and commits the tree.
+//
+// Nothing is committed that was not read whole, unless the result says so (R17).
+// Only the commit itself can end with an unknown outcome.
+//
+// One goroutine walks the source beside the parent's tree and fills batches. Each
+// batch is read, cut, hashed, sealed and sent by a goroutine of its own, and one
+// more adds the finished batches to the tree in order. A source that fits in
+// one batch uses the caller's goroutine for all three.
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// maxManifestBytes leaves room under the servers' limit for the root's pointer.
+const maxManifestBytes = 60 << 10
+
+// A root under this size is mostly keys, and too small to repay compressing.
+const smallRootBytes = 16 << 10
+
+// A backup that sends more than smallBackupBytes fills messages by itself.
+const smallBackupBytes = 512 << 10
+
+// Job is one backup to make.
+type Job struct {
+	Cluster *remote.Cluster
+	Codec   *chunk.Codec
+	Cache   cache.Cache
+
+	// Either Tree is set, or Stream, which is called once the upload has begun.
+	// A stream must end with an error unless all of it has come.
+	Tree       source.Tree
+	Stream     func() (io.Reader, error)
+	StreamName string
+
+	Source     string
+	Keep, Lock *api.Span
+	Paths      []string
+	Labels     map[string]string
+	AllowEmpty bool
+	// Reread reads even the files that look unchanged.
+	Reread bool
+	// BytesPerSecond limits what is sent; 0 means no limit.
+	BytesPerSecond int64
+
+	// Progress and Note may be nil. They are called from one goroutine at a time.
+	Progress func(logicalBytes uint64)
+	Note     func(Note)
+}
+
+// NoteKind says what became of an entry that is not in the backup as it is in the source.
+type NoteKind int
+
+// The kinds of note. The first two make a backup incomplete.
+const (
+	// Unreadable is a file that is left out, or a folder whose contents are.
+	Unreadable NoteKind = iota + 1
+	// Torn is a file that kept changing. Its last reading is saved.
+	Torn
+	// Vanished was deleted after its folder was listed.
+	Vanished
+	// Skipped is not for a backup, such as a socket or another file system.
+	Skipped
+)
+
+func (k NoteKind) String() string {
+	return [...]string{"", "unreadable", "torn", "vanished", "skipped"}[k]
+}
+
+// Note is about one entry.
+type Note struct {
+	Kind   NoteKind
+	Path   string
+	Reason string
+}
+
+// Counts says what a backup found.
+type Counts struct {
+	// Files counts the entries that are not folders.
+	Files, Folders uint64
+	// LogicalBytes is the sum of the regular files' sizes.
+	LogicalBytes                        uint64
+	Unreadable, Torn, Vanished, Skipped uint64
+}
+
+// Result describes a committed backup.
+type Result struct {
+	Counts
+	ID vault.BackupID
+	// NewBytes is the plain size of the chunks that the cluster lacked, the tree's
+	// included, and SentBytes the sealed size of all that were sent.
+	NewBytes, SentBytes uint64
+	// Retries counts the calls that were repeated.
+	Retries uint64
+}
+
+// Run makes the backup. If it returns an error, no backup was made, unless the
+// error is of kind vault.Unknown.
+func Run(ctx context.Context, job *Job) (*Result, error) {
+	// A small backup first takes its refs ahead. They rarely fail it, and then little is lost.
+	noted := map[Note]bool{}
+	result, hadParent, err := attempt(ctx, job, tactics{mayRepeat: job.Tree != nil, noted: noted})
+	if vault.KindOf(err) == vault.Stale {
+		first := result
+		if result, hadParent, err = attempt(ctx, job, tactics{noted: noted}); err == nil {
+			result.NewBytes, result.SentBytes = result.NewBytes+first.NewBytes, result.SentBytes+first.SentBytes
+			result.Retries += first.Retries + 1
+		}
+	}
+	if vault.KindOf(err) == vault.Damaged && hadParent && job.Tree != nil && (result.Files > 0 || job.AllowEmpty) {
+		// What was inherited is lost, though the cache still had the parent's tree.
+		result, _, err = attempt(ctx, job, tactics{noParent: true, noted: noted})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// tactics are what differs between attempts at a job.
+type tactics struct {
+	noParent bool
+	// mayRepeat says that another attempt follows if this one ends as vault.Stale.
+	mayRepeat bool
+	// noted holds the first notes of all attempts, so that none is told twice.
+	noted map[Note]bool
+}
+
+// run is one attempt at a job.
+type run struct {
+	*Job
+	tactics
+	// ctx ends with the first failure as its cause.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+
+	cutter     *chunk.Cutter
+	blockBytes int
+	upload     *upload
+	parent     *parent
+	sender     sender
+
+	// These belong to whichever goroutine adds batches to the tree.
+	treeStore treeStore
+	builder   *tree.Builder
+	content   *tree.ContentWriter
+	counts    Counts
+	firstLoss Note
+	refsAhead bool
+}
+
+func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
+	manifest := &api.Manifest{Labels: job.Labels, ScanStarted: time.Now().UnixNano()}
+	for _, path := range job.Paths {
+		manifest.Paths = append(manifest.Paths, []byte(path))
+	}
+	if size := manifest.SizeVT(); size > maxManifestBytes {
+		return nil, false, vault.Errorf(vault.Invalid, "the paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
+	}
+	r := &run{Job: job, tactics: how}
+	r.ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	average := int(job.Cluster.Map().GetSettings().GetChunkSize())
+	if r.cutter, err = job.Codec.NewCutter(average); err != nil {
+		return nil, false, err
+	}
+	r.blockBytes = blockSize(average, job.BytesPerSecond)
+
+	var begun *api.BeginReply
+	if r.upload, begun, err = begin(r.ctx, job, how.noParent, r.fail); err != nil {
+		return nil, false, err
+	}
+	defer r.upload.end()
+	r.parent = newParent(r, begun)
+	r.sender.init(r)
+	r.treeStore.run = r
+	r.builder, r.content = tree.NewBuilder(&r.treeStore), tree.NewContentWriter(&r.treeStore)
+
+	result = &Result{ID: r.upload.id}
+	request, err := r.send(manifest)
+	if err != nil {
+		r.fail(err)
+		_ = r.treeStore.sending.Wait()
+		r.upload.abort(ctx)
+		return result, false, context.Cause(r.ctx)
+	}
+	err = r.upload.commit(ctx, request)
+	result.Counts, result.Retries = r.counts, r.upload.retries.Load()
+	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
+	// A first backup says nothing of the size of the next.
+	job.Cluster.NoteSize(job.Source, result.SentBytes > smallBackupBytes && len(begun.Parent) > 0)
+	return result, len(begun.Parent) > 0, err
+}
+
+// send stores all but the tree's root, and returns the commit to ask for.
+func (r *run) send(manifest *api.Manifest) (*api.CommitRequest, error) {
+	p := r.newPipeline(bufferBudget, 0)
+	if r.Tree != nil {
+		r.check(source.Walk(r.ctx, r.Tree, p.visit))
+	} else {
+		r.check(p.stream())
+	}
+	if err := p.finish(); err != nil {
+		return nil, err
+	}
+	if r.counts.Files == 0 && r.counts.Unreadable > 0 {
+		return nil, vault.Errorf(vault.Failed, "no backup was made, as no file could be read: %s: %s", r.firstLoss.Path, r.firstLoss.Reason)
+	}
+	plain, err := r.builder.Finish()
+	if err != nil {
+		return nil, err
+	}
+	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.counts.Unreadable+r.counts.Torn > 0, AllowEmpty: r.AllowEmpty}
+	request.RefsAhead = r.refsAhead
+	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
+	if root.Ref = r.parent.treeRef(&root.Key); root.Ref.IsZero() {
+		seal := r.Codec.Seal
+		if len(plain) < smallRootBytes {
+			seal = r.Codec.SealRaw
+		}
+		request.SealedRoot = seal(nil, &root.Key, plain)
+		r.Cache.Put(root.Key.ID(), request.SealedRoot)
+		r.sender.count(len(plain), len(request.SealedRoot))
+	}
+	manifest.Root = root.Append(nil)
+	return request, context.Cause(r.ctx)
+}
+
+// check fails the run if err is not nil.
+func (r *run) check(err error) {
+	if err != nil {
+		r.fail(err)
+	}
+}
+
+// Count adds a node of a tree to the counts, and returns the note that it needs, if its Kind is not 0.
+func (c *Counts) Count(in source.Tree, n *source.Node) Note {
+	switch {
+	case n.Kind == tree.Dir:
+		c.Folders++
+	case n.Kind != 0:
+		c.Files++
+		c.LogicalBytes += uint64(n.Size)
+	}
+	switch {
+	case errors.Is(n.Err, source.ErrVanished):
+		c.Vanished++
+		return Note{Vanished, in.Locate(n.Path), "it was deleted during the backup"}
+	case n.Err != nil:
+		c.Unreadable++
+		return Note{Unreadable, in.Locate(n.Path), n.Err.Error()}
+	case n.Torn:
+		c.Torn++
+		return Note{Torn, in.Locate(n.Path), "it kept changing while it was read"}
+	case n.Skipped != "":
+		c.Skipped++
+		return Note{Skipped, in.Locate(n.Path), n.Skipped}
+	}
+	return Note{}
+}
+
+// record adds a finished node to the tree, if there is anything to save of it.
+func (r *run) record(n *source.Node) error {
+	if note := r.counts.Count(r.Tree, n); note.Kind != 0 {
+		if note.Kind == Unreadable && r.firstLoss.Kind == 0 {
+			r.firstLoss = note
+		}
+		if r.Note != nil && !r.noted[note] {
+			r.Note(note)
+		}
+		if len(r.noted) < maxSteps {
+			r.noted[note] = true
+		}
+	}
+	if n.Kind == 0 {
+		return nil
+	}
+	return r.builder.Add(&n.Entry)
+}

@@ -1,0 +1,205 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// step is a finished node, or a part of a file to read.
+type step struct {
+	node *source.Node
+	file *file // nil for a finished node
+
+	hole   int64 // the zeros before it
+	offset int64
+	length int
+	// unfinished marks a batch's last step if its last chunk goes on in the next batch.
+	unfinished bool
+	last       bool // of its file
+	before     nearby
+
+	firstPiece, endPiece int
+}
+
+// batch is steps that share a buffer, a Query and a Put.
+type batch struct {
+	parcel
+	steps                        []step
+	plainBytes, reads, openFiles int
+
+	start     int // of the files' bytes in the buffer
+	maxPieces int
+
+	carryIn  <-chan []byte
+	carryOut chan<- []byte
+}
+
+// process takes a batch from the files to the cluster. After a failure it only
+// closes files and hands on the carry, which others wait for.
+func (p *pipeline) process(b *batch) {
+	b.pieces = make([]piece, 0, b.maxPieces/2+b.reads)
+	var ends []int
+	at := b.start
+	for i := range b.steps {
+		s := &b.steps[i]
+		if s.file == nil {
+			continue
+		}
+		var length int
+		if p.ctx.Err() == nil {
+			length = s.file.read(p.run, s, b.buffer.bytes[at:at+s.length])
+		}
+		if s.file.release(s.node) && s.last && s.offset == 0 && p.again(s.node, s.file) {
+			length = 0 // it may not even be the file that was listed
+		}
+		if p.ctx.Err() == nil {
+			ends = p.cut(b, s, at, at+length, ends[:0])
+		}
+		at += s.length
+	}
+	if b.carryOut != nil {
+		close(b.carryOut)
+	}
+	p.sender.send(&b.parcel)
+}
+
+// cut turns the bytes that a step has read into pieces. ends is room to work in.
+func (p *pipeline) cut(b *batch, s *step, from, to int, ends []int) []int {
+	data := b.buffer.bytes[:to]
+	ends = p.cutter.Ends(ends, data, from, nil)
+	if b.carryIn != nil {
+		// Those were guesses, made while the last batch was still being cut.
+		carried := <-b.carryIn
+		from -= copy(data[from-len(carried):], carried)
+		ends, b.carryIn = p.cutter.Ends(nil, data, from, ends), nil
+	}
+	rest := from
+	if len(ends) > 0 {
+		rest = ends[len(ends)-1]
+	}
+	if s.unfinished {
+		b.carryOut <- slices.Clone(data[rest:])
+	} else if rest < to {
+		ends = append(ends, to)
+	}
+	s.firstPiece = len(b.pieces)
+	for _, end := range ends {
+		one := piece{Pointer: vault.Pointer{Key: p.Codec.Key(data[from:end]), Size: uint32(end - from)}, at: int32(from)}
+		one.Ref = s.before.find(&one.Key)
+		b.pieces, from = append(b.pieces, one), end
+	}
+	s.endPiece, s.before = len(b.pieces), nearby{}
+	return ends
+}
+
+// file is one reading of a file, by one step or by many at once.
+type file struct {
+	old      *tree.Entry // in the parent
+	streamed bool        // its bytes are in the batches already
+	handle   source.File
+	settled  bool
+	readers  atomic.Int32 // steps that have yet to read; the last step counts from the start
+
+	mu      sync.Mutex // guards the rest until readers is 0
+	err     error
+	changed bool
+	xattrs  []tree.Xattr
+}
+
+func newFile(old *tree.Entry, handle source.File) *file {
+	f := &file{old: old, handle: handle}
+	f.readers.Store(1)
+	return f
+}
+
+// open reports whether the file is ready to read. It waits out the tick of the
+// file's last change, so that a change during the reading shows in its stamps.
+func (f *file) open(r *run, n *source.Node) bool {
+	if f.handle == nil && f.err == nil {
+		if handle, err := r.Tree.Open(n); err != nil {
+			f.err = err
+		} else {
+			f.handle = handle
+		}
+	}
+	if f.handle != nil && !f.settled {
+		f.settled = true
+		if wait := source.Unsettled(&n.Entry); wait > 0 {
+			retry.Sleep(r.ctx, wait)
+		}
+	}
+	return f.handle != nil
+}
+
+// note keeps a read's failure. An early end means that the file has changed.
+func (f *file) note(err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if errors.Is(err, io.EOF) {
+		f.changed = true
+	} else if f.err == nil {
+		f.err = err
+	}
+}
+
+// hopeless reports whether reading on is no use.
+func (f *file) hopeless() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.err != nil || f.changed
+}
+
+// read returns how much of into it has filled.
+func (f *file) read(r *run, s *step, into []byte) int {
+	if f.streamed {
+		return len(into)
+	}
+	if !f.open(r, s.node) {
+		return 0
+	}
+	length, err := 0, error(nil)
+	if len(into) > 0 {
+		length, err = f.handle.ReadAt(into, s.offset)
+	}
+	if length < len(into) {
+		f.note(cmp.Or(err, io.EOF))
+	}
+	if s.last && s.node.Size == 0 {
+		// Some files have contents that their size does not show.
+		if more, _ := f.handle.ReadAt(make([]byte, 1), 0); more > 0 {
+			f.note(io.EOF)
+		}
+	}
+	return length
+}
+
+// release ends one step's use of the file, and reports whether it was the last.
+func (f *file) release(n *source.Node) bool {
+	if f.streamed || f.readers.Add(-1) > 0 {
+		return false
+	}
+	if f.handle != nil {
+		f.compare(n)
+		f.handle.Close()
+	}
+	return true
+}
+
+// compare checks that the open file is still what was listed, and takes its extended attributes.
+func (f *file) compare(n *source.Node) {
+	now := *n
+	if err := f.handle.Stat(&now); err != nil {
+		f.note(err)
+	} else if f.xattrs = now.Xattrs; !source.SameVersion(&now.Entry, &n.Entry) || now.Device != n.Device {
+		f.note(io.EOF)
+	}
+}

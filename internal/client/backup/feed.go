@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// visit takes the walk's next node.
+func (p *pipeline) visit(n *source.Node) error {
+	old := p.parent.find(n.Path)
+	if n.Deserted && !p.AllowEmpty && p.parent.hadContents(n.Path) {
+		return turnedEmpty(p.Tree.Locate(n.Path), "is a disk not mounted?")
+	}
+	switch {
+	case n.Kind != tree.File:
+		p.yield(int64(n.ListingBytes))
+		p.add(step{node: n})
+	case !p.Reread && p.parent.unchanged(old, &n.Entry):
+		n.Content, n.Xattrs = old.Content, old.Xattrs // a change of attributes shows in the change time
+		p.add(step{node: n})
+	default:
+		p.addFile(n, old, nil)
+	}
+	return context.Cause(p.ctx)
+}
+
+func turnedEmpty(path, guess string) error {
+	return vault.Errorf(vault.Failed, "no backup was made: %s is empty, but was not at the last backup (%s); if that is right, use --allow-empty", path, guess)
+}
+
+// addFile adds the steps that read a file. handle is the file, if it is open already.
+func (p *pipeline) addFile(n *source.Node, old *tree.Entry, handle source.File) {
+	f := newFile(old, handle)
+	before := p.parent.earlier(p.ctx, old)
+	defer before.close()
+	size := n.Size
+	if size > 0 && (n.Sparse || size > int64(p.blockBytes)) {
+		if f.open(p.run, n) && p.hasStretches(f, size) {
+			p.addStretches(n, f, &before)
+			return
+		}
+		if f.err != nil {
+			size = 0
+		}
+	}
+	// Most files are opened by the goroutine that reads them, and read in one go.
+	if int(size) > p.room() {
+		p.dispatch()
+	}
+	p.add(step{node: n, file: f, length: int(size), last: true, before: before.at(0)})
+}
+
+// hasStretches reports whether an open file is long or has holes. If not, it closes it for now.
+func (p *pipeline) hasStretches(f *file, size int64) bool {
+	if size > int64(p.blockBytes) || p.readings > 0 {
+		return true
+	}
+	if start, end, err := f.handle.Data(0, size); err != nil || start > 0 || end < size {
+		return true
+	}
+	f.handle.Close() // a file system that compresses makes most files look sparse
+	f.handle = nil
+	return false
+}
+
+// addStretches adds steps for each stretch of data in an open file.
+func (p *pipeline) addStretches(n *source.Node, f *file, before *earlier) {
+	if p.open.openFiles++; p.readings == 0 {
+		f.compare(n)
+	}
+	offset, size, hole := int64(0), n.Size, int64(0)
+	for offset < size && p.ctx.Err() == nil && !f.hopeless() {
+		start, end, err := f.handle.Data(offset, size)
+		if err != nil {
+			f.note(err)
+			break
+		}
+		for hole, offset = start-offset, start; offset < end && p.ctx.Err() == nil && !f.hopeless(); hole = 0 {
+			s := step{node: n, file: f, hole: hole, offset: offset, length: int(min(end-offset, int64(p.room()))), before: before.at(offset)}
+			offset += int64(s.length)
+			s.unfinished = offset < end
+			f.readers.Add(1)
+			p.add(s)
+		}
+	}
+	p.add(step{node: n, file: f, hole: hole, offset: offset, last: true, before: before.at(offset)})
+}
+
+// stream adds a root folder with the stream as its one file.
+func (p *pipeline) stream() error {
+	reader, err := p.Stream()
+	if err != nil {
+		return vault.Errorf(vault.Failed, "no backup was made: %v", err)
+	}
+	root, now := source.ImpliedFolder(""), time.Now()
+	p.add(step{node: &root})
+	n := &source.Node{Entry: tree.Entry{Path: p.StreamName, Kind: tree.File, Mode: 0o600, ModTime: now, ChangeTime: now}}
+	n.UID, n.GID = uint32(max(os.Getuid(), 0)), uint32(max(os.Getgid(), 0))
+	old := p.parent.find(n.Path)
+	before, f := p.parent.earlier(p.ctx, old), &file{streamed: true}
+	defer before.close()
+	for offset := int64(0); ; offset += int64(p.blockBytes) {
+		p.equip(p.blockBytes, 1)
+		length, err := p.readStream(reader)
+		last := err == io.EOF //nolint:errorlint // only the bare EOF is a clean end
+		if err != nil && !last {
+			return err
+		}
+		if last && offset == 0 && length == 0 && old != nil && old.Size > 0 && !p.AllowEmpty {
+			return turnedEmpty(n.Path, "did its producer fail?")
+		}
+		p.add(step{node: n, file: f, offset: offset, length: length, unfinished: !last, last: last, before: before.at(offset)})
+		if last {
+			return nil
+		}
+	}
+}
+
+// readStream fills the open batch, or returns early with the stream's error or the run's.
+func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
+	type outcome struct {
+		length int
+		err    error
+	}
+	b, read := p.open, make(chan outcome, 1)
+	into := b.buffer.bytes[b.start:][:p.blockBytes]
+	go func() {
+		var o outcome
+		// Not io.ReadFull, which could not tell the reader's own "unexpected EOF" from the end.
+		for o.length < len(into) && o.err == nil && p.ctx.Err() == nil {
+			n, err := reader.Read(into[o.length:])
+			o = outcome{o.length + n, err}
+		}
+		read <- o
+	}()
+	var o outcome
+	select {
+	case o = <-read:
+	case <-p.ctx.Done():
+		b.buffer = nil // the reader may still write to it
+	}
+	switch {
+	case p.ctx.Err() != nil:
+		return 0, context.Cause(p.ctx)
+	case o.err != nil && o.err != io.EOF: //nolint:errorlint // as above
+		return 0, vault.Errorf(vault.Failed, "no backup was made: %v", o.err)
+	}
+	return o.length, o.err
+}

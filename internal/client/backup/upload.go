@@ -1,0 +1,288 @@
+package backup
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// An upload bears an outage for longer the more work it would lose.
+	leastPatience = 10 * time.Second
+	mostPatience  = 5 * time.Minute
+	// floodPatience is how long nodes that are there but silent are waited for.
+	floodPatience = time.Minute
+	// Past this many bytes of grants, an upload takes a checkpoint by itself.
+	maxGrantBytes  = 256 << 10
+	gateShares     = 1 << 10
+	minRenewal     = 10 * time.Millisecond
+	maxEndedBegins = 2
+	// An interrupted client waits this long to end its upload, or to hear of its commit.
+	farewell = 2 * time.Second
+)
+
+// upload is the client's end of an open upload. It keeps it alive until end.
+type upload struct {
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	route   remote.Route
+	id      vault.BackupID
+	began   time.Time
+	retries atomic.Uint64
+
+	// A Query, a Put or the Commit holds one share of gate, and a checkpoint all of them (R12).
+	gate          *semaphore.Weighted
+	checkpointing atomic.Bool
+
+	mu         sync.Mutex // guards the rest
+	grants     [][]byte   // since the last checkpoint
+	grantBytes int
+	committing bool
+	heartbeat  *time.Timer // nil after end
+	renewEvery time.Duration
+}
+
+func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCauseFunc) (*upload, *api.BeginReply, error) {
+	for ended := 0; ; {
+		known := job.Cluster.Map()
+		cell := known.CellFor(job.Source)
+		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
+		request := &api.BeginRequest{
+			Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock, Nonce: rand.Uint64(), AskedAt: u.began.UnixMilli(),
+		}
+		route := job.Cluster.Anywhere(cell).Together(job.Source)
+		reply, err := u.ask(ctx, route, request)
+		// A repeat may find that its upload was opened, and has been ended since.
+		if vault.KindOf(err) == vault.NotFound && ended < maxEndedBegins {
+			ended++
+			continue
+		}
+		if err != nil {
+			return nil, nil, u.lost(err)
+		}
+		if u.id, err = vault.ID16[vault.BackupID](reply.Upload); err != nil {
+			return nil, nil, vault.Errorf(vault.Failed, "begin a backup: the answer is malformed: %v", err)
+		}
+		u.route = route.At(u.id.Home())
+		route.NoteFronts(reply.Fronts)
+		if reply.MapVersion > known.Version {
+			// Cells may have been added. The source's next backup would look for this one in its new cell.
+			if newer, _ := job.Cluster.RefreshFrom(ctx, u.route); newer.CellFor(job.Source) != cell {
+				u.abort(ctx)
+				continue
+			}
+		}
+		u.mu.Lock()
+		u.renewEvery = max(time.Duration(reply.RenewEvery), minRenewal)
+		u.heartbeat = time.AfterFunc(u.renewEvery, u.renew)
+		u.mu.Unlock()
+		return u, reply, nil
+	}
+}
+
+func call[Request, Reply any](
+	ctx context.Context, u *upload, route remote.Route, method wire.Method[Request, Reply], request *Request,
+) (reply *Reply, err error) {
+	err = u.do(ctx, route, func(_ vault.Site, node wire.Caller) (err error) {
+		reply, err = method.Call(ctx, node, request)
+		return err
+	})
+	return reply, err
+}
+
+// do is route.Do that counts its retries. A cluster that stays busy counts as unavailable.
+func (u *upload) do(ctx context.Context, route remote.Route, try func(vault.Site, wire.Caller) error) error {
+	again := false
+	err := route.Do(ctx, func(at vault.Site, node wire.Caller) error {
+		if again {
+			u.retries.Add(1)
+		}
+		again = true
+		return try(at, node)
+	})
+	if vault.KindOf(err) == vault.Busy {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}
+
+func (u *upload) patient() remote.Route {
+	return u.route.Queuing(floodPatience).Patient(min(leastPatience+time.Since(u.began)/4, mostPatience))
+}
+
+// lost explains the answer that the upload is not there.
+func (u *upload) lost(err error) error {
+	if vault.KindOf(err) == vault.NotFound {
+		return vault.Errorf(vault.Unavailable, "the cluster ended the upload, which was silent for too long or was open while a site restarted; no backup was made")
+	}
+	return err
+}
+
+type granting interface {
+	GetRefs() []byte
+	GetGrant() []byte
+}
+
+// obtain makes a Query or a Put, keeps its grant, and returns its refs.
+func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, *Reply, error) {
+	if err := u.gate.Acquire(u.ctx, 1); err != nil {
+		return nil, nil, err
+	}
+	reply, err := call(u.ctx, u, u.patient().Lane(lane).Harmless(), method, request)
+	if err != nil {
+		u.gate.Release(1)
+		return nil, nil, u.lost(err)
+	}
+	granted := any(reply).(granting)
+	u.mu.Lock()
+	if grant := granted.GetGrant(); len(grant) > 0 {
+		// A copy, or the grant would keep the whole reply in memory.
+		u.grants, u.grantBytes = append(u.grants, append([]byte(nil), grant...)), u.grantBytes+len(grant)
+	}
+	full := u.grantBytes > maxGrantBytes
+	u.mu.Unlock()
+	u.gate.Release(1)
+	if full {
+		u.checkpoint()
+	}
+	refs, err := vault.ParseRefs(granted.GetRefs())
+	if err != nil {
+		return nil, nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
+	}
+	return refs, reply, nil
+}
+
+// renew is the heartbeat. Whether an outage is too long is for the other calls to say.
+func (u *upload) renew() {
+	u.mu.Lock()
+	ended := u.heartbeat == nil
+	if !ended {
+		u.heartbeat.Reset(u.renewEvery) // now, so that a slow answer delays no later beat
+	}
+	u.mu.Unlock()
+	if ended {
+		return
+	}
+	ctx, cancel := context.WithTimeout(u.ctx, leastPatience)
+	defer cancel()
+	reply, err := api.Renew.Call(ctx, u.route.Queuing(floodPatience).Harmless(), &api.RenewRequest{Upload: u.id[:]})
+	switch kind := vault.KindOf(err); {
+	case kind == vault.NotFound || kind == vault.Denied:
+		u.fail(u.lost(err))
+	case err == nil && reply.CheckpointWanted:
+		u.checkpoint()
+	}
+}
+
+// checkpoint hands the grants back, once no other call is under way.
+func (u *upload) checkpoint() {
+	if u.checkpointing.Swap(true) {
+		return
+	}
+	defer u.checkpointing.Store(false)
+	if u.gate.Acquire(u.ctx, gateShares) != nil {
+		return
+	}
+	defer u.gate.Release(gateShares)
+	u.mu.Lock()
+	request, late := &api.RenewRequest{Upload: u.id[:], Checkpoint: true, Grants: u.grants}, u.committing
+	u.mu.Unlock()
+	if late {
+		return
+	}
+	_, err := call(u.ctx, u, u.patient().Harmless(), api.Renew, request)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err == nil {
+		u.grants, u.grantBytes = nil, 0
+	} else if !vault.Transient(err) || u.grantBytes > maxGrantBytes {
+		u.fail(u.lost(err))
+	}
+}
+
+// commit makes the backup. After an error that is not vault.Unknown, the upload has made none and never will.
+func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) error {
+	if u.gate.Acquire(u.ctx, 1) != nil {
+		u.abort(interrupt)
+		return context.Cause(u.ctx)
+	}
+	defer u.gate.Release(1)
+	u.mu.Lock()
+	request.Upload, request.Grants, u.committing = u.id[:], u.grants, true
+	u.mu.Unlock()
+
+	// The heartbeat's failures no longer count: a commit that succeeds ends the upload too.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupt))
+	defer cancel()
+	defer context.AfterFunc(interrupt, func() { time.AfterFunc(farewell, cancel) })()
+	tries, doubtful := 0, false
+	try := func(_ vault.Site, node wire.Caller) (err error) {
+		if tries++; tries > 1 {
+			u.retries.Add(1)
+		}
+		_, err = api.Commit.Call(ctx, node, request)
+		doubtful = doubtful || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
+		return err
+	}
+	err := u.patient().Do(ctx, try)
+	if vault.KindOf(err) == vault.Stale && !doubtful {
+		// The cluster is there, if perhaps slow, and an upload left open would hold cleanup up.
+		if _, abortErr := api.Abort.Call(ctx, u.patient().Harmless(), &api.AbortRequest{Upload: u.id[:]}); abortErr == nil {
+			return err
+		}
+	}
+	switch {
+	case err == nil || vault.KindOf(err) == vault.NotFound:
+	case !doubtful:
+		u.abort(ctx)
+	case u.ended(ctx):
+		// An earlier try may be on its way still. With the upload ended, asking again settles it.
+		if again := u.route.Do(ctx, try); again == nil || vault.KindOf(again) == vault.NotFound {
+			doubtful = false
+			if again == nil {
+				err = nil
+			}
+		}
+	}
+	switch kind := vault.KindOf(err); {
+	case err == nil:
+		return nil
+	case kind == vault.NotFound:
+		return u.lost(err)
+	case doubtful:
+		return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: look for it with lockvault list (%v)", u.id, err)
+	case kind == vault.Unknown || kind == vault.Busy:
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}
+
+// abort ends the upload if that takes only a moment. One that it cannot reach times out.
+func (u *upload) abort(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	u.ended(ctx)
+}
+
+// ended ends the upload, and reports whether it has. An abort is refused as Failed if a commit ended it first.
+func (u *upload) ended(ctx context.Context) bool {
+	_, err := api.Abort.Call(ctx, u.route.Harmless(), &api.AbortRequest{Upload: u.id[:]})
+	return err == nil || vault.KindOf(err) == vault.Failed
+}
+
+// end stops the heartbeat.
+func (u *upload) end() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.heartbeat.Stop()
+	u.heartbeat = nil
+}

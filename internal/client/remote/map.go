@@ -1,0 +1,116 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// maxAskedAround bounds the nodes dialled for a newer map when a whole cell is silent.
+const maxAskedAround = 16
+
+// Refresh asks the cluster for its map, and returns the newest known. Call it before
+// work that must cover every cell, and when a reply names a newer version.
+func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
+	cell := vault.CellID(c.spread % len(c.Map().Cells))
+	if c.askAround(ctx, nil) == nil {
+		return c.Map(), nil
+	}
+	err := c.getMap(ctx, c.Anywhere(cell).Harmless())
+	return c.Map(), err
+}
+
+// RefreshFrom is Refresh through one route.
+func (c *Cluster) RefreshFrom(ctx context.Context, route Route) (*site.Map, error) {
+	err := c.getMap(ctx, route.Harmless())
+	return c.Map(), err
+}
+
+// askAround gets the map from any node that is not among those already tried, for
+// the case that they have all been replaced.
+func (c *Cluster) askAround(ctx context.Context, tried []*site.Node) error {
+	nodes := slices.DeleteFunc(c.sample(), func(n *site.Node) bool { return slices.Contains(tried, n) })
+	node, err := c.connect(ctx, nodes, false)
+	if err != nil {
+		return err
+	}
+	return c.getMap(ctx, c.pool.At(node.Address, node.NodeID()))
+}
+
+// sample lists a few nodes of a few cells. It ends with the config's own, which an
+// operator may have corrected by hand.
+func (c *Cluster) sample() (nodes []*site.Node) {
+	for _, m := range slices.Compact([]*site.Map{c.Map(), c.first}) {
+		cells := min(len(m.Cells), maxAskedAround/4)
+		for i := range cells {
+			members := c.Anywhere(vault.CellID((c.spread + i) % len(m.Cells))).candidates(m)
+			nodes = append(nodes, members[:min(len(members), maxAskedAround/cells)]...)
+		}
+	}
+	if len(c.sites) == 1 { // if its one site has been replaced, only the other can say where it is now
+		members := c.lineUp(c.Map(), c.sites[0].Other(), 0, Route{cluster: c}.start)
+		nodes = append(nodes, members[:min(len(members), maxAskedAround/4)]...)
+	}
+	return nodes
+}
+
+func (c *Cluster) getMap(ctx context.Context, from wire.Caller) error {
+	reply, err := api.GetMap.Call(ctx, from, &api.GetMapRequest{})
+	if err != nil {
+		return err
+	}
+	c.Learn(reply.Map)
+	return nil
+}
+
+// Learn takes up a map that a node has sent, if it is newer.
+func (c *Cluster) Learn(m *site.Map) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if supersedes(m, c.Map()) {
+		c.current.Store(m)
+		saveMap(c.cache, m)
+	}
+}
+
+// supersedes reports whether m is a later map of the same cluster. No version
+// number brings back a site that has been replaced (R8).
+func supersedes(m, known *site.Map) bool {
+	if !bytes.Equal(m.GetClusterId(), known.ClusterId) || len(m.GetSites()) != vault.Sites || len(m.GetCells()) == 0 {
+		return false
+	}
+	newer := m.Version > known.Version
+	for s, info := range m.Sites {
+		if info.Incarnation < known.Sites[s].Incarnation {
+			return false
+		}
+		newer = newer || info.Incarnation > known.Sites[s].Incarnation
+	}
+	return newer
+}
+
+// A cached map is its SHA-256 hash and then its encoding.
+
+func mapKey(m *site.Map) [32]byte { return sha256.Sum256(append([]byte("map v1 "), m.ClusterId...)) }
+
+func saveMap(kept cache.Cache, m *site.Map) {
+	if raw, err := m.MarshalVT(); err == nil {
+		sum := sha256.Sum256(raw)
+		kept.Put(mapKey(m), append(sum[:], raw...))
+	}
+}
+
+func loadMap(kept cache.Cache, of *site.Map) *site.Map {
+	value, m := kept.Get(mapKey(of)), new(site.Map)
+	if len(value) < sha256.Size || sha256.Sum256(value[sha256.Size:]) != [sha256.Size]byte(value) || m.UnmarshalVT(value[sha256.Size:]) != nil {
+		return nil
+	}
+	return m
+}

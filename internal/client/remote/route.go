@@ -1,0 +1,202 @@
+package remote
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// Patience outlasts an election, yet tells a person soon that the cluster is down.
+	Patience = 4 * time.Second
+	// Grace is for Graceful. On a loaded cell an election can outlast Patience.
+	Grace = 10 * time.Second
+	// busyPatience applies while the nodes answer that they are only busy.
+	busyPatience = time.Minute
+	// A route that is queuing goes on for up to longestQueue while some node gives signs of life.
+	longestQueue = 5 * time.Minute
+	// triesPerSite is how many failures in a row send a call to the other site.
+	triesPerSite = 2
+)
+
+// Route is a way to reach one cell. It is a wire.Caller that repeats a call on other
+// nodes, and at its other site if it has one, so calls must be idempotent.
+// While all goes well, the calls of one lane share one connection.
+type Route struct {
+	cluster  *Cluster
+	cell     vault.CellID
+	sites    []vault.Site
+	lane     int
+	patience time.Duration
+	grace    time.Duration // replaces a shorter patience once a node has been reached
+	queuing  time.Duration // replaces a shorter patience once a node has been mute
+	harmless bool
+	ranked   bool // sites is in the order to try, whatever other calls have found
+	fronts   int  // if not 0, lane 0 starts at one of the cell's first so many nodes
+}
+
+// At returns a route to one site only.
+func (r Route) At(s vault.Site) Route {
+	r.sites = []vault.Site{s}
+	return r
+}
+
+// Prefer returns a route that tries a site first, unless it has failed lately.
+func (r Route) Prefer(s vault.Site) Route {
+	if len(r.sites) == vault.Sites {
+		r.sites = []vault.Site{s, s.Other()}
+	}
+	return r
+}
+
+// Reaches reports whether the route may use a site.
+func (r Route) Reaches(s vault.Site) bool { return slices.Contains(r.sites, s) }
+
+// Lane returns a route that starts n nodes further on, to stripe a large job.
+func (r Route) Lane(n int) Route {
+	r.lane = n
+	return r
+}
+
+// Patient returns a route that keeps trying for d after its first failure.
+func (r Route) Patient(d time.Duration) Route {
+	r.patience = d
+	return r
+}
+
+// Graceful returns a route that keeps trying for d if nodes can be reached, although
+// they cannot serve yet.
+func (r Route) Graceful(d time.Duration) Route {
+	r.grace = d
+	return r
+}
+
+// Queuing returns a route that keeps trying for d if nodes take connections and say nothing.
+// Under a flood of clients they may only be behind with their handshakes.
+func (r Route) Queuing(d time.Duration) Route {
+	r.queuing = d
+	return r
+}
+
+// Harmless returns a route for calls that change nothing that a user can see.
+// Where their outcome is unknown, they fail as Unavailable.
+func (r Route) Harmless() Route {
+	r.harmless = true
+	return r
+}
+
+// Call implements wire.Caller.
+func (r Route) Call(ctx context.Context, method string, request, reply wire.Message) error {
+	return r.Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, reply) })
+}
+
+// Do calls try with one node after another, until it succeeds or fails for good, or
+// patience runs out and each site has been tried. If any try's outcome was unknown, so is that of giving up.
+func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) error) error {
+	var failures int
+	var failingSince, troubledSince time.Time // busy nodes end the first, and not the second
+	var givenUp error
+	var unknown bool
+	var silent *site.Node // the last try's node, if it was waited for in vain
+	err := retry.For(ctx, math.MaxInt64, func() error {
+		began, broken := time.Now(), false
+		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()), r.queuing > 0)
+		if err == nil {
+			next := r.cluster.pool.At(node.Address, node.NodeID())
+			if silent != nil { // or this node would wait for that one all over again
+				doubt := &api.DoubtRequest{Node: silent.Id, Silence: int64(wire.DefaultPatience), Spread: api.DoubtRequest_CELLS}
+				go func() { _, _ = api.Doubt.Call(ctx, next, doubt) }()
+			}
+			if err, silent = try(node.SiteID(), next), nil; err != nil && next.Silent() {
+				silent = node
+			}
+			broken = err != nil && next.Down()
+			r.patience = max(r.patience, r.grace)
+			began = time.Now() // a call may rightly be slow, but a wait for silent nodes uses up patience
+		}
+		if !vault.Transient(err) || ctx.Err() != nil {
+			return err
+		}
+		unknown = unknown || vault.KindOf(err) == vault.Unknown
+		if r.queuing > 0 && crowded(err) {
+			r.patience = max(r.patience, r.queuing)
+			if !troubledSince.IsZero() && r.cluster.heardWithin(r.candidates(r.cluster.Map()), r.queuing/2) {
+				r.patience = max(r.patience, min(time.Since(troubledSince)+r.queuing/2, longestQueue))
+			}
+		}
+		inCrush := broken && r.queuing > 0 // a flood breaks connections, and the next try shows whether nodes are there
+		if troubledSince.IsZero() {
+			troubledSince = began
+		} else if troubled := time.Since(troubledSince); troubled >= max(busyPatience, r.patience) && (!inCrush || troubled >= longestQueue) {
+			if givenUp = err; unknown {
+				givenUp = vault.Rekind(vault.Unknown, err)
+			}
+			return nil
+		}
+		if vault.KindOf(err) == vault.Busy {
+			failures = 0
+			return err
+		}
+		if failures++; failures == 1 {
+			failingSince = began
+		} else if !inCrush && time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
+			givenUp = err
+			return nil
+		}
+		r.recover(ctx, node, failures)
+		return err
+	})
+	if givenUp != nil {
+		err = givenUp
+	}
+	switch {
+	case err == nil:
+		return nil
+	case !r.harmless && (vault.KindOf(err) == vault.Unknown || unknown && (givenUp != nil || ctx.Err() != nil)):
+		return vault.Rekind(vault.Unknown, err)
+	case ctx.Err() != nil && vault.Transient(err):
+		return context.Cause(ctx)
+	case vault.KindOf(err) == vault.Unknown:
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}
+
+// recover makes the next try differ from the one that failed at node, or at connecting if node is nil.
+func (r *Route) recover(ctx context.Context, node *site.Node, failures int) {
+	if node == nil {
+		if failures == 1 {
+			_ = r.cluster.askAround(ctx, r.candidates(r.cluster.Map())) // the next try reports what is wrong
+		}
+		return
+	}
+	r.cluster.shunNode(node)
+	if failures%triesPerSite == 0 {
+		r.cluster.shunSite(node.SiteID())
+		// Other calls may be shunning the other site, which lacks what they need.
+		*r = r.Prefer(node.SiteID().Other())
+		r.ranked = true
+	}
+}
+
+// candidates lists the nodes in the order to try them: two of the better site, then both sites by turns.
+func (r Route) candidates(m *site.Map) []*site.Node {
+	sites := r.sites
+	if !r.ranked {
+		sites = r.cluster.rank(sites)
+	}
+	nodes := r.cluster.lineUp(m, sites[0], r.cell, r.start)
+	if len(sites) == vault.Sites {
+		for i, other := range r.cluster.lineUp(m, sites[1], r.cell, r.start) {
+			nodes = slices.Insert(nodes, min(triesPerSite+2*i, len(nodes)), other)
+		}
+	}
+	return nodes
+}

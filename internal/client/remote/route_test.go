@@ -1,0 +1,55 @@
+package remote
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// threeNodes serves no methods at a:1 and b:1 in the east, and at c:1 in the west.
+func threeNodes(t *testing.T, network wire.Network) *Cluster {
+	m := &site.Map{
+		Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}, Cells: []*site.Cell{{}}, Settings: site.DefaultSettings(),
+		Nodes: []*site.Node{{Id: 1, Name: "a", Address: "a:1"}, {Id: 2, Name: "b", Address: "b:1"}, {Id: 3, Name: "c", Address: "c:1", Site: 1}},
+	}
+	secrets, err := config.NewCluster(m)
+	require.NoError(t, err)
+	for _, n := range m.Nodes {
+		own, err := secrets.Node(n.NodeID(), "unused")
+		require.NoError(t, err)
+		server := wire.NewServer(wire.ServerConfig{TLS: own.ServerTLS(), Identify: pki.Identify})
+		listener, err := network.Listen(n.Address)
+		require.NoError(t, err)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Close)
+	}
+	user, err := secrets.Client(vault.Identity{Name: "test", Roles: vault.RoleRestore})
+	require.NoError(t, err)
+	pool := wire.NewPool(wire.PoolConfig{Network: network, TLS: user.ClientTLS(), Identify: pki.Identify})
+	t.Cleanup(pool.Close)
+	cluster, err := New(pool, m, cache.None{}, "")
+	require.NoError(t, err)
+	return cluster
+}
+
+func TestACallTriesTheOtherSiteHoweverSlowlyTheFirstRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := threeNodes(t, new(wire.Memory))
+		require.NoError(t, cluster.Anywhere(0).Prefer(0).Graceful(Grace).Do(t.Context(), func(at vault.Site, _ wire.Caller) error {
+			if at == 1 {
+				return nil
+			}
+			time.Sleep(Grace)
+			return vault.Unavailable
+		}))
+	})
+}

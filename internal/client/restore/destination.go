@@ -1,0 +1,245 @@
+package restore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+)
+
+// ownerAll lets a folder's owner list and change it.
+const ownerAll = 0o700
+
+// destination is the folder being restored into, with its staging.
+type destination struct {
+	path    string
+	root    handle
+	before  status // of root
+	created bool
+	merging bool // it holds other things than stagings
+
+	prefix   string // of the name of any staging of this backup
+	name     string // of this one
+	staging  handle
+	resuming bool
+	whole    *note  // set if an earlier try has placed some of it
+	owner    status // new entries get its owner and group
+}
+
+// A staging's name is stagingMark, its backup's ID, "-" and a hash of the chosen paths.
+const stagingMark = ".lockvault-restore-"
+
+func stagingPrefix(id vault.BackupID) string { return stagingMark + id.String() }
+
+func stagedID(name string) (vault.BackupID, bool) {
+	rest, marked := strings.CutPrefix(name, stagingMark)
+	text, _, hashed := strings.Cut(rest, "-")
+	if !marked || !hashed {
+		return vault.BackupID{}, false
+	}
+	id, err := vault.ParseBackupID(text)
+	return id, err == nil
+}
+
+func isStaging(name string) bool {
+	_, ok := stagedID(name)
+	return ok
+}
+
+// Staged returns the backups that have a staging in the folder at path.
+func Staged(path string) (ids []vault.BackupID) {
+	entries, _ := os.ReadDir(path) // no folder, no staging
+	for _, entry := range entries {
+		if id, ok := stagedID(entry.Name()); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// prepare opens the destination and its staging, and makes them if need be.
+func prepare(path string, id vault.BackupID, selection snapshot.Selection, overwrite bool) (*destination, error) {
+	digest := sha256.Sum256([]byte(strings.Join(selection, "\x00")))
+	d := &destination{path: path, prefix: stagingPrefix(id)}
+	d.name = fmt.Sprintf("%s-%x", d.prefix, digest[:8])
+
+	_, err := os.Stat(path)
+	if d.created = errors.Is(err, fs.ErrNotExist); d.created {
+		err = os.MkdirAll(path, fs.ModePerm)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if d.root, d.before, err = enterPath(path); err != nil {
+		return nil, err
+	}
+	if err = d.inspect(overwrite); err == nil {
+		err = d.openStaging()
+	}
+	if err != nil {
+		d.leave()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *destination) inspect(overwrite bool) error {
+	names, err := d.root.names()
+	if err != nil {
+		return err
+	}
+	d.merging = slices.ContainsFunc(names, func(name string) bool { return !isStaging(name) })
+	if d.merging && !overwrite {
+		d.whole = d.findNote(names)
+		d.merging = d.whole == nil
+	}
+	for _, name := range names {
+		// Another restore's staging goes, unless that is running. Its backup may be erased by now.
+		if name != d.name && isStaging(name) && (overwrite || !d.merging) && removeStaging(d.root, name) != nil {
+			d.merging = true
+		}
+	}
+	if d.merging && !overwrite {
+		return errors.New("the destination is not empty: use --overwrite to restore over what is there")
+	}
+	return nil
+}
+
+func (d *destination) openStaging() (err error) {
+	d.staging, d.resuming, err = claimStaging(d.root, d.name)
+	if err != nil {
+		return fmt.Errorf("make the staging folder: %w", err)
+	}
+	if d.owner, err = d.staging.stat("."); err == nil && d.resuming && d.whole == nil {
+		err = d.dropNote()
+	}
+	if err != nil {
+		_ = d.staging.close()
+	}
+	return err
+}
+
+// claimStaging opens a staging for this process alone, and says whether it is an earlier try's.
+func claimStaging(in handle, name string) (staging handle, earlier bool, err error) {
+	// Another user could have left anything in a folder that is not ours alone.
+	if found, err := in.stat(name); err == nil && !found.private() {
+		if err := removeAll(in, name); err != nil {
+			return staging, false, err
+		}
+	}
+	err = in.mkdir(name)
+	if earlier = errors.Is(err, fs.ErrExist); err != nil && !earlier {
+		return staging, false, err
+	}
+	if staging, err = in.openFolder(name); err != nil {
+		return staging, false, err
+	}
+	if err = staging.lock(); err == nil {
+		err = staging.disinherit()
+	}
+	if err != nil {
+		_ = staging.close()
+	}
+	return staging, earlier, err
+}
+
+// removeStaging removes a staging, unless a restore is using it.
+func removeStaging(in handle, name string) error {
+	staging, _, err := claimStaging(in, name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = staging.close() }()
+	return removeStaged(in, name)
+}
+
+// close lets go of the destination once all is in place.
+func (d *destination) close() {
+	_ = d.staging.close()
+	_ = d.root.close()
+}
+
+// suspend keeps the staging for another try.
+func (d *destination) suspend() {
+	_ = d.staging.close()
+	d.leave()
+}
+
+// abandon removes the staging, and returns why with any failure to do so.
+func (d *destination) abandon(why error) error {
+	err := removeStaged(d.root, d.name)
+	d.suspend()
+	return leftBehind(why, d.name, err)
+}
+
+// leave undoes what prepare did to the destination itself.
+func (d *destination) leave() {
+	d.root.relock(d.before)
+	_ = d.root.close()
+	if d.created {
+		_ = os.Remove(d.path) // only if it is empty
+	}
+}
+
+// Discard removes what earlier restores of a backup that is gone have staged at
+// path (R15). It returns why, with any failure to do so.
+func Discard(path string, id vault.BackupID, why error) error {
+	root, before, err := enterPath(path)
+	if err != nil {
+		return why
+	}
+	d := destination{root: root, before: before}
+	defer d.leave()
+	names, _ := root.names()
+	for _, name := range names {
+		if strings.HasPrefix(name, stagingPrefix(id)) {
+			why = leftBehind(why, name, removeStaging(root, name))
+		}
+	}
+	return why
+}
+
+func leftBehind(why error, name string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%w; %s could not be removed: %s", why, name, err.Error())
+	}
+	return why
+}
+
+// removeAll removes an entry and all under it, whatever their modes and depth.
+func removeAll(in handle, name string) error {
+	found, err := in.stat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if !found.isDir {
+		return in.unlink(name)
+	}
+	if in.rmdir(name) == nil {
+		return nil
+	}
+	if found.mounted {
+		return errors.New("a file system is mounted there")
+	}
+	folder, err := in.enter(name, found)
+	if err != nil {
+		return err
+	}
+	names, err := folder.names()
+	for i := 0; err == nil && i < len(names); i++ {
+		err = removeAll(folder, names[i])
+	}
+	if _ = folder.close(); err != nil {
+		return err
+	}
+	return in.rmdir(name)
+}

@@ -1,0 +1,121 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+func TestRestoredFilesAreOnTheDisk(t *testing.T) {
+	for _, count := range []int{3, 100} {
+		g := newGateways(t)
+		entries := []tree.Entry{folder("d", 0o755)}
+		for i := range count {
+			entries = append(entries, g.file(fmt.Sprint("d/", i), random(byte(i), 5000)))
+		}
+		dest, err := restoreTo(t, g.client(""), g.save(entries...), client.RestoreOptions{})
+		require.NoError(t, err)
+		for _, e := range entries[1:] {
+			if e.Kind != tree.File {
+				continue
+			}
+			file, err := os.Open(filepath.Join(dest, e.Path))
+			require.NoError(t, err)
+			var pages unix.Cachestat_t
+			err = unix.Cachestat(uint(file.Fd()), new(unix.CachestatRange), &pages, 0)
+			require.NoError(t, file.Close())
+			if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) {
+				t.Skip("this kernel does not say which pages are unwritten")
+			}
+			require.NoError(t, err)
+			require.Zero(t, pages.Dirty+pages.Writeback, "%s of %d files", e.Path, count)
+		}
+	}
+}
+
+func TestRestoreTakesEachPackFromTheSiteThatCanReadIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateways(t)
+		g.file("filler", random(2, (vault.MaxSlots-100)*chunkBytes)) // so that one call spans two packs
+		content := random(1, 1<<20)
+		file := g.file("big", content)
+		id := g.save(file)
+		packs := map[vault.PackID]bool{}
+		for extent, err := range file.Content.All(t.Context(), g.store.Fetch) {
+			require.NoError(t, err)
+			if !packs[extent.Ref.Pack] {
+				g.away[len(packs)%vault.Sites].Store(extent.Ref.Pack, true)
+			}
+			packs[extent.Ref.Pack] = true
+		}
+		require.Greater(t, len(packs), 1)
+		dest, err := restoreTo(t, g.client(""), id, client.RestoreOptions{})
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"big": string(content)}, contents(t, dest))
+	})
+}
+
+func TestAnyCallOutlastsASlowElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateways(t)
+		elected := time.Now().Add(8 * time.Second)
+		for _, server := range g.servers[east] {
+			api.List.Handle(server, func(context.Context, *vault.Identity, *api.ListRequest) (*api.ListReply, error) {
+				if time.Now().Before(elected) {
+					return nil, vault.Errorf(vault.Unavailable, "cell 0 has no leader")
+				}
+				return new(api.ListReply), nil
+			})
+		}
+		for _, err := range g.client("east").List(t.Context(), "") {
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestARefusedACLOpensAFileToNobody(t *testing.T) {
+	g := newGateways(t)
+	file := g.file("payroll", []byte("secret"))
+	file.Mode, file.Xattrs = 0o664, []tree.Xattr{{Name: snapshot.AccessACL, Value: "no file system takes this"}}
+	dest, err := restoreTo(t, g.client(""), g.save(file), client.RestoreOptions{})
+	require.NoError(t, err)
+	info, err := os.Stat(dest + "/payroll")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+}
+
+func TestThePrefixOfAnErasedBackupNeverNamesAnother(t *testing.T) {
+	g := newGateways(t)
+	live, erased := vault.NewBackupID(0, east, 1, 0x1a93f), vault.NewBackupID(0, east, 1, 0x2a93f)
+	for _, server := range g.servers[east] {
+		api.List.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.ListRequest) (*api.ListReply, error) {
+			id := map[bool]vault.BackupID{false: live, true: erased}[r.Erased]
+			if !strings.HasPrefix(id.String(), r.IdPrefix) {
+				return new(api.ListReply), nil
+			}
+			return &api.ListReply{Backups: []*api.Backup{{Id: id[:]}}, Positions: [][]byte{id[:]}}, nil
+		})
+	}
+	_, err := g.client("east").Resolve(t.Context(), "3fa9", "")
+	require.ErrorIs(t, err, vault.Invalid)
+	id, err := g.client("east").Resolve(t.Context(), "3fa901", "")
+	require.NoError(t, err)
+	require.Equal(t, live, id)
+}

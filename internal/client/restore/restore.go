@@ -1,0 +1,178 @@
+// Package restore writes a backup into a folder. All is first built in a staging
+// folder inside the destination, and moved into place only after a last check that
+// the backup still exists (R15). Below the destination no symbolic link is followed,
+// so nothing outside it is touched, and no file gets its name with wrong bytes in it.
+package restore
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/fetch"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// Options say what to restore, and who hears of it. The functions are never called at the same time.
+type Options struct {
+	// Paths, if any, are the only files and folders to restore.
+	Paths []string
+	// Overwrite allows a destination that is not empty. What the backup does not hold stays.
+	Overwrite bool
+	// Progress gets the bytes done so far, and their total if that is known.
+	Progress func(done, total uint64)
+	// Missed gets each path that could not be restored. The others still are.
+	Missed func(path string, why error)
+}
+
+// Result is what a restore did.
+type Result struct {
+	Files       uint64 // entries that are not folders
+	Bytes       uint64 // the regular files' sizes
+	ReusedBytes uint64 // found in the staging of an earlier try
+	Missed      uint64 // entries that could not be restored
+	// Torn counts files that kept changing while they were backed up.
+	Torn uint64
+	// Entries that are restored, but not with all their metadata.
+	Owners, Attributes Shortfall
+}
+
+// Shortfall counts entries that lack something, and gives one of them as an example.
+type Shortfall struct {
+	Count uint64
+	Path  string
+	Why   error
+}
+
+// job is one restore.
+type job struct {
+	Options
+	snapshot  *snapshot.Snapshot
+	selection snapshot.Selection
+	*destination
+
+	// folders holds the entries of those that may have to be merged with the destination's.
+	folders map[string]*tree.Entry
+	volumes map[string]*volume // below the top, by path
+	changed atomic.Int64       // entries that need a sync
+	syncs   errgroup.Group
+	syncing atomic.Bool // see syncEarly
+
+	mu           sync.Mutex // guards the rest, and the functions of Options
+	result       Result
+	done         uint64
+	unsynced     []handle
+	shortFolders map[shortFolder]bool
+	firstCause   error // of a miss
+}
+
+// Run restores an open backup. With lost data it restores the rest, and fails as Damaged,
+// or as Unavailable if a site that is out of reach may have all of that data.
+func Run(s *snapshot.Snapshot, path string, options Options) (Result, error) {
+	selection, err := s.Select(options.Paths...)
+	if err != nil {
+		if err = s.Finish(err); s.Gone() {
+			return Result{}, Discard(path, s.ID(), err)
+		}
+		return Result{}, err
+	}
+	j := &job{
+		Options: options, snapshot: s, selection: selection,
+		folders: map[string]*tree.Entry{}, volumes: map[string]*volume{}, shortFolders: map[shortFolder]bool{},
+	}
+	if j.destination, err = prepare(path, s.ID(), selection, options.Overwrite); err != nil {
+		return Result{}, describe(path, err)
+	}
+	j.syncs.SetLimit(maxSyncs)
+	if err = s.Finish(j.stage()); err == nil {
+		err = j.place()
+	}
+	for _, v := range j.volumes {
+		_ = v.staging.close()
+	}
+	switch {
+	case err == nil:
+		j.close()
+		return j.result, j.verdict()
+	case !s.Gone() && (s.Context().Err() != nil || vault.Transient(err)):
+		j.suspend()
+		return j.result, fmt.Errorf("%w; run the same restore again to resume", err)
+	default:
+		return j.result, describe(path, j.abandon(err))
+	}
+}
+
+func describe(path string, err error) error {
+	if isFull(err) {
+		return vault.Errorf(vault.Full, "restore to %s: the destination is full: %w", path, err)
+	}
+	return fmt.Errorf("restore to %s: %w", path, err)
+}
+
+func (j *job) verdict() error {
+	switch j.result.Missed {
+	case 0:
+		return nil
+	case 1:
+		return fmt.Errorf("all is restored but 1 path: %w", j.firstCause)
+	default:
+		return fmt.Errorf("all is restored but %d paths, such as %w", j.result.Missed, j.firstCause)
+	}
+}
+
+// miss records that an entry could not be restored, unless that is a reason to stop.
+func (j *job) miss(path string, why error) error {
+	if isFull(why) {
+		return fmt.Errorf("write %q: %w", path, why)
+	}
+	why = fetch.Verdict(why)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	// A miss that is final says more than one that another try may mend.
+	if j.result.Missed++; j.firstCause == nil || vault.Transient(j.firstCause) && !vault.Transient(why) {
+		j.firstCause = fmt.Errorf("%q: %w", path, why)
+	}
+	if j.Missed != nil {
+		j.Missed(path, why)
+	}
+	return nil
+}
+
+func (j *job) fallShort(of *Shortfall, e *tree.Entry, why error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if key := (shortFolder{of, e.Path}); e.Kind == tree.Dir && j.merging {
+		if j.shortFolders[key] {
+			return
+		}
+		j.shortFolders[key] = true
+	}
+	if of.Count++; of.Count == 1 {
+		of.Path, of.Why = e.Path, why
+	}
+}
+
+// shortFolder is a folder that has been counted in the staging, and may be merged later.
+type shortFolder struct {
+	of   *Shortfall
+	path string
+}
+
+// tally is one batch's share of the result.
+type tally struct{ files, bytes, torn, reused, done uint64 }
+
+func (j *job) count(t tally) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.result.Files += t.files
+	j.result.Bytes += t.bytes
+	j.result.Torn += t.torn
+	j.result.ReusedBytes += t.reused
+	if j.done += t.done; j.Progress != nil {
+		j.Progress(j.done, j.snapshot.Size(j.selection))
+	}
+}

@@ -1,0 +1,399 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// Each worker holds one batch, so their number bounds memory. About half of them
+// wait for the network, and even one core needs several to keep that busy.
+const (
+	minWorkers = 2 * snapshot.GroupBatches
+	maxWorkers = 6 * snapshot.GroupBatches
+)
+
+// maxSiblings is how many files a worker creates in a turn that it had to wait for.
+const maxSiblings = 32
+
+// stager builds the backup in the staging. One goroutine walks the tree; workers
+// make the entries, and whoever finishes a folder's last one finishes the folder.
+type stager struct {
+	*job
+	ctx    context.Context
+	folder *node // where the walk is
+	inodes map[inodeKey]*inode
+	open   sync.Map // of *node: those with a handle to close
+
+	directBuffers func() chan []byte // the free ones
+}
+
+// node is an entry on its way into the staging.
+type node struct {
+	entry  *tree.Entry
+	parent *node
+	name   string
+	volume *volume
+
+	present *handle // the destination's folder at this path, while the walk is in it
+	device  uint64  // of present
+
+	inode *inode // if it has several names
+	later bool   // an earlier entry makes the inode
+
+	// waiting counts a file's parts, or a folder's entries, that are not finished,
+	// and one more until the walk has passed the last of them.
+	waiting atomic.Int32
+	making  sync.Once
+	handle  handle
+	direct  *direct // for a large file
+	failure atomic.Pointer[error]
+	// changing is held to write to a file or add to a folder. The kernel allows one at a
+	// time too, but those who wait for its lock spin, and waste a core each.
+	changing sync.Mutex
+}
+
+type inodeKey struct {
+	tree.LinkKey
+	volume *volume
+}
+
+// inode stands for the entries that are hard links to each other.
+type inode struct {
+	name    string // in its volume's links
+	made    chan struct{}
+	failure error
+}
+
+func newNode(e *tree.Entry, parent *node, name string) *node {
+	n := &node{entry: e, parent: parent, name: name}
+	if parent != nil {
+		n.volume = parent.volume
+	}
+	n.waiting.Store(1)
+	return n
+}
+
+func impliedFolder(path string) *tree.Entry {
+	return &tree.Entry{Path: path, Kind: tree.Dir, Implied: true}
+}
+
+func (n *node) fail(err error) {
+	if err != nil {
+		n.failure.CompareAndSwap(nil, new(err))
+	}
+}
+
+func (n *node) failed() error {
+	if err := n.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (j *job) stage() error {
+	if j.whole != nil {
+		return j.recall()
+	}
+	workers, ctx := errgroup.WithContext(j.snapshot.Context())
+	workers.SetLimit(1 + min(max(minWorkers, 2*runtime.GOMAXPROCS(0)), maxWorkers))
+	s := &stager{job: j, ctx: ctx, inodes: map[inodeKey]*inode{}, directBuffers: sync.OnceValue(newDirectBuffers)}
+	root := newNode(impliedFolder(""), nil, "")
+	if s.newVolume(root, j.staging); j.merging {
+		root.present, root.device = &j.root, j.before.device
+	}
+	batcher := snapshot.NewBatcher(j.snapshot, func(batch *snapshot.Batch[*node]) error {
+		for i := range batch.Parts {
+			if !batch.Parts[i].Last {
+				batch.Parts[i].Item.waiting.Add(1)
+			}
+		}
+		workers.Go(func() error { return s.write(batch) })
+		return context.Cause(ctx)
+	})
+	batcher.Singly = j.resuming
+	workers.Go(func() error { return s.walk(root, batcher) })
+	err := cmp.Or(workers.Wait(), j.awaitSyncs())
+	for n := range s.open.Range {
+		n.(*node).direct.close()
+		_ = n.(*node).handle.close()
+	}
+	for _, v := range j.volumes {
+		if err == nil {
+			err = removeAll(v.staging, j.prefix)
+		}
+	}
+	if err == nil {
+		err = removeAll(j.staging, j.prefix)
+	}
+	if err != nil {
+		return err
+	}
+	return j.syncRest()
+}
+
+func (s *stager) walk(root *node, batcher *snapshot.Batcher[*node]) error {
+	s.folder = root
+	defer func() {
+		for ; s.folder != root; s.folder = s.folder.parent {
+			s.folder.closePresent()
+		}
+	}()
+	for e, err := range s.snapshot.Entries(s.selection, true) {
+		switch {
+		case errors.Is(err, snapshot.ErrGap):
+			err = s.miss(s.folder.entry.Path, err)
+		case err != nil:
+		case e.Path == "":
+			s.remember(e)
+		default:
+			err = s.add(e, batcher)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.leaveFor(""); err != nil {
+		return err
+	}
+	return batcher.Flush()
+}
+
+func (s *stager) add(e *tree.Entry, batcher *snapshot.Batcher[*node]) error {
+	parent, name := tree.Split(e.Path)
+	if err := s.leaveFor(parent); err != nil {
+		return err
+	}
+	if s.folder.entry.Path != parent { // its entry was in a lost part of the tree
+		if err := s.add(impliedFolder(parent), batcher); err != nil {
+			return err
+		}
+	}
+	n := newNode(e, s.folder, name)
+	if s.folder.waiting.Add(1); e.Kind != tree.Dir {
+		content := s.contentOf(n)
+		n.direct = s.planDirect(content, e.Size)
+		return batcher.Add(s.ctx, n, content)
+	}
+	if s.folder = n; !s.merging {
+		return nil
+	}
+	s.remember(e)
+	return s.findPresent(n)
+}
+
+// leaveFor takes the walk up to the nearest folder that holds path.
+func (s *stager) leaveFor(path string) error {
+	for !tree.Within(path, s.folder.entry.Path) {
+		left := s.folder
+		s.folder = left.parent
+		left.closePresent()
+		if err := s.release(left, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) closePresent() {
+	if n.present != nil {
+		_ = n.present.close()
+	}
+}
+
+// remember keeps a folder's entry apart from the leaf that it came in.
+func (j *job) remember(e *tree.Entry) {
+	kept := *e
+	kept.Path, kept.User, kept.Group, kept.Xattrs = strings.Clone(e.Path), "", "", nil
+	for _, xattr := range e.Xattrs {
+		kept.Xattrs = append(kept.Xattrs, tree.Xattr{Name: strings.Clone(xattr.Name), Value: strings.Clone(xattr.Value)})
+	}
+	j.folders[kept.Path] = &kept
+}
+
+// contentOf returns what must be written for n: nothing if it is a further name of an inode.
+func (s *stager) contentOf(n *node) tree.Content {
+	if key, linked := n.entry.LinkKey(); linked {
+		if n.inode, n.later = s.inodes[inodeKey{key, n.volume}]; n.later {
+			return tree.Content{}
+		}
+		n.inode = &inode{name: strconv.Itoa(len(s.inodes)), made: make(chan struct{})}
+		s.inodes[inodeKey{key, n.volume}] = n.inode
+	}
+	return n.entry.Content
+}
+
+// make creates n and the folders above it, if nobody has yet.
+func (s *stager) make(n *node) error {
+	n.making.Do(func() {
+		err := s.make(n.parent)
+		if err == nil {
+			err = s.create(n)
+		}
+		n.fail(err)
+	})
+	return n.failed()
+}
+
+// makeSiblings creates the first parts' files, as far as they share a folder, in one turn
+// at it: a wait for each file costs more than creating it. It returns how many it took.
+func (s *stager) makeSiblings(parts []part) (count int) {
+	folder := parts[0].Item.parent
+	if s.make(folder) != nil {
+		return 1
+	}
+	most := 1
+	if !folder.changing.TryLock() {
+		folder.changing.Lock()
+		most = maxSiblings
+	}
+	defer folder.changing.Unlock()
+	for _, p := range parts[:min(len(parts), most)] {
+		// Another worker may be making a file that has several parts, and waiting for the folder.
+		n := p.Item
+		if n.parent != folder || n.later || p.Offset > 0 || !p.Last {
+			break
+		}
+		n.making.Do(func() { n.fail(s.createLocked(n)) })
+		count++
+	}
+	return max(count, 1)
+}
+
+func (s *stager) create(n *node) error {
+	if n.later {
+		if err := s.await(n.inode); err != nil {
+			return err
+		}
+	}
+	n.parent.changing.Lock()
+	defer n.parent.changing.Unlock()
+	return s.createLocked(n)
+}
+
+func (s *stager) createLocked(n *node) (err error) {
+	in := n.parent.handle
+	switch {
+	case n.entry.Kind == tree.Dir:
+		n.handle, err = s.createFolder(in, n.name)
+	case n.entry.Kind == tree.File && !n.later:
+		if n.handle, err = in.createFile(n.name, s.resuming); err == nil && n.direct != nil {
+			n.direct.open(in, n.name)
+		}
+	default:
+		if s.resuming {
+			_ = in.unlink(n.name)
+		}
+		if n.later {
+			return n.volume.links.handle.link(n.inode.name, in, n.name)
+		}
+		return in.createSpecial(n.name, n.entry)
+	}
+	if err == nil {
+		s.open.Store(n, nil)
+	}
+	return err
+}
+
+func (s *stager) createFolder(in handle, name string) (handle, error) {
+	err := in.mkdir(name)
+	if err == nil {
+		return in.openFolder(name)
+	}
+	var found status
+	if s.resuming && errors.Is(err, fs.ErrExist) {
+		found, err = in.stat(name)
+	}
+	if err != nil {
+		return handle{}, err
+	}
+	folder, err := in.enter(name, found)
+	if err == nil {
+		_ = folder.disinherit() // an earlier try may have finished it
+	}
+	return folder, err
+}
+
+// await waits for an inode's first name, which is in an earlier batch, or earlier in this one.
+func (s *stager) await(i *inode) error {
+	select {
+	case <-i.made:
+		return i.failure
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+// share makes a finished entry's inode available to its other names.
+func (s *stager) share(n *node) {
+	defer close(n.inode.made)
+	if n.inode.failure = n.failed(); n.inode.failure == nil {
+		n.inode.failure = s.make(n.volume.links)
+	}
+	if n.inode.failure == nil {
+		if s.resuming {
+			_ = n.volume.links.handle.unlink(n.inode.name)
+		}
+		n.inode.failure = n.parent.handle.link(n.name, n.volume.links.handle, n.inode.name)
+	}
+}
+
+// release ends one wait of n's. After the last it finishes n, and so on upwards.
+func (s *stager) release(n *node, t *tally) error {
+	for ; n.waiting.Add(-1) == 0; n = n.parent {
+		if err := s.finish(n); err != nil {
+			return err
+		}
+		if e := n.entry; e.Kind != tree.Dir && n.failed() == nil {
+			t.files++
+			t.bytes += uint64(e.Size)
+			if e.Torn {
+				t.torn++
+			}
+		}
+	}
+	return nil
+}
+
+func (s *stager) finish(n *node) error {
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx) // n may have failed only for that, and stays for a resume
+	}
+	if s.make(n) == nil && n.direct.inUse() {
+		n.fail(n.direct.finish(n.handle, n.entry.Size))
+	}
+	if n.direct.close(); n.failed() == nil && !n.later && !n.entry.Implied && n.volume == n.parent.volume {
+		n.fail(s.setMetadata(target{in: n.parent.handle, name: n.name, self: n.handle}, n.entry, !s.resuming && n.volume.staging == s.staging))
+	}
+	if _, isOpen := s.open.LoadAndDelete(n); isOpen {
+		if n.failed() == nil {
+			n.fail(s.finishWith(n.handle))
+		} else {
+			_ = n.handle.close()
+		}
+		if n.failed() != nil && n.entry.Kind == tree.File {
+			if err := n.parent.handle.unlink(n.name); err != nil {
+				return fmt.Errorf("remove the incomplete %q: %w", n.entry.Path, err)
+			}
+		}
+	}
+	if n.inode != nil && !n.later {
+		s.share(n)
+	}
+	if err := n.failed(); err != nil && s.ctx.Err() == nil {
+		return s.miss(n.entry.Path, err)
+	}
+	return context.Cause(s.ctx)
+}

@@ -1,0 +1,153 @@
+package snapshot
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// Selection is some paths of a backup with all that lies under them. It is in tree
+// order, and none of its paths is within another.
+type Selection []string
+
+// CleanPath turns a path as a person writes it into an entry's.
+func CleanPath(name string) string {
+	if name = path.Clean(strings.TrimLeft(name, "/")); name == "." {
+		return ""
+	}
+	return name
+}
+
+// Select checks that the paths are in the backup. No paths means all of it.
+func (s *Snapshot) Select(paths ...string) (Selection, error) {
+	if len(paths) == 0 {
+		return Selection{""}, nil
+	}
+	clean := make([]string, len(paths))
+	for i, name := range paths {
+		clean[i] = CleanPath(name)
+	}
+	slices.SortFunc(clean, tree.Compare)
+	var selection Selection
+	reader := s.reader()
+	for _, name := range clean {
+		if _, err := reader.Lookup(name); err != nil {
+			return nil, err
+		}
+		if len(selection) == 0 || !tree.Within(name, selection[len(selection)-1]) {
+			selection = append(selection, name)
+		}
+	}
+	return selection, nil
+}
+
+// Contains reports whether a path is selected.
+func (s Selection) Contains(name string) bool {
+	at, found := slices.BinarySearchFunc(s, name, tree.Compare)
+	return found || at > 0 && tree.Within(name, s[at-1])
+}
+
+// Size returns the sum of the selected files' sizes, or 0 if only a walk could tell.
+func (s *Snapshot) Size(selection Selection) uint64 {
+	if selection.Contains("") {
+		return s.Backup.LogicalBytes
+	}
+	return 0
+}
+
+// Walk visits the entry at a path and all under it, and then makes the last check.
+// If visit returns fs.SkipDir for a folder, the folder's contents are not read.
+func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
+	top = CleanPath(top)
+	reader := s.reader()
+	e, err := reader.Lookup(top)
+	for err == nil && tree.Within(e.Path, top) {
+		if err = s.Hold(); err == nil {
+			err = visit(e)
+		}
+		if errors.Is(err, fs.SkipDir) {
+			if err = nil; e.Path == top {
+				break
+			} else if e.Kind == tree.Dir {
+				err = reader.SkipTo(tree.After(e.Path))
+			}
+		}
+		if err != nil {
+			break
+		}
+		if e, err = reader.Next(); errors.Is(err, io.EOF) {
+			return s.Finish(nil)
+		}
+	}
+	return s.Finish(err)
+}
+
+func (s *Snapshot) reader() *tree.Reader { return tree.NewReader(s.ctx, s.root, s.chunks.Tree) }
+
+// ErrGap marks the error that stands for a lost part of the tree. Entries can go on after it.
+var ErrGap = errors.New("part of the list of files is lost")
+
+// Entries yields the selected entries in order, or stops with an error. With
+// ancestors, it yields the folders that lead to them too. Its user calls Finish.
+func (s *Snapshot) Entries(selection Selection, ancestors bool) iter.Seq2[*tree.Entry, error] {
+	return func(yield func(*tree.Entry, error) bool) {
+		reader := s.reader()
+		for i, top := range selection {
+			for end := 0; ancestors && end < len(top); end++ {
+				isNew := (end == 0 || top[end] == '/') && (i == 0 || !tree.Within(selection[i-1], top[:end]))
+				if isNew && !s.scan(reader, top[:end], false, yield) {
+					return
+				}
+			}
+			if !s.scan(reader, top, true, yield) {
+				return
+			}
+		}
+	}
+}
+
+// scan yields the entry at top and, if deep, all under it. It reports whether to go on.
+func (s *Snapshot) scan(reader *tree.Reader, top string, deep bool, yield func(*tree.Entry, error) bool) bool {
+	_ = reader.Seek(top) // Next repeats its error
+	var last *tree.Entry
+	for salvaged := false; ; {
+		e, err := reader.Next()
+		if vault.KindOf(err) == vault.Damaged && !salvaged {
+			var lost bool
+			from, near := top, top
+			if last != nil {
+				from, near = last.Path+"/", last.Path
+			}
+			gap := vault.Errorf(vault.Damaged, "%w after %q: %w", ErrGap, near, err)
+			if lost, err = reader.Salvage(from); lost && !yield(nil, gap) {
+				return false
+			}
+			if salvaged = true; err == nil {
+				continue
+			}
+		}
+		if errors.Is(err, io.EOF) || err == nil && (!tree.Within(e.Path, top) || !deep && e.Path != top) {
+			return true
+		}
+		if err == nil {
+			err = s.Hold()
+		}
+		if err != nil {
+			yield(nil, err)
+			return false
+		}
+		if !yield(e, nil) {
+			return false
+		}
+		if last, salvaged = e, false; e.Path == top && (!deep || e.Kind != tree.Dir) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,246 @@
+// Package snapshot reads one backup under a lease (R15). Plain bytes leave it only
+// while some site's lease is running, and no read succeeds without a last check
+// that the backup is still there. An erasure is acknowledged only after both.
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/client/fetch"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// patience is how long work that has begun waits for the cluster.
+	patience = 15 * time.Second
+	// latePatience applies while leases are granted, but too late to use: the cluster is only busy.
+	latePatience = time.Minute
+	// releaseTimeout is short, since a lease that is not given back only runs out.
+	releaseTimeout   = 250 * time.Millisecond
+	renewalsPerLease = 3
+	shortestRenewal  = 10 * time.Millisecond
+)
+
+// Config is what reading a backup needs.
+type Config struct {
+	Cluster *remote.Cluster
+	Codec   *chunk.Codec
+	Cache   cache.Cache
+
+	Critical       bool
+	BytesPerSecond int64 // 0 for no limit
+}
+
+// Snapshot is an open backup. It is safe for concurrent use.
+type Snapshot struct {
+	Backup   *api.Backup
+	Manifest *api.Manifest
+
+	ctx    context.Context // ends with the reason why reading must stop
+	stop   context.CancelCauseFunc
+	root   vault.Pointer
+	chunks fetch.Reader
+
+	leases    [vault.Sites]atomic.Pointer[lease]
+	heldUntil atomic.Int64 // by clock.Boot
+	gone      atomic.Bool
+	// These are held across calls, so a wait for one must end with its context.
+	opening [vault.Sites]*semaphore.Weighted // so that a site is opened once
+	holding *semaphore.Weighted              // so that one caller renews a lease that has run out
+}
+
+type lease struct {
+	id     uint64
+	length time.Duration
+	node   wire.Caller // the last to renew it
+}
+
+// Open starts to read a backup, until Close or the end of ctx.
+func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, error) {
+	if err := knowCell(ctx, config.Cluster, id); err != nil {
+		return nil, err
+	}
+	// Only the home lists a backup that is unconfirmed (R6).
+	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home()).Harmless()
+	s := &Snapshot{chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
+	s.opening, s.holding = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
+	var reply *api.OpenReply
+	var opened vault.Site
+	err := route.Graceful(patience).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
+		opened = site
+		reply, err = s.open(ctx, site, node)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.ctx, s.stop = context.WithCancelCause(ctx)
+	s.Backup, s.Manifest = reply.Backup, reply.Manifest
+	if s.root, err = vault.ParsePointer(reply.Manifest.GetRoot()); err != nil || s.Backup == nil {
+		s.Close()
+		return nil, vault.Errorf(vault.Damaged, "open backup %s: its manifest has no root", id)
+	}
+	if s.Backup.Unconfirmed {
+		route = route.At(opened)
+	}
+	s.chunks.Route, s.chunks.Enter = route.Patient(patience), s.enter
+	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)
+	go s.keep(max(time.Duration(reply.LeaseFor)/renewalsPerLease, shortestRenewal))
+	return s, nil
+}
+
+func knowCell(ctx context.Context, cluster *remote.Cluster, id vault.BackupID) error {
+	if int(id.Cell()) < len(cluster.Map().Cells) {
+		return nil
+	}
+	m, err := cluster.Refresh(ctx)
+	if err == nil && int(id.Cell()) >= len(m.Cells) {
+		return vault.Errorf(vault.NotFound, "no such backup: %s", id)
+	}
+	return err
+}
+
+func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {
+	sent := clock.Boot()
+	reply, err := api.Open.Call(ctx, node, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical})
+	if err == nil {
+		s.granted(site, sent, &lease{reply.Lease, time.Duration(reply.LeaseFor), node})
+	}
+	return reply, err
+}
+
+// granted counts a lease from when it was asked for, so it ends here before it ends at the site.
+func (s *Snapshot) granted(site vault.Site, sent time.Duration, l *lease) {
+	s.leases[site].Store(l)
+	for until := int64(sent + l.length); ; {
+		if old := s.heldUntil.Load(); old >= until || s.heldUntil.CompareAndSwap(old, until) {
+			return
+		}
+	}
+}
+
+// enter opens the backup at a site, unless it is open there.
+func (s *Snapshot) enter(ctx context.Context, site vault.Site, node wire.Caller) error {
+	if s.opening[site].Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer s.opening[site].Release(1)
+	if s.leases[site].Load() != nil {
+		return nil
+	}
+	_, err := s.open(ctx, site, node)
+	return s.noticeErasure(err)
+}
+
+func (s *Snapshot) noticeErasure(err error) error {
+	if vault.KindOf(err) != vault.NotFound {
+		return err
+	}
+	err = vault.Errorf(vault.NotFound, "backup %s was erased, or expired, while it was being read", s.chunks.ID)
+	s.gone.Store(true)
+	s.stop(err)
+	return err
+}
+
+func (s *Snapshot) keep(every time.Duration) {
+	ticker := time.NewTicker(every)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+			_ = s.Confirm() // a failure ends s.ctx
+		}
+	}
+}
+
+// Confirm checks, linearizably, that the backup is still there, and renews the
+// lease. If that cannot be done, the snapshot stops for good.
+func (s *Snapshot) Confirm() error {
+	began := time.Now()
+	err := s.renew()
+	for errors.Is(err, errLate) && s.ctx.Err() == nil && time.Since(began) < latePatience {
+		err = s.renew()
+	}
+	if err != nil {
+		s.stop(vault.Errorf(vault.KindOf(err), "renew the lease on backup %s: %w", s.chunks.ID, err))
+	}
+	return context.Cause(s.ctx)
+}
+
+var errLate = vault.Errorf(vault.Unavailable, "it ran out before the answer came")
+
+func (s *Snapshot) renew() error {
+	return s.chunks.Route.Do(s.ctx, func(site vault.Site, node wire.Caller) error {
+		if err := s.enter(s.ctx, site, node); err != nil {
+			return err
+		}
+		id, sent := s.leases[site].Load().id, clock.Boot()
+		reply, err := api.Lease.Call(s.ctx, node, &api.LeaseRequest{Backup: s.chunks.ID[:], Lease: id})
+		if err != nil {
+			return s.noticeErasure(err)
+		}
+		if s.granted(site, sent, &lease{id, time.Duration(reply.LeaseFor), node}); !s.held() {
+			return errLate
+		}
+		return nil
+	})
+}
+
+func (s *Snapshot) held() bool { return int64(clock.Boot()) < s.heldUntil.Load() }
+
+// Hold returns nil if a lease is running now. If none is, it renews one first.
+func (s *Snapshot) Hold() error {
+	if !s.held() && s.holding.Acquire(s.ctx, 1) == nil {
+		defer s.holding.Release(1)
+		if !s.held() {
+			return s.Confirm()
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+// Finish ends a read that failed with err, or did not, and returns what to report.
+// Success needs the last check; missing data may be due to an erasure.
+func (s *Snapshot) Finish(err error) error {
+	if kind := vault.KindOf(err); err == nil || kind == vault.NotFound || kind == vault.Damaged {
+		_ = s.Confirm()
+	}
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
+	return fetch.Verdict(err)
+}
+
+// Gone reports whether a site has said that the backup no longer exists.
+func (s *Snapshot) Gone() bool { return s.gone.Load() }
+
+// Context ends when reading must stop.
+func (s *Snapshot) Context() context.Context { return s.ctx }
+
+// Close stops all reading and gives the leases back, so that an erasure need not wait.
+func (s *Snapshot) Close() {
+	s.stop(context.Canceled)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), releaseTimeout)
+	defer cancel()
+	for site := range s.leases {
+		if l := s.leases[site].Load(); l != nil {
+			_, _ = api.Lease.Call(ctx, l.node, &api.LeaseRequest{Backup: s.chunks.ID[:], Lease: l.id, Release: true})
+		}
+	}
+}
+
+// ID returns the backup's ID.
+func (s *Snapshot) ID() vault.BackupID { return s.chunks.ID }

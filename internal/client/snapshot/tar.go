@@ -1,0 +1,142 @@
+package snapshot
+
+import (
+	"archive/tar"
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+const tarBufferBytes = 64 << 10
+
+// hardLink is the kind that withHardLinks gives to a later name, whose Target is the first.
+const hardLink tree.Kind = 0
+
+var tarTypes = map[tree.Kind]byte{
+	hardLink: tar.TypeLink, tree.File: tar.TypeReg, tree.Dir: tar.TypeDir, tree.Symlink: tar.TypeSymlink,
+	tree.FIFO: tar.TypeFifo, tree.CharDevice: tar.TypeChar, tree.BlockDevice: tar.TypeBlock,
+}
+
+// GNU tar's way to put any attribute's name into a record's key.
+var tarKeyEscapes = strings.NewReplacer("%", "%25", "=", "%3D")
+
+// tarFailure stands where a header should, and makes tar fail. It would take a missing end marker for the end.
+var tarFailure = fmt.Appendf(nil, "%-512s", "The restore failed, so this archive is incomplete.")
+
+// WriteTar writes the selection as a POSIX (pax) archive. The archive gets its end
+// marker only after the last check, and one that is cut short does not read as whole.
+func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
+	w := &tarWriter{out: out, total: s.Size(selection), progress: progress}
+	w.archive = tar.NewWriter(&w.pending)
+	buffer := make([]byte, tarBufferBytes)
+	err := s.Stream(withHardLinks(s.Entries(selection, false)), func(e *tree.Entry, content io.Reader) error {
+		if e.Implied {
+			return nil
+		}
+		if err := w.begin(e); err != nil {
+			return err
+		}
+		_, err := io.CopyBuffer(w, content, buffer)
+		return err
+	})
+	if err == nil {
+		err = w.archive.Close()
+	}
+	if err == nil {
+		_, err = w.pending.WriteTo(out)
+	} else if w.betweenEntries {
+		_, _ = out.Write(tarFailure) // err says more
+	}
+	return err
+}
+
+// tarWriter passes an archive on in pieces that end either between two entries, or short of a file's last byte.
+type tarWriter struct {
+	archive        *tar.Writer // writes to pending
+	pending        bytes.Buffer
+	out            io.Writer
+	betweenEntries bool // where out stands
+
+	done, total uint64
+	progress    func(done, total uint64) // may be nil
+}
+
+func (w *tarWriter) begin(e *tree.Entry) error {
+	if err := cmp.Or(w.archive.Flush(), w.passOn(true)); err != nil {
+		return err
+	}
+	if err := w.archive.WriteHeader(tarHeader(e)); err != nil {
+		return fmt.Errorf("archive %q: %w", e.Path, err)
+	}
+	return nil
+}
+
+// Write adds to the content of the entry that was begun.
+func (w *tarWriter) Write(data []byte) (int, error) {
+	if err := w.passOn(false); err != nil {
+		return 0, err
+	}
+	if w.done += uint64(len(data)); w.progress != nil {
+		w.progress(w.done, w.total)
+	}
+	return w.archive.Write(data)
+}
+
+func (w *tarWriter) passOn(betweenEntries bool) error {
+	if w.pending.Len() < tarBufferBytes {
+		return nil
+	}
+	_, err := w.pending.WriteTo(w.out)
+	w.betweenEntries = betweenEntries && err == nil
+	return err
+}
+
+func withHardLinks(entries iter.Seq2[*tree.Entry, error]) iter.Seq2[*tree.Entry, error] {
+	return func(yield func(*tree.Entry, error) bool) {
+		firstNames := map[tree.LinkKey]string{}
+		for e, err := range entries {
+			if err == nil && e.Linked {
+				key, _ := e.LinkKey()
+				if first, seen := firstNames[key]; seen {
+					link := *e
+					link.Kind, link.Target, link.Size, link.Content, link.Xattrs = hardLink, first, 0, tree.Content{}, nil
+					e = &link
+				} else {
+					firstNames[key] = strings.Clone(tarName(e))
+				}
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	}
+}
+
+func tarName(e *tree.Entry) string {
+	if e.Kind == tree.Dir && e.Path != "" {
+		return "./" + e.Path + "/"
+	}
+	return "./" + e.Path
+}
+
+func tarHeader(e *tree.Entry) *tar.Header {
+	header := &tar.Header{
+		Format: tar.FormatPAX, Typeflag: tarTypes[e.Kind], Name: tarName(e), Linkname: e.Target, Size: e.Size,
+		Mode: int64(e.Mode), Uid: int(e.UID), Gid: int(e.GID), Uname: e.User, Gname: e.Group, ModTime: e.ModTime,
+		Devmajor: int64(e.Major), Devminor: int64(e.Minor), PAXRecords: map[string]string{},
+	}
+	for _, xattr := range e.Xattrs {
+		header.PAXRecords["SCHILY.xattr."+tarKeyEscapes.Replace(xattr.Name)] = xattr.Value
+		if key := tarACLKeys[xattr.Name]; key != "" {
+			if text, ok := aclText(xattr.Value); ok {
+				header.PAXRecords[key] = text
+			}
+		}
+	}
+	return header
+}

@@ -1,0 +1,106 @@
+// Package source reads what is to be backed up: folders on disk, or any tree of files.
+//
+// A walk visits entries in the order of a backup's tree, and accounts for every
+// name that it finds: it is visited, perhaps with an error, or the caller excluded it.
+package source
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// ErrVanished marks what was listed in its folder but was gone when its turn came.
+var ErrVanished = errors.New("vanished")
+
+// Node is an entry as it was listed. A file's has no content and no extended attributes yet.
+type Node struct {
+	// Entry.Kind is 0 if there is nothing to save.
+	tree.Entry
+	// Err says why the entry, or a folder's contents, could not be read.
+	Err error
+	// Skipped says why the entry, or a folder's contents, are not for a backup.
+	Skipped string
+	// Sparse marks a file that may have holes.
+	Sparse bool
+	// Deserted marks a folder that the caller named, and that holds nothing at all.
+	Deserted bool
+	// ListingBytes is about what a folder's names take in memory while it is walked.
+	ListingBytes int
+
+	excluded bool
+	// waypoint marks a folder that is saved only with the named paths under it, if any.
+	waypoint bool
+}
+
+// Tree is a folder and all that is under it. It is safe for concurrent use.
+type Tree interface {
+	// Root returns the top folder.
+	Root() (Node, error)
+	// List opens a folder, and may complete its node.
+	List(dir *Node) (Listing, error)
+	// Open opens a listed file. It may have been replaced since: File.Stat tells.
+	Open(file *Node) (File, error)
+	// Reopen opens the file that now has the node's path, and brings the node up to date.
+	Reopen(file *Node) (File, error)
+	// Locate returns a path as its user knows it.
+	Locate(path string) string
+	// Workers is how many goroutines are worth using to list it, besides the caller's.
+	Workers() int
+}
+
+// Listing is a folder's names, in order.
+type Listing interface {
+	Len() int
+	// Stat describes the names from an index on, until into is full.
+	Stat(from int, into []Node)
+	Close()
+}
+
+// File is an open regular file.
+type File interface {
+	io.ReaderAt
+	// Data returns the first stretch from offset on that is not a hole, up to size.
+	// It is empty, at size, if there is none.
+	Data(offset, size int64) (start, end int64, err error)
+	// Stat brings a node up to date, extended attributes included.
+	Stat(n *Node) error
+	Close()
+}
+
+// SameVersion reports whether two sightings of a path show the same, unchanged file.
+func SameVersion(a, b *tree.Entry) bool {
+	return a.Kind == b.Kind && a.Size == b.Size && a.Inode == b.Inode &&
+		a.ModTime.Equal(b.ModTime) && a.ChangeTime.Equal(b.ChangeTime)
+}
+
+// File systems stamp changes with a coarse clock: the kernel's tick, or whole seconds.
+const (
+	fineTick   = 20 * time.Millisecond
+	coarseTick = 2*time.Second + fineTick
+)
+
+// Settled returns the time after which any further change to e shows in its stamps.
+func Settled(e *tree.Entry) time.Time {
+	if e.ChangeTime.Nanosecond() == 0 {
+		return e.ChangeTime.Add(coarseTick)
+	}
+	return e.ChangeTime.Add(fineTick)
+}
+
+// Unsettled returns how long to wait before reading e. It is 0 for stamps from
+// a clock so far ahead that waiting is no use.
+func Unsettled(e *tree.Entry) time.Duration {
+	if wait := time.Until(Settled(e)); wait > 0 && wait <= coarseTick+fineTick {
+		return wait
+	}
+	return 0
+}
+
+// ImpliedFolder returns a folder that exists only to hold other entries.
+func ImpliedFolder(path string) Node {
+	epoch := time.Unix(0, 0)
+	return Node{Entry: tree.Entry{Path: path, Kind: tree.Dir, Implied: true, Mode: 0o700, ModTime: epoch, ChangeTime: epoch}}
+}

@@ -1,0 +1,27 @@
+// Package audit is the format of an audit trail. Each entry holds the hash of the one
+// before, so the last entry's hash vouches for all of them.
+package audit
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// Chain checks a trail's entries in order. The zero value stands before the first.
+type Chain struct {
+	Length uint64
+	Hash   []byte
+}
+
+// Follow moves on to the next entry, and fails if it does not continue the chain.
+func (c *Chain) Follow(entry []byte) (*Event, error) {
+	event := new(Event)
+	if err := event.UnmarshalVT(entry); err != nil || event.Number != c.Length+1 || !bytes.Equal(event.Previous, c.Hash) {
+		return nil, vault.Errorf(vault.Damaged, "the audit trail is broken after entry %d", c.Length)
+	}
+	hash := sha256.Sum256(entry)
+	c.Length, c.Hash = event.Number, hash[:]
+	return event, nil
+}

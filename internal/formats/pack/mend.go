@@ -1,0 +1,60 @@
+package pack
+
+import (
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+)
+
+// Uneven returns the slots whose pieces cannot all be of one chunk, though each passes its
+// checksum. The shards come from Parse.
+func (s *Shards) Uneven() (uneven refset.Slots) {
+	var (
+		all     refset.Slots
+		cursors [vault.TotalShards]Shard
+	)
+	for index, shard := range s {
+		if shard != nil {
+			all, cursors[index] = all.Or(shard.Slots), *shard
+		}
+	}
+	names, pieces := make([][]byte, vault.TotalShards), make([][]byte, vault.TotalShards)
+	for slot := range all.All() {
+		length, even := advance(&cursors, slot, names, pieces)
+		holding := s.Holding(slot)
+		if even && holding == vault.TotalShards && length > 0 {
+			var err error
+			even, err = coder().Verify(pieces)
+			mustCode(err)
+		}
+		if !even && holding >= vault.DataShards {
+			uneven = uneven.With(slot)
+		}
+	}
+	return uneven
+}
+
+// Patched returns the shard with the patch's pieces in place of its own, for the slots that both
+// have. Both come from Parse.
+func (s *Shard) Patched(patch *Shard) []byte {
+	var entries, pieces []byte
+	cursors := []Shard{*s, *patch}
+	for slot := range slices.Clone(s.Slots).Or(patch.Slots).All() {
+		var e entry
+		var piece []byte
+		for i := range cursors {
+			if c := &cursors[i]; c.Slots.Has(slot) {
+				e, c.entries = entryAt(c.entries, 0), c.entries[entryBytes:]
+				piece, c.pieces = c.pieces[:e.pieceBytes()], c.pieces[e.pieceBytes():]
+			}
+		}
+		if s.Slots.Has(slot) {
+			entries, pieces = append(entries, e...), append(pieces, piece...)
+		}
+	}
+	d := newDraft(nil, s.Pack, s.Index, s.Slots, len(pieces))
+	copy(d.entries, entries)
+	copy(d.pieces, pieces)
+	return d.finish()
+}

@@ -1,0 +1,206 @@
+// Package tree stores a backup's entries as chunks, and reads them back.
+//
+// A tree is its entries in path order, cut into leaves where their content says,
+// with inner nodes above. It starts with the root folder, every other entry's
+// parent is a folder in it, and no path occurs twice: the Builder writes nothing
+// else, and the readers refuse anything else.
+package tree
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// Limits of one entry.
+const (
+	MaxPathBytes  = 64 << 10 // also of a symlink's target
+	MaxNameBytes  = 1024     // also of an owner's or an attribute's name
+	MaxXattrBytes = 1 << 20  // all names and values together
+	MaxXattrs     = 4096
+	MaxFileSize   = 1 << 62
+)
+
+// Fetch returns the verified plain bytes of chunks, in order. It must be safe
+// for concurrent use. The tree package does not change or keep the bytes.
+type Fetch func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error)
+
+// Kind is an entry's type. No value may change.
+type Kind uint8
+
+// The kinds of entry.
+const (
+	File Kind = iota + 1
+	Dir
+	Symlink
+	FIFO
+	CharDevice
+	BlockDevice
+)
+
+var kinds = [...]struct {
+	name string
+	mode fs.FileMode
+}{
+	{"unknown", fs.ModeIrregular},
+	File:        {"file", 0},
+	Dir:         {"dir", fs.ModeDir},
+	Symlink:     {"symlink", fs.ModeSymlink},
+	FIFO:        {"fifo", fs.ModeNamedPipe},
+	CharDevice:  {"chardev", fs.ModeDevice | fs.ModeCharDevice},
+	BlockDevice: {"blockdev", fs.ModeDevice},
+}
+
+func (k Kind) valid() bool { return k >= File && k <= BlockDevice }
+
+func (k Kind) String() string {
+	if !k.valid() {
+		k = 0
+	}
+	return kinds[k].name
+}
+
+// Entry is one file, folder, link or device.
+type Entry struct {
+	// Path is raw bytes: names joined by "/". The root folder's is "".
+	Path string
+	Kind Kind
+	// Implied marks a folder that only holds what was backed up, such as a
+	// stream's root. Its mode, owner and times are made up.
+	Implied bool
+	// Torn marks a file that kept changing while it was read.
+	Torn bool
+	// Linked marks an entry that had several names. Each name is a whole entry,
+	// with its own Content. See LinkKey.
+	Linked bool
+	// Mode is the Unix permission, setuid, setgid and sticky bits (07777).
+	Mode        uint32
+	UID, GID    uint32
+	User, Group string // empty if they had no name
+	ModTime     time.Time
+	ChangeTime  time.Time
+	Inode       uint64
+	Device      uint64 // if Linked: the file system that holds Inode
+
+	Size    int64   // of a File, holes included
+	Content Content // of a File
+
+	Target       string // of a Symlink
+	Major, Minor uint32 // of a device
+	// Xattrs are sorted by name. POSIX ACLs are among them, as Linux shows them.
+	Xattrs []Xattr
+}
+
+// Xattr is an extended attribute. Both parts are raw bytes.
+type Xattr struct{ Name, Value string }
+
+// LinkKey is equal for entries that are hard links to each other.
+type LinkKey struct {
+	Device, Inode uint64
+	// An inode may be changed or reused between the reading of two names.
+	Kind          Kind
+	Size, Changed int64
+}
+
+// LinkKey returns the entry's key, and false if it had only one name.
+func (e *Entry) LinkKey() (LinkKey, bool) {
+	return LinkKey{e.Device, e.Inode, e.Kind, e.Size, e.ChangeTime.UnixNano()}, e.Linked
+}
+
+var specialBits = [...]struct {
+	unix uint32
+	mode fs.FileMode
+}{{0o4000, fs.ModeSetuid}, {0o2000, fs.ModeSetgid}, {0o1000, fs.ModeSticky}}
+
+// FileMode returns the entry's kind and mode as package fs has them.
+func (e *Entry) FileMode() fs.FileMode {
+	mode := fs.FileMode(e.Mode)&fs.ModePerm | kinds[e.Kind].mode
+	for _, bit := range specialBits {
+		if e.Mode&bit.unix != 0 {
+			mode |= bit.mode
+		}
+	}
+	return mode
+}
+
+// SetFileMode sets Kind and Mode. Kind is 0 for what a tree cannot hold, such as a socket.
+func (e *Entry) SetFileMode(mode fs.FileMode) {
+	e.Kind, e.Mode = 0, uint32(mode.Perm())
+	for kind := File; kind.valid(); kind++ {
+		if kinds[kind].mode == mode.Type() {
+			e.Kind = kind
+		}
+	}
+	for _, bit := range specialBits {
+		if mode&bit.mode != 0 {
+			e.Mode |= bit.unix
+		}
+	}
+}
+
+// Compare orders paths name by name, so that a folder's contents follow it at once.
+func Compare(a, b string) int {
+	at := sharedPrefix(a, b)
+	switch {
+	case at == len(a) || at == len(b):
+		return cmp.Compare(len(a), len(b))
+	case a[at] == '/':
+		return -1
+	case b[at] == '/':
+		return 1
+	}
+	return cmp.Compare(a[at], b[at])
+}
+
+func sharedPrefix(a, b string) (length int) {
+	for limit := min(len(a), len(b)); length < limit && a[length] == b[length]; {
+		length++
+	}
+	return length
+}
+
+// Within reports whether path is dir or lies under it.
+func Within(path, dir string) bool {
+	return dir == "" || strings.HasPrefix(path, dir) && (len(path) == len(dir) || path[len(dir)] == '/')
+}
+
+// After returns a position for Seek that is past dir, which is not the root,
+// and past all that lies under it.
+func After(dir string) string { return dir + "\x00" }
+
+// Split returns a path's folder and its last name.
+func Split(path string) (dir, name string) {
+	at := strings.LastIndexByte(path, '/')
+	return path[:max(at, 0)], path[at+1:]
+}
+
+// Join returns the path of a name in a folder.
+func Join(dir, name string) string {
+	if dir == "" {
+		return name
+	}
+	return dir + "/" + name
+}
+
+// ValidName reports whether name can be one part of a path.
+func ValidName(name string) bool {
+	return name != "" && name != "." && name != ".." && len(name) <= MaxNameBytes &&
+		strings.IndexByte(name, '/') < 0 && strings.IndexByte(name, 0) < 0
+}
+
+// ValidPath reports whether path can be an entry's.
+func ValidPath(path string) bool {
+	if path == "" {
+		return true
+	}
+	for name := range strings.SplitSeq(path, "/") {
+		if !ValidName(name) {
+			return false
+		}
+	}
+	return len(path) <= MaxPathBytes
+}

@@ -1,0 +1,95 @@
+package tree
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// handmade holds nodes that the Builder would refuse to write.
+type handmade [][]byte
+
+func (h *handmade) add(w *writer) vault.Pointer {
+	*h = append(*h, w.finish())
+	return vault.Pointer{Ref: vault.Ref{Slot: uint16(len(*h))}, Size: uint32(len(w.raw))}
+}
+
+func (h *handmade) leaf(entries ...Entry) child {
+	var w writer
+	var state leafState
+	w.start(entryNode, 0)
+	for i := range entries {
+		w.entry(&entries[i], &state)
+	}
+	return child{entries[0].Path, h.add(&w)}
+}
+
+func (h *handmade) inner(level int, children ...child) child {
+	var w writer
+	w.start(entryNode, level)
+	for _, c := range children {
+		w.records++
+		w.nextPath(c.first)
+		w.pointer(&c.pointer)
+	}
+	return child{children[0].first, h.add(&w)}
+}
+
+func (h *handmade) fetch(_ context.Context, pointers []vault.Pointer) (raws [][]byte, err error) {
+	for _, p := range pointers {
+		raws = append(raws, (*h)[p.Ref.Slot-1])
+	}
+	return raws, nil
+}
+
+func TestLeavesThatAreGoodAloneMustAlsoFitTogether(t *testing.T) {
+	h := &handmade{}
+	root, link := Entry{Kind: Dir}, Entry{Path: "m", Kind: Symlink, Target: "/etc"}
+	at := func(path string) child { return h.leaf(Entry{Path: path, Kind: FIFO}) }
+	first := h.leaf(root, link)
+	var list writer
+	list.start(extentNode, 0)
+	list.records++
+	list.extent(&Extent{Length: 5}, 0)
+	long := func(length int64) child {
+		content := Content{Level: 1, Extents: []Extent{{h.add(&list), length}}}
+		return h.leaf(root, Entry{Path: "long", Kind: File, Content: content})
+	}
+	for name, c := range map[string]struct {
+		top  child
+		good bool
+	}{
+		"in order":            {h.inner(2, h.inner(1, first, at("n")), h.inner(1, at("o"))), true},
+		"a long file":         {long(5), true},
+		"a wrong length":      {long(6), false},
+		"through a symlink":   {h.inner(1, first, at("m/passwd")), false},
+		"repeated":            {h.inner(1, first, at("m")), false},
+		"backwards":           {h.inner(1, first, at("a")), false},
+		"backwards, far up":   {h.inner(2, h.inner(1, first), h.inner(1, at("a"))), false},
+		"no parent":           {h.inner(1, first, at("x/y")), false},
+		"not as listed":       {h.inner(1, first, child{"n", at("o").pointer}), false},
+		"a level is left out": {h.inner(2, first), false},
+		"no root":             {at("a"), false},
+		"the root is no dir":  {at(""), false},
+	} {
+		_, surveyErr := Survey(t.Context(), c.top.pointer, h.fetch)
+		var readErr error
+		for e, err := range NewReader(t.Context(), c.top.pointer, h.fetch).Under("") {
+			if readErr = err; err == nil {
+				for _, err := range e.Content.All(t.Context(), h.fetch) {
+					readErr = err
+				}
+			}
+		}
+		for _, err := range []error{surveyErr, readErr} {
+			if c.good {
+				require.NoError(t, err, name)
+			} else {
+				require.ErrorIs(t, err, vault.Damaged, name)
+			}
+		}
+	}
+}

@@ -1,0 +1,264 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// A cell that is empty, or has lost the end of its log, adopts its twin's records (R8, R16).
+// Every acknowledged change is at both sites and an ID only moves forward, so it is enough
+// to take whichever record is further on.
+
+// SummarySize is the size of one ID's summary: the ID, its settled sequence, and whether it is gone.
+const SummarySize = idSize + 8 + 1
+
+// adoptNonce names the parts of a refset that is being adopted.
+const adoptNonce = 1<<64 - 1
+
+// settled returns the number of the last change whose outcome the record shows.
+func (b *Backup) settled(r kv.Reader, id vault.BackupID) uint64 {
+	if in := GetIntent(r, id); in.undecidedChange() {
+		return in.Sequence - 1
+	}
+	return b.Sequence
+}
+
+// Summaries returns those of up to limit backups and tombstones after an ID (nil for the start).
+func Summaries(r kv.Reader, after []byte, limit int) (summaries []byte) {
+	var ids []vault.BackupID
+	for k := range r.Scan(append(append(backupTable.key(), after...), 0), kv.PrefixEnd(backupTable.key())) {
+		if ids = append(ids, idAtEnd(k)); len(ids) == limit {
+			break
+		}
+	}
+	for _, id := range ids {
+		b := storedBackup(r, id)
+		summaries = append(binary.BigEndian.AppendUint64(append(summaries, id[:]...), b.settled(r, id)), 0)
+		if b.Gone != nil {
+			summaries[len(summaries)-1] = 1
+		}
+	}
+	return summaries
+}
+
+// Behind reports whether the twin's summary of an ID is ahead of this site's record.
+func Behind(r kv.Reader, summary []byte) bool {
+	id := vault.BackupID(summary)
+	return behind(r, id, storedBackup(r, id), numberIn(summary[idSize:]), summary[SummarySize-1] != 0)
+}
+
+func behind(r kv.Reader, id vault.BackupID, mine *Backup, sequence uint64, gone bool) bool {
+	switch aborted := gone && sequence == FirstSequence; {
+	case mine == nil:
+		return true
+	case mine.Gone != nil:
+		// A home that forgot a commit may have timed its upload out since.
+		return mine.Sequence == FirstSequence && !aborted
+	case gone:
+		return !aborted
+	}
+	return sequence > mine.settled(r, id)
+}
+
+// ToAdopt returns the commands that the twin must log, in order, to adopt this site's record of an ID.
+func ToAdopt(r kv.Reader, id vault.BackupID) (commands []*Command) {
+	b := storedBackup(r, id)
+	if b == nil {
+		return nil
+	}
+	adopt, now := &Adopt{Backup: b}, Now(r)
+	if b.Sequence = b.settled(r, id); b.Gone == nil {
+		commands, adopt.Refs = Staged(id, adoptNonce, b.EncodedRefs(r))
+		for _, c := range commands {
+			c.Op = &Command_AdoptPart{AdoptPart: c.GetStage()}
+		}
+		b.Keep, b.Lock = b.Keep.remainder(r, now), b.Lock.remainder(r, now)
+		b.Made = &Moment{Earlier: int64(Since(r, now, b.Made))}
+		if b.Sequence > FirstSequence {
+			adopt.Done = doneRequests(r, id)
+		}
+	}
+	return append(commands, &Command{Id: id[:], Op: &Command_Adopt{Adopt: adopt}})
+}
+
+// ToAbandon returns the command that ends an upload at its home, even one that the home has forgotten.
+func ToAbandon(id vault.BackupID) *Command {
+	return &Command{Id: id[:], Op: &Command_Adopt{Adopt: &Adopt{Abandoned: true}}}
+}
+
+// ToAskAgain returns the commands that keep this home from settling, after its twin has compared
+// the two, a decision that the twin gave before. The twin may have lost it since.
+func ToAskAgain(r kv.Reader) (commands []*Command) {
+	for _, o := range Intents(r, math.MaxInt) {
+		if o.Intent.undecidedChange() {
+			commands = append(commands, &Command{Id: o.ID[:], Op: &Command_Adopt{Adopt: &Adopt{AskAgain: true}}})
+		}
+	}
+	return commands
+}
+
+func (in *Intent) undecidedChange() bool { return in.GetSequence() > FirstSequence && !in.Decided }
+
+// Ended reports whether the ID has become a backup or a tombstone.
+func Ended(r kv.Reader, id vault.BackupID) bool { return r.Get(keyFor(r, backupTable).id(id)) != nil }
+
+func (p *Period) remainder(r kv.Reader, now *Moment) *Period {
+	if p == nil {
+		return nil
+	}
+	return &Period{Until: p.Until, Length: int64(p.left(r, now))}
+}
+
+func (m *machine) adoptPart(id vault.BackupID, c *Stage) error {
+	if len(c.GetRefs()) == 0 {
+		return malformed("adopt")
+	}
+	if liveBackup(m, id) == nil {
+		m.Set(stageKey(id, adoptNonce, c.Part), c.Refs)
+	}
+	return nil
+}
+
+func (m *machine) adopt(id vault.BackupID, c *Adopt) (err error) {
+	if c.GetAbandoned() {
+		if id.Home() == m.at.Site && !Ended(m, id) {
+			m.bury(id, GetUpload(m, id))
+			m.putIntent(id, &Intent{Action: Action_ABORT, Sequence: FirstSequence})
+		}
+		return nil
+	}
+	if c.GetAskAgain() {
+		if in := GetIntent(m, id); in.undecidedChange() {
+			in.Round++
+			m.putIntent(id, in)
+		}
+		return nil
+	}
+	theirs := c.GetBackup()
+	if theirs == nil || theirs.Gone == nil && len(theirs.Wraps) != vault.Sites {
+		return malformed("adopt")
+	}
+	if in := GetIntent(m, id); in != nil && in.Sequence == theirs.Sequence && in.Sequence > FirstSequence {
+		m.settle(id, &Decision{Sequence: in.Sequence, Refusal: theirs.LastRefusal, Round: in.Round})
+	}
+	switch mine := storedBackup(m, id); {
+	case !behind(m, id, mine, theirs.Sequence, theirs.Gone != nil):
+	case theirs.Gone != nil:
+		m.adoptTombstone(id, mine, theirs)
+	case mine == nil || mine.Gone != nil:
+		err = m.adoptBackup(id, c)
+	default:
+		m.adoptChanges(mine, theirs)
+	}
+	// Judged anew, a hold that was placed would be refused as one that stands already (R5).
+	for _, request := range c.Done {
+		m.noteDone(id, request)
+	}
+	if c.Refs.GetStaged() > 0 {
+		deletePrefix(m, stageTable.key().id(id).u64(adoptNonce))
+	}
+	return err
+}
+
+func (m *machine) adoptBackup(id vault.BackupID, c *Adopt) error {
+	parts, err := m.gather(id, c.Refs)
+	if err != nil {
+		return err
+	}
+	theirs, u := c.Backup, GetUpload(m, id)
+	b := theirs.shared()
+	b.Id, b.Sequence, b.Holds, b.ReplacedBy, b.Damaged = id[:], theirs.Sequence, theirs.Holds, theirs.ReplacedBy, theirs.Damaged
+	b.Keep, b.Lock, b.Made = m.started(b.Keep), m.started(b.Lock), m.meta.now()
+	b.Made.Earlier = theirs.Made.GetEarlier()
+	if u == nil {
+		b.Wraps[m.at.Site] = &Wrap{} // no secret of this ID is open here, so the key is fetched from the twin
+	}
+	m.closeUpload(id, u)
+	m.Delete(intentTable.key().id(id))
+	m.file(id, b, parts)
+	return nil
+}
+
+func (m *machine) adoptChanges(b, theirs *Backup) {
+	m.unschedule(b)
+	m.Delete(intentTable.key().id(b.ID()))
+	b.Sequence, b.LastRefusal, b.Holds, b.ReplacedBy = theirs.Sequence, nil, theirs.Holds, theirs.ReplacedBy
+	if lock := theirs.Lock; lock != nil && (lock.Until > b.Lock.GetUntil() || lock.Length > int64(b.Lock.left(m, m.meta.now()))) {
+		if b.Lock = m.extended(b.Lock, lock); generationOf(b.Lock) != b.Generation {
+			m.fileRoot(b, m.unfileRoot(b))
+		}
+	}
+	m.schedule(b)
+	m.putBackup(b.ID(), b)
+}
+
+func (m *machine) adoptTombstone(id vault.BackupID, mine, theirs *Backup) {
+	gone, removal := &Tombstone{Erasure: theirs.Gone.Erasure}, &Intent{Action: Action_EXPIRE, Sequence: theirs.Sequence, Decided: true}
+	m.Delete(intentTable.key().id(id))
+	switch {
+	case mine != nil && mine.Gone == nil:
+		m.remove(mine, removal)
+	case theirs.Sequence == FirstSequence:
+		m.bury(id, GetUpload(m, id))
+	default:
+		m.closeUpload(id, GetUpload(m, id))
+		m.at.Emit(id[:])
+		m.meta.removed++
+	}
+	// Each node destroys the closed shards before it serves again. A removal that the twin
+	// has yet to finish is pursued by its home all the same (R15).
+	if theirs.Gone.Shred != nil {
+		gone.Shred = GetTombstone(m, id).GetShred()
+		if id.Home() == m.at.Site {
+			m.putIntent(id, removal)
+		}
+	}
+	if id.Home() == m.at.Site {
+		m.noteDone(id, gone.Erasure.GetRequest())
+	}
+	m.putBackup(id, &Backup{Sequence: theirs.Sequence, Gone: gone})
+}
+
+// Keyless reports whether site s has yet to fetch the backup's key from its twin.
+func (b *Backup) Keyless(s vault.Site) bool { return len(b.Wraps[s].GetNodes()) == 0 }
+
+// ToRecoverTrail returns the command that has the twin take up this site's copy of a trail, after an entry.
+func ToRecoverTrail(r kv.Reader, origin, twin vault.Site, after uint64) (c *Command, entries int) {
+	c = ToMirror(r, origin, after)
+	mirror := c.GetMirror()
+	if origin == twin {
+		c.Op = &Command_RecoverTrail{RecoverTrail: mirror}
+	}
+	return c, len(mirror.Entries)
+}
+
+// TrailEntry returns a stored entry of a site's trail, or nil. Entries count from 1.
+func TrailEntry(r kv.Reader, origin vault.Site, n uint64) []byte { return r.Get(auditKey(origin, n)) }
+
+// recoverTrail puts back entries of this site's trail that only the twin's copy holds.
+// Any that were recorded in their place meanwhile follow them.
+func (m *machine) recoverTrail(entries [][]byte) {
+	var displaced [][]byte
+	for _, entry := range entries {
+		event := new(Event)
+		length, _ := TrailEnd(m, m.at.Site)
+		if event.UnmarshalVTUnsafe(entry) != nil || event.Number == 0 || event.Number > length+1 {
+			break
+		}
+		if slices.Equal(TrailEntry(m, m.at.Site, event.Number), entry) {
+			continue
+		}
+		for n := event.Number; n <= length; n++ {
+			displaced = append(displaced, TrailEntry(m, m.at.Site, n))
+			m.Delete(auditKey(m.at.Site, n))
+		}
+		m.extendTrail(m.at.Site, event.Number, entry)
+	}
+	for _, entry := range displaced {
+		m.record(decode[Event](entry))
+	}
+}

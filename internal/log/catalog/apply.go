@@ -1,0 +1,199 @@
+// Package catalog is the state machine that holds a cell's uploads, backups, locks and audit trail.
+//
+// An ID only moves forward, from upload to backup to tombstone, and a lock only
+// grows. Any command may come again at any later time without undoing that. The
+// package does no I/O: its readers also tell a driver what to send and log next.
+package catalog
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// formatVersion is the first byte of a command, and of the cell's counters.
+const formatVersion = 1
+
+// Events of one byte tell the leader that it has work. An event of sixteen bytes
+// is the ID of a backup of which a secret may have closed. One of twenty-four is
+// a new backup's ID and, big-endian, the one secret of it that stays open at this site: its others have closed.
+var (
+	workEvent  = []byte{'w'}
+	timerEvent = []byte{'t'}
+)
+
+// WakesLeader reports whether an event means work for the leader.
+func WakesLeader(event []byte) bool { return len(event) <= 1 }
+
+// NewBackupIn returns the ID of the backup that an event announces, if it does.
+func NewBackupIn(event []byte) (id vault.BackupID, ok bool) {
+	if len(event) != idSize+8 {
+		return id, false
+	}
+	return vault.BackupID(event), true
+}
+
+// StartsTimer reports whether an event means that a short countdown has begun, or that an expiry is near.
+func StartsTimer(event []byte) bool { return len(event) == 1 && event[0] == timerEvent[0] }
+
+// Encode returns the bytes to propose.
+func (c *Command) Encode() []byte { return encodeAfter([]byte{formatVersion}, c) }
+
+// BatchOf joins commands into one, whose result ParseResults reads.
+func BatchOf(commands []*Command) *Command {
+	return &Command{Op: &Command_Batch{Batch: &Batch{Commands: commands}}}
+}
+
+// ParseResults reads the result of a batch.
+func ParseResults(raw []byte) ([]*Result, error) {
+	var all Results
+	if err := all.UnmarshalVTUnsafe(raw); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "read a batch's results: %w", err)
+	}
+	return all.Results, nil
+}
+
+// Err returns the error that the command gave, or nil.
+func (r *Result) Err() error {
+	if r.Kind == 0 {
+		return nil
+	}
+	return vault.Errorf(vault.Kind(r.Kind), "%s", r.Error)
+}
+
+// machine runs one entry. It reads the cell's counters once and writes them once.
+type machine struct {
+	kv.Writer
+	at   *rsm.Entry
+	meta meta
+	scratch
+}
+
+// Apply implements rsm.Apply.
+func Apply(store kv.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
+	if len(raw) == 0 || raw[0] != formatVersion {
+		return nil, vault.Errorf(vault.Invalid, "the catalog command's format is not known to this release")
+	}
+	var command Command
+	if err := command.UnmarshalVTUnsafe(raw[1:]); err != nil {
+		return nil, vault.Errorf(vault.Invalid, "malformed catalog command: %w", err)
+	}
+	m := machines.Get().(*machine)
+	m.Writer, m.at, m.used = store, at, 0
+	before := readMeta(m)
+	m.meta = before
+	result, err := m.run(&command)
+	if m.meta != before {
+		m.Set(m.key(metaTable), m.meta.append(m.borrow(metaBytes)[:0]))
+	}
+	m.Writer, m.at = nil, nil
+	machines.Put(m)
+	return result, err
+}
+
+func (m *machine) run(c *Command) ([]byte, error) {
+	switch op := c.Op.(type) {
+	case *Command_Batch:
+		return m.batch(op.Batch.GetCommands()), nil
+	case *Command_Tick:
+		return nil, m.tick(op.Tick)
+	case *Command_Epoch:
+		m.logEpoch(op.Epoch)
+		return nil, nil
+	case *Command_Note:
+		return nil, m.note(op.Note)
+	case *Command_Mirror:
+		return m.mirror(op.Mirror.GetEntries())
+	case *Command_RecoverTrail:
+		m.recoverTrail(op.RecoverTrail.GetEntries())
+		return nil, nil
+	}
+	id, err := vault.ID16[vault.BackupID](c.Id)
+	if err != nil {
+		return nil, err
+	}
+	switch op := c.Op.(type) {
+	case *Command_Stage:
+		return nil, m.stage(id, op.Stage)
+	case *Command_Checkpoint:
+		return m.checkpoint(id, op.Checkpoint)
+	case *Command_Shredded:
+		m.shredded(id)
+		return nil, nil
+	case *Command_Adopt:
+		return nil, m.adopt(id, op.Adopt)
+	case *Command_AdoptPart:
+		return nil, m.adoptPart(id, op.AdoptPart)
+	case *Command_Revise:
+		return nil, m.revise(id, op.Revise)
+	}
+	if id.Home() == m.at.Site {
+		return m.runAtHome(id, c)
+	}
+	return m.runAtTwin(id, c)
+}
+
+func (m *machine) runAtHome(id vault.BackupID, c *Command) ([]byte, error) {
+	switch op := c.Op.(type) {
+	case *Command_Begin:
+		return m.begin(id, op.Begin)
+	case *Command_Touch:
+		return nil, m.touch(id)
+	case *Command_Abort:
+		return nil, m.abort(id, op.Abort.GetSilence())
+	case *Command_Commit:
+		return nil, m.commit(id, op.Commit)
+	case *Command_Intend:
+		return nil, m.intend(id, op.Intend)
+	case *Command_Refuse:
+		return nil, m.refuse(id, op.Refuse)
+	case *Command_Settle:
+		m.settle(id, op.Settle)
+		return nil, nil
+	case *Command_Finish:
+		m.finish(id)
+		return nil, nil
+	}
+	return nil, vault.Errorf(vault.Invalid, "the home of backup %s does not take %T", id, c.Op)
+}
+
+func (m *machine) runAtTwin(id vault.BackupID, c *Command) ([]byte, error) {
+	switch op := c.Op.(type) {
+	case *Command_Join:
+		return m.join(id, op.Join)
+	case *Command_Decide:
+		decision, err := m.decide(id, op.Decide)
+		if err != nil || m.at.Unheard {
+			return nil, err
+		}
+		return encode(decision), nil
+	}
+	return nil, vault.Errorf(vault.Invalid, "the twin of backup %s does not take %T", id, c.Op)
+}
+
+func (m *machine) batch(commands []*Command) []byte {
+	var results []*Result
+	for _, command := range commands {
+		m.used = 0
+		switch value, err := m.run(command); {
+		case m.at.Unheard:
+		case err != nil:
+			results = append(results, &Result{Kind: uint32(vault.KindOf(err)), Error: err.Error()})
+		default:
+			results = append(results, &Result{Value: value})
+		}
+	}
+	return encode(&Results{Results: results})
+}
+
+func malformed(what string) error { return vault.Errorf(vault.Invalid, "malformed %s command", what) }
+
+// NoSuchBackup is the error for an ID that never was a backup, was erased or has expired.
+func NoSuchBackup(id vault.BackupID) error {
+	return vault.Errorf(vault.NotFound, "no such backup: %s", id)
+}
+
+// NoSuchUpload is the error for an upload that is not open.
+func NoSuchUpload(id vault.BackupID) error {
+	return vault.Errorf(vault.NotFound, "upload %s has ended or timed out", id)
+}

@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/audit"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// Event is one entry of an audit trail.
+type Event = audit.Event
+
+// Each site of a cell writes one audit trail, and keeps a copy of its twin's.
+// Entry 0 of a trail is its end: the number and the hash of its last entry.
+
+func auditKey(origin vault.Site, n uint64) key { return append(auditTable.key(), byte(origin)).u64(n) }
+
+// TrailEnd returns how many entries of a site's trail are held here, and the last one's hash.
+func TrailEnd(r kv.Reader, origin vault.Site) (length uint64, hash []byte) {
+	end := r.Get(auditKey(origin, 0))
+	if end == nil {
+		return 0, nil
+	}
+	return numberIn(end), end[8:]
+}
+
+// Trail yields the stored entries of a site's trail after the given number, each valid until the next.
+func Trail(r kv.Reader, origin vault.Site, after uint64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, entry := range r.Scan(auditKey(origin, after+1), auditKey(origin+1, 0)) {
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+func (m *machine) extendTrail(origin vault.Site, n uint64, entry []byte) {
+	hash := sha256.Sum256(entry)
+	m.Set(auditKey(origin, n), entry)
+	m.Set(auditKey(origin, 0), append(number(n), hash[:]...))
+}
+
+// audit records an event about a backup, at its home only: the twin gets the copy.
+func (m *machine) audit(event *Event, id vault.BackupID) {
+	if id.Home() == m.at.Site {
+		m.record(event)
+	}
+}
+
+func (m *machine) record(event *Event) {
+	length, hash := TrailEnd(m, m.at.Site)
+	event.Number, event.Previous = length+1, hash
+	m.extendTrail(m.at.Site, event.Number, encode(event))
+	m.at.Emit(workEvent)
+}
+
+func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
+	event := &Event{
+		Date: in.Date, Action: strings.ToLower(in.Action.String()), By: in.By,
+		Backup: b.Id, Source: b.Source, Refused: refusal.GetReason(),
+	}
+	switch {
+	case in.Redacts:
+		if event.Action = "redact"; len(in.Replacement) == idSize {
+			event.Detail = "replaced by " + vault.BackupID(in.Replacement).String()
+		}
+	case in.Lock != nil:
+		event.Detail = "until " + dateText(in.Lock.Until)
+	case in.Hold != nil:
+		event.Detail = fmt.Sprintf("%q: %s", in.Hold.Name, in.Hold.Reason)
+	}
+	return event
+}
+
+// NoteCommand returns the command that adds an event to this site's trail. nonce must be random.
+func NoteCommand(nonce uint64, event *Event) []byte {
+	return (&Command{Op: &Command_Note{Note: &Note{Nonce: nonce, Event: event}}}).Encode()
+}
+
+func (m *machine) note(c *Note) error {
+	if c.GetEvent().GetAction() == "" {
+		return malformed("note")
+	}
+	if seen := nonceTable.key().u64(c.Nonce); m.Get(seen) == nil {
+		m.Set(seen, present)
+		m.record(c.Event)
+	}
+	return nil
+}
+
+// ToMirror returns the command that copies this site's trail, after an entry, to the twin.
+// Mirrored reads its result.
+func ToMirror(r kv.Reader, origin vault.Site, after uint64) *Command {
+	mirror, size := &Mirror{}, 0
+	for entry := range Trail(r, origin, after) {
+		mirror.Entries = append(mirror.Entries, bytes.Clone(entry))
+		if size += len(entry); size >= PartBytes {
+			break
+		}
+	}
+	return &Command{Op: &Command_Mirror{Mirror: mirror}}
+}
+
+// Mirrored returns how many entries the twin said that it holds.
+func Mirrored(result []byte) uint64 { return numberIn(result) }
+
+func (m *machine) mirror(entries [][]byte) ([]byte, error) {
+	origin := m.at.Site.Other()
+	var chain audit.Chain
+	chain.Length, chain.Hash = TrailEnd(m, origin)
+	for _, entry := range entries {
+		// An entry that does not follow is a repeat, or comes after a gap that the result shows.
+		if _, err := chain.Follow(entry); err == nil {
+			m.extendTrail(origin, chain.Length, entry)
+		}
+	}
+	return number(chain.Length), nil
+}

@@ -1,0 +1,210 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// ID returns the backup's ID.
+func (b *Backup) ID() vault.BackupID { return vault.BackupID(b.Id) }
+
+// Listing returns what clients may see of the backup.
+func (b *Backup) Listing() *api.Backup {
+	return &api.Backup{
+		Id: b.Id, Source: b.Source, Unconfirmed: b.Unconfirmed, LogicalBytes: b.LogicalBytes, Files: b.Files,
+		Incomplete: b.Incomplete, Created: b.Created, LockedUntil: b.Lock.GetUntil(), KeepUntil: b.Keep.GetUntil(),
+		Holds: b.Holds, Damaged: b.Damaged,
+	}
+}
+
+// storedBackup returns a backup or a tombstone, as stored.
+func storedBackup(r kv.Reader, id vault.BackupID) *Backup {
+	return decode[Backup](r.Get(keyFor(r, backupTable).id(id)))
+}
+
+func liveBackup(r kv.Reader, id vault.BackupID) *Backup {
+	if b := storedBackup(r, id); b.GetGone() == nil {
+		return b
+	}
+	return nil
+}
+
+// GetBackup returns a committed or unconfirmed backup, or nil.
+func GetBackup(r kv.Reader, id vault.BackupID) *Backup {
+	b := liveBackup(r, id)
+	if b != nil {
+		b.Unconfirmed = GetIntent(r, id).unconfirms()
+	}
+	return b
+}
+
+// GetTombstone returns what is left of an ID that has ended, or nil.
+func GetTombstone(r kv.Reader, id vault.BackupID) *Tombstone { return storedBackup(r, id).GetGone() }
+
+// WasRemoved reports whether the ID was a backup, and has been erased or has expired. That is final.
+func WasRemoved(r kv.Reader, id vault.BackupID) bool {
+	b := storedBackup(r, id)
+	return b.GetGone() != nil && b.Sequence > FirstSequence
+}
+
+// Backups yields every backup in the order of their IDs. It leaves Unconfirmed unset.
+func Backups(r kv.Reader) iter.Seq[*Backup] {
+	return func(yield func(*Backup) bool) {
+		for _, raw := range kv.ScanPrefix(r, backupTable.key()) {
+			if b := decode[Backup](slices.Clone(raw)); b.Gone == nil && !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+// Erased yields the IDs of the erased backups that match.
+func Erased(r kv.Reader, match func(vault.BackupID) bool) iter.Seq[vault.BackupID] {
+	return func(yield func(vault.BackupID) bool) {
+		for k, raw := range kv.ScanPrefix(r, backupTable.key()) {
+			if id := idAtEnd(k); match(id) && decode[Backup](raw).Gone.GetErasure() != nil && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// Newest returns the source's newest backup in this cell, or nil.
+func Newest(r kv.Reader, source string) *Backup {
+	head := headOf(r, source)
+	if head == nil {
+		return nil
+	}
+	return GetBackup(r, idAtEnd(head))
+}
+
+func headOf(r kv.Reader, source string) []byte { return r.Get(keyFor(r, headTable).name(source)) }
+
+// Head is the position of a source's newest backup.
+type Head struct {
+	Source   string
+	Position []byte
+}
+
+// Heads returns up to limit sources that sort after a name.
+func Heads(r kv.Reader, after string, limit int) (heads []Head) {
+	for k, position := range r.Scan(append(headTable.key().name(after), 0), kv.PrefixEnd(headTable.key())) {
+		if heads = append(heads, Head{string(k[prefixSize : len(k)-1]), slices.Clone(position)}); len(heads) == limit {
+			break
+		}
+	}
+	return heads
+}
+
+// Position is a backup's place in listings. Positions compare as bytes, across cells too.
+func (b *Backup) Position() []byte { return b.positionAfter(make(key, 0, 8+idSize)) }
+
+func (b *Backup) positionAfter(k key) key { return append(k.u64(b.Order), b.Id...) }
+
+// Listed yields the IDs of one source's backups, or with no source of all, oldest
+// first, from after a position.
+func Listed(r kv.Reader, source string, after []byte) iter.Seq[vault.BackupID] {
+	prefix := orderTable.key()
+	if source != "" {
+		prefix = sourceTable.key().name(source)
+	}
+	from := append(slices.Concat(prefix, after), 0)
+	return func(yield func(vault.BackupID) bool) {
+		for k := range r.Scan(from, kv.PrefixEnd(prefix)) {
+			if !yield(idAtEnd(k)) {
+				return
+			}
+		}
+	}
+}
+
+func (m *machine) putBackup(id vault.BackupID, b *Backup) {
+	raw := m.borrow(b.SizeVT())
+	mustEncode(b.MarshalToSizedBufferVT(raw))
+	m.Set(m.key(backupTable).id(id), raw)
+}
+
+// add files a new backup. It takes from asked only what both sites share.
+func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
+	b := asked.shared()
+	b.Id, b.Sequence, b.Keep, b.Lock = m.bytesOf(id), FirstSequence, m.started(b.Keep), m.started(b.Lock)
+	b.Made = m.meta.now()
+	m.succeed(b)
+	m.file(id, b, refs)
+	if b.Lock != nil {
+		m.audit(&Event{Date: b.Created, Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}, id)
+	}
+}
+
+// file stores a backup that this site has no record of.
+func (m *machine) file(id vault.BackupID, b *Backup, refs [][]byte) {
+	m.fileRoot(b, refs)
+	m.putBackup(id, b)
+	m.schedule(b)
+
+	listed, head := b.positionAfter(m.key(orderTable)), m.key(headTable).name(b.Source)
+	position := listed[prefixSize:]
+	m.Set(listed, present)
+	m.Set(b.positionAfter(m.key(sourceTable).name(b.Source)), present)
+	if b.Order > m.meta.order || slices.Compare(position, m.Get(head)) > 0 {
+		m.Set(head, position)
+	}
+	m.meta.order = max(m.meta.order, b.Order)
+	m.meta.backups++
+	m.at.Emit(key(m.bytesOf(id)).u64(b.Wraps[m.at.Site].GetSecret()))
+}
+
+// shared returns the part of a new backup that is the same at both sites.
+func (b *Backup) shared() *Backup {
+	return &Backup{
+		Source: b.Source, Created: b.Created, Order: b.Order, LogicalBytes: b.LogicalBytes, Files: b.Files,
+		Incomplete: b.Incomplete, SealedManifest: b.SealedManifest, Wraps: b.Wraps, Keep: b.Keep, Lock: b.Lock, Replaces: b.Replaces, Charge: b.Charge,
+	}
+}
+
+// remove replaces a backup by its tombstone, which closes its secrets (R14).
+func (m *machine) remove(b *Backup, intent *Intent) {
+	id, position, head := b.ID(), b.Position(), headTable.key().name(b.Source)
+	m.unschedule(b)
+	for i, part := range m.unfileRoot(b) {
+		m.Set(retiredTable.key().id(id).u32(uint32(i)), part)
+	}
+	m.Delete(append(orderTable.key(), position...))
+	m.Delete(append(sourceTable.key().name(b.Source), position...))
+	if slices.Equal(m.Get(head), position) {
+		m.findHead(b.Source)
+	}
+	wrap := b.Wraps[m.at.Site]
+	gone := &Tombstone{Shred: &Wrap{Secret: wrap.GetSecret(), Nodes: wrap.GetNodes()}}
+	if intent.Action == Action_ERASE {
+		gone.Erasure = &Erasure{Request: intent.Request, By: intent.By, Date: intent.Date, BytesGoneBy: intent.BytesGoneBy, Replacement: intent.Replacement}
+	}
+	m.putBackup(id, &Backup{Sequence: intent.Sequence, Gone: gone})
+	m.meta.backups--
+	m.meta.removed++
+	m.at.Emit(id[:])
+}
+
+func (m *machine) findHead(source string) {
+	prefix := sourceTable.key().name(source)
+	var newest []byte
+	for k := range kv.ScanPrefix(m, prefix) {
+		newest = append(newest[:0], k[len(prefix):]...)
+	}
+	if newest == nil {
+		m.Delete(headTable.key().name(source))
+		return
+	}
+	m.Set(headTable.key().name(source), newest)
+}
+
+func (m *machine) shredded(id vault.BackupID) {
+	if b := storedBackup(m, id); b.GetGone().GetShred() != nil {
+		b.Gone.Shred = nil
+		m.putBackup(id, b)
+	}
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// expires reports whether this site is the one to propose b's expiry some day.
+func (m *machine) expires(b *Backup) bool {
+	return b.Keep != nil && len(b.Holds) == 0 && b.ID().Home() == m.at.Site
+}
+
+func (b *Backup) earliestExpiry() int64 { return max(b.Keep.earliestEnd(), b.Lock.earliestEnd()) }
+
+func (b *Backup) dueKey() key { return dueTable.key().u64(uint64(b.earliestExpiry())).id(b.ID()) }
+
+func (m *machine) schedule(b *Backup) {
+	if !m.expires(b) {
+		return
+	}
+	m.Set(b.dueKey(), number(uint64(max(b.Keep.Until, b.Lock.GetUntil()))))
+	if b.earliestExpiry()-int64(m.meta.runTime) < int64(shortCountdown) {
+		m.at.Emit(timerEvent)
+	}
+}
+
+func (m *machine) unschedule(b *Backup) {
+	if m.expires(b) {
+		m.Delete(b.dueKey())
+	}
+}
+
+// NextDue returns the run time left until some backup of this home may expire, and
+// whether any ever will. It is not positive once a countdown may have run out.
+func NextDue(r kv.Reader) (time.Duration, bool) {
+	now := Now(r)
+	for k := range kv.ScanPrefix(r, dueTable.key()) {
+		return time.Duration(int64(numberIn(k[prefixSize:])) - now.RunTime), true
+	}
+	return 0, false
+}
+
+// Due returns the backups of this home whose countdowns may have run out and whose dates
+// are before passed. If others are waiting, it also returns how soon the next may be due.
+func Due(r kv.Reader, passed int64) (due []vault.BackupID, next time.Duration) {
+	now := Now(r)
+	next = MaxTick
+	for k, date := range kv.ScanPrefix(r, dueTable.key()) {
+		if left := int64(numberIn(k[prefixSize:])) - now.RunTime; left > 0 {
+			return due, min(next, time.Duration(left))
+		}
+		if left := int64(numberIn(date)) - passed; left >= 0 {
+			next = time.Duration(min(next.Milliseconds(), left+1)) * time.Millisecond
+			continue
+		}
+		due = append(due, idAtEnd(k))
+	}
+	return due, next
+}

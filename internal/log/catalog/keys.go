@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// table is the second byte of a key. docs/formats/catalog.md gives each one's layout.
+type table byte
+
+const (
+	auditTable      table = 'a'
+	backupTable     table = 'b'
+	dueTable        table = 'd'
+	lossTable       table = 'g'
+	headTable       table = 'h'
+	intentTable     table = 'i'
+	checkpointTable table = 'k'
+	metaTable       table = 'm'
+	nonceTable      table = 'n'
+	orderTable      table = 'o'
+	stageTable      table = 'p'
+	verdictTable    table = 'q'
+	rootTable       table = 'r'
+	sourceTable     table = 's'
+	tickTable       table = 't'
+	uploadTable     table = 'u'
+	retiredTable    table = 'x'
+)
+
+// Uses says how the large tables are read.
+func Uses() []kv.Use {
+	return []kv.Use{
+		{Prefix: dueTable.key(), ScanOnly: true},
+		{Prefix: orderTable.key(), ScanOnly: true},
+		{Prefix: sourceTable.key(), ScanOnly: true},
+		{Prefix: auditTable.key(), SeldomAbsent: true},
+		{Prefix: rootTable.key(), SeldomAbsent: true, GrowsAfter: 4},
+	}
+}
+
+const (
+	prefixSize = 2
+	idSize     = len(vault.BackupID{})
+	usualKey   = 64
+)
+
+// present is the value of a key that needs none.
+var present = []byte{1}
+
+// key is built by appending, so a key that is extended twice must be built twice.
+type key []byte
+
+func (t table) key() key { return t.after(make([]byte, 0, usualKey)) }
+
+func (t table) after(space []byte) key { return append(space, byte(rsm.Catalog), byte(t)) }
+
+func (k key) id(id vault.BackupID) key { return append(k, id[:]...) }
+func (k key) u32(n uint32) key         { return binary.BigEndian.AppendUint32(k, n) }
+func (k key) u64(n uint64) key         { return binary.BigEndian.AppendUint64(k, n) }
+
+// name ends with a zero byte, which no source name holds.
+func (k key) name(source string) key { return append(append(k, source...), 0) }
+
+func idAtEnd(raw []byte) vault.BackupID { return vault.BackupID(raw[len(raw)-idSize:]) }
+
+func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// numberIn reads what number wrote, and gives 0 for an absent value.
+func numberIn(raw []byte) uint64 {
+	if len(raw) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(raw)
+}
+
+func encode(m wire.Message) []byte { return encodeAfter(nil, m) }
+
+func encodeAfter(header []byte, m wire.Message) []byte {
+	raw := make([]byte, len(header)+m.SizeVT())
+	mustEncode(m.MarshalToSizedBufferVT(raw[copy(raw, header):]))
+	return raw
+}
+
+func mustEncode(_ int, err error) {
+	if err != nil {
+		panic(err) // the buffer has the size that the message asked for
+	}
+}
+
+type record[T any] interface {
+	*T
+	wire.Message
+}
+
+// decode reads a stored record, which then borrows raw. It gives nil for nil.
+func decode[T any, P record[T]](raw []byte) *T {
+	if raw == nil {
+		return nil
+	}
+	m := new(T)
+	mustDecode(P(m).UnmarshalVTUnsafe(raw))
+	return m
+}
+
+func mustDecode(err error) {
+	if err != nil {
+		// The store checks its own blocks, so this is a bug, and the node must not go on.
+		panic(fmt.Sprintf("catalog: a stored record is malformed: %v", err))
+	}
+}
+
+// values copies out the values under a prefix.
+func values(r kv.Reader, prefix key) (all [][]byte) {
+	for _, value := range kv.ScanPrefix(r, prefix) {
+		all = append(all, slices.Clone(value))
+	}
+	return all
+}
+
+func deletePrefix(w kv.Writer, prefix key) {
+	var doomed [][]byte
+	for k := range kv.ScanPrefix(w, prefix) {
+		doomed = append(doomed, slices.Clone(k))
+	}
+	for _, k := range doomed {
+		w.Delete(k)
+	}
+}

@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// meta is the cell's counters, under one key so that a command reads and writes them once.
+type meta struct {
+	epoch   uint64
+	order   uint64 // the highest of any backup
+	backups uint64
+	removed uint64
+	aborted uint64
+	ticks   uint64
+	runTime uint64
+	date    uint64 // the calendar as of the last tick; see Steady
+	doubt   uint64 // run time for which the voters' clocks have been far from date
+}
+
+const (
+	metaFields = 9
+	metaBytes  = 1 + 8*metaFields
+)
+
+func (m *meta) fields() [metaFields]*uint64 {
+	return [...]*uint64{&m.epoch, &m.order, &m.backups, &m.removed, &m.aborted, &m.ticks, &m.runTime, &m.date, &m.doubt}
+}
+
+func readMeta(r kv.Reader) (m meta) {
+	raw := r.Get(keyFor(r, metaTable))
+	if raw == nil {
+		return m
+	}
+	if raw[0] != formatVersion {
+		panic(fmt.Sprintf("the catalog has format %d, which needs a newer release of Lockvault", raw[0]))
+	}
+	for i, field := range m.fields() {
+		*field = binary.BigEndian.Uint64(raw[1+8*i:])
+	}
+	return m
+}
+
+func (m *meta) append(raw []byte) []byte {
+	raw = append(raw, formatVersion)
+	for _, field := range m.fields() {
+		raw = binary.BigEndian.AppendUint64(raw, *field)
+	}
+	return raw
+}
+
+// Totals returns how many backups the cell holds, and how many it has ever erased or expired.
+func Totals(r kv.Reader) (backups, removed uint64) {
+	m := readMeta(r)
+	return m.backups, m.removed
+}
+
+// Released grows whenever data may have become unreachable: a backup is removed, or an upload ends without one.
+func Released(r kv.Reader) uint64 {
+	m := readMeta(r)
+	return m.removed + m.aborted
+}

@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// PartBytes is the size at which a refset is split over several commands.
+const PartBytes = rsm.MaxCommandBytes / 4
+
+// Staged returns the commands that must be logged ahead of a large refset, and
+// what then names it. nonce tells this refset from the upload's others.
+func Staged(id vault.BackupID, nonce uint64, parts [][]byte) (ahead []*Command, refs *Parts) {
+	refs = &Parts{Nonce: nonce}
+	if len(parts) == 0 {
+		return nil, refs
+	}
+	last := len(parts) - 1
+	refs.Staged, refs.Last = uint32(last), parts[last]
+	for i, part := range parts[:last] {
+		ahead = append(ahead, &Command{Id: id[:], Op: &Command_Stage{Stage: &Stage{Nonce: nonce, Part: uint32(i), Refs: part}}})
+	}
+	return ahead, refs
+}
+
+func stageKey(id vault.BackupID, nonce uint64, part uint32) key {
+	return stageTable.key().id(id).u64(nonce).u32(part)
+}
+
+func (m *machine) stage(id vault.BackupID, c *Stage) error {
+	if len(c.GetRefs()) == 0 {
+		return malformed("stage")
+	}
+	u := GetUpload(m, id)
+	if u == nil {
+		return nil // the command that follows finds out why
+	}
+	m.Set(stageKey(id, c.Nonce, c.Part), c.Refs)
+	if !u.Staged {
+		u.Staged = true
+		m.putUpload(u)
+	}
+	return nil
+}
+
+func (m *machine) gather(id vault.BackupID, refs *Parts) (parts [][]byte, err error) {
+	for i := range refs.GetStaged() {
+		part := m.Get(stageKey(id, refs.Nonce, i))
+		if part == nil {
+			return nil, vault.Errorf(vault.Busy, "part %d of upload %s's refset has not arrived", i, id)
+		}
+		parts = append(parts, part)
+	}
+	if len(refs.GetLast()) > 0 {
+		parts = append(parts, refs.Last)
+	}
+	return parts, nil
+}
+
+func (m *machine) dropStaged(u *Upload) {
+	if u.Staged {
+		deletePrefix(m, stageTable.key().id(u.ID()))
+		u.Staged = false
+	}
+}

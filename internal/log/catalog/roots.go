@@ -1,0 +1,198 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+const (
+	// Young is the generation of the backups that could go soon.
+	Young = 0
+	// generationSpan is how far apart the locks of one older generation may end.
+	generationSpan = 91 * 24 * time.Hour
+)
+
+// Generation is a group of backups whose locks end at about the same time.
+type Generation struct {
+	ID uint32
+	// LastLoss changes whenever the generation loses a member.
+	LastLoss uint64
+}
+
+func generationOf(lock *Period) uint32 {
+	if lock == nil {
+		return Young
+	}
+	return uint32(1 + max(lock.Until, 0)/generationSpan.Milliseconds())
+}
+
+func (b *Backup) rootKey(r kv.Reader, part uint32) key {
+	return keyFor(r, rootTable).u32(b.Generation).u64(b.RootIndex).id(b.ID()).u32(part)
+}
+
+// EncodedRefs returns the parts of the backup's refset.
+func (b *Backup) EncodedRefs(r kv.Reader) [][]byte {
+	parts := make([][]byte, b.RootParts)
+	for i := range parts {
+		parts[i] = r.Get(b.rootKey(r, uint32(i)))
+	}
+	return parts
+}
+
+func (m *machine) fileRoot(b *Backup, parts [][]byte) {
+	b.Generation, b.RootIndex, b.RootParts = generationOf(b.Lock), m.at.Index, uint32(len(parts))
+	for i, part := range parts {
+		m.Set(b.rootKey(m, uint32(i)), part)
+	}
+}
+
+func (m *machine) unfileRoot(b *Backup) [][]byte {
+	parts := b.EncodedRefs(m)
+	for i := range b.RootParts {
+		m.Delete(b.rootKey(m, i))
+	}
+	m.Set(lossTable.key().u32(b.Generation), number(m.at.Index))
+	return parts
+}
+
+// Generations returns the generations that have members.
+func Generations(r kv.Reader) (all []Generation) {
+	end := kv.PrefixEnd(rootTable.key())
+	for from := []byte(rootTable.key()); ; {
+		var found key
+		for k := range r.Scan(from, end) {
+			found = slices.Clone(k[:prefixSize+4])
+			break
+		}
+		if found == nil {
+			return all
+		}
+		id := binary.BigEndian.Uint32(found[prefixSize:])
+		all = append(all, Generation{ID: id, LastLoss: numberIn(r.Get(lossTable.key().u32(id)))})
+		from = kv.PrefixEnd(found)
+	}
+}
+
+// Roots yields the encoded refsets that joined a generation after a log index,
+// each with its own index, in that order. Each is valid only until the next.
+func Roots(r kv.Reader, generation uint32, after uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		end := kv.PrefixEnd(rootTable.key().u32(generation))
+		for k, refs := range r.Scan(rootTable.key().u32(generation).u64(after+1), end) {
+			if !yield(numberIn(k[prefixSize+4:]), refs) {
+				return
+			}
+		}
+	}
+}
+
+// UploadRoots yields the encoded refsets that open uploads pin outside the
+// generations: their checkpoints, and parents that have been removed (R9).
+func UploadRoots(r kv.Reader) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, refs := range kv.ScanPrefix(r, checkpointTable.key()) {
+			if !yield(refs) {
+				return
+			}
+		}
+		pinned := pinnedParents(r)
+		for k, refs := range kv.ScanPrefix(r, retiredTable.key()) {
+			if pinned[vault.BackupID(k[prefixSize:])] && !yield(refs) {
+				return
+			}
+		}
+	}
+}
+
+func pinnedParents(r kv.Reader) map[vault.BackupID]bool {
+	pinned := map[vault.BackupID]bool{}
+	for u := range Uploads(r) {
+		if len(u.Parent) > 0 {
+			pinned[vault.BackupID(u.Parent)] = true
+		}
+	}
+	return pinned
+}
+
+// Refs returns a backup's refset.
+func Refs(r kv.Reader, b *Backup) (refset.Set, error) { return Union(b.EncodedRefs(r)) }
+
+// Pins are the encoded refsets that an upload keeps from cleanup.
+type Pins struct{ Parent, Checkpoints [][]byte }
+
+// Pinned returns what an open upload pins, or nil if it is not open.
+func Pinned(r kv.Reader, id vault.BackupID) *Pins {
+	u := GetUpload(r, id)
+	if u == nil {
+		return nil
+	}
+	pins := new(Pins)
+	if len(u.Parent) > 0 {
+		if b := liveBackup(r, vault.BackupID(u.Parent)); b != nil {
+			pins.Parent = b.EncodedRefs(r)
+		} else {
+			pins.Parent = values(r, retiredTable.key().id(vault.BackupID(u.Parent)))
+		}
+	}
+	if u.Checkpoints > 0 {
+		pins.Checkpoints = values(r, checkpointTable.key().id(id))
+	}
+	return pins
+}
+
+// Union decodes and joins the parts of a refset.
+func Union(parts [][]byte) (refset.Set, error) {
+	all := refset.Set{}
+	for _, part := range parts {
+		if err := all.MergeEncoded(part); err != nil {
+			return nil, vault.Errorf(vault.Damaged, "read a stored refset: %v", err.Error())
+		}
+	}
+	return all, nil
+}
+
+// EpochCommand returns the command that logs a cleanup epoch. The epoch never goes back.
+func EpochCommand(epoch vault.Cycle) []byte {
+	return (&Command{Op: &Command_Epoch{Epoch: uint64(epoch)}}).Encode()
+}
+
+// logEpoch also drops the refsets of removed backups that no upload pins. Doing
+// it here, once a cycle, saves each removal a search of the open uploads.
+func (m *machine) logEpoch(epoch uint64) {
+	if epoch <= m.meta.epoch {
+		return
+	}
+	m.meta.epoch = epoch
+	var retired [][]byte
+	for k := range kv.ScanPrefix(m, retiredTable.key()) {
+		retired = append(retired, slices.Clone(k))
+	}
+	if len(retired) == 0 {
+		return
+	}
+	pinned := pinnedParents(m)
+	for _, k := range retired {
+		if !pinned[vault.BackupID(k[prefixSize:])] {
+			m.Delete(k)
+		}
+	}
+}
+
+// Epoch returns the epoch that new uploads and checkpoints take.
+func Epoch(r kv.Reader) vault.Cycle { return vault.Cycle(readMeta(r).epoch) }
+
+// OldestEpoch returns the oldest epoch that an open upload holds, and whether one is open.
+// With none it returns the current epoch.
+func OldestEpoch(r kv.Reader) (oldest vault.Cycle, open bool) {
+	oldest = Epoch(r)
+	for u := range Uploads(r) {
+		oldest, open = min(oldest, vault.Cycle(u.Epoch)), true
+	}
+	return oldest, open
+}

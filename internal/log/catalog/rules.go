@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+func (a Action) removes() bool { return a == Action_ERASE || a == Action_EXPIRE }
+
+// unconfirms reports whether the backup awaits the twin's decision on its commit or removal (R6).
+func (in *Intent) unconfirms() bool {
+	return in.GetAction() == Action_COMMIT || in.GetAction().removes()
+}
+
+// Refused returns a refusal of the given kind.
+func Refused(kind vault.Kind, format string, args ...any) *Refusal {
+	return &Refusal{Kind: uint32(kind), Reason: fmt.Sprintf(format, args...)}
+}
+
+// Err returns the refusal as an error, or nil for none.
+func (r *Refusal) Err() error {
+	if r == nil {
+		return nil
+	}
+	return vault.Errorf(vault.Kind(r.Kind), "%s", r.Reason)
+}
+
+// wellFormed reports whether the intent is a change to an existing backup with all that it needs.
+func (in *Intent) wellFormed() bool {
+	switch in.GetAction() {
+	case Action_LOCK:
+		return in.Lock != nil
+	case Action_HOLD, Action_RELEASE:
+		return in.Hold != nil
+	case Action_ERASE, Action_EXPIRE:
+		return len(in.Passed) == vault.Sites
+	default:
+		return false
+	}
+}
+
+// Check returns why this site would refuse a change to b, or nil. Both sites make the same check.
+func Check(r kv.Reader, b *Backup, in *Intent) *Refusal { return check(r, Now(r), b, in) }
+
+func check(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
+	switch in.Action {
+	case Action_LOCK:
+		// The countdown decides, since the dates may have been read from different wrong
+		// clocks. Only the home judges: the twin's countdown may be behind, and is never lowered.
+		if b.Lock.earliestEnd()-now.RunTime > in.Lock.Length {
+			return Refused(vault.Locked, "backup %s is locked until %s, and a lock cannot be shortened", b.ID(), dateText(b.Lock.Until))
+		}
+	case Action_HOLD:
+		if b.holdNamed(in.Hold.Name) >= 0 {
+			return Refused(vault.Failed, "backup %s already has a hold named %q", b.ID(), in.Hold.Name)
+		}
+		if len(b.Holds) >= MaxHolds {
+			return Refused(vault.Failed, "backup %s already has %d holds, which is the limit", b.ID(), MaxHolds)
+		}
+	case Action_RELEASE:
+		if b.holdNamed(in.Hold.Name) < 0 {
+			return Refused(vault.NotFound, "backup %s has no hold named %q", b.ID(), in.Hold.Name)
+		}
+	default:
+		return checkRemoval(r, now, b, in)
+	}
+	return nil
+}
+
+func checkRemoval(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
+	if len(b.Holds) > 0 {
+		return Refused(vault.Locked, "backup %s is under the legal hold %q", b.ID(), b.Holds[0].Name)
+	}
+	passed := slices.Min(in.Passed)
+	if refusal := b.Lock.inForce(r, now, passed, b.ID(), "locked"); refusal != nil {
+		return refusal
+	}
+	switch {
+	case in.Action == Action_ERASE:
+		return checkReplaced(r, b, in)
+	case b.Keep != nil:
+		return b.Keep.inForce(r, now, passed, b.ID(), "kept")
+	case in.Age == nil:
+		return Refused(vault.Locked, "backup %s is kept until it is erased", b.ID())
+	case Newest(r, b.Source).ID() == b.ID():
+		return Refused(vault.Locked, "backup %s is its source's newest", b.ID()) // R17: its successor was erased after the plan
+	}
+	age := &Period{Until: in.Age.Until, Length: in.Age.Length, Start: b.Made}
+	return age.inForce(r, now, passed, b.ID(), "kept")
+}
+
+// inForce refuses until both the date and the countdown have run out (R13).
+func (p *Period) inForce(r kv.Reader, now *Moment, passed int64, id vault.BackupID, state string) (refusal *Refusal) {
+	left := p.left(r, now)
+	switch {
+	case p == nil:
+		return nil
+	case passed <= p.Until:
+		refusal = Refused(vault.Locked, "backup %s is %s until %s, plus the allowance for clock skew", id, state, dateText(p.Until))
+	case left > 0:
+		refusal = Refused(vault.Locked, "backup %s is %s for another %s of the cluster's running time, although clocks say that %s has passed",
+			id, state, (left + time.Second - 1).Truncate(time.Second), dateText(p.Until))
+	default:
+		return nil
+	}
+	refusal.Wait = int64(left)
+	return refusal
+}
+
+func (b *Backup) holdNamed(name string) int {
+	return slices.IndexFunc(b.Holds, func(h *api.Hold) bool { return h.Name == name })
+}
+
+// enact makes a change that the twin has accepted, and stores the result.
+func (m *machine) enact(b *Backup, in *Intent) {
+	if in.Action.removes() {
+		m.remove(b, in)
+		return
+	}
+	m.unschedule(b)
+	switch in.Action {
+	case Action_LOCK:
+		if b.Lock = m.extended(b.Lock, in.Lock); generationOf(b.Lock) != b.Generation {
+			m.fileRoot(b, m.unfileRoot(b))
+		}
+	case Action_HOLD:
+		b.Holds = append(b.Holds, in.Hold)
+	default:
+		b.Holds = slices.DeleteFunc(b.Holds, func(h *api.Hold) bool { return h.Name == in.Hold.Name })
+	}
+	m.schedule(b)
+	m.putBackup(b.ID(), b)
+}

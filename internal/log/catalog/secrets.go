@@ -1,0 +1,74 @@
+package catalog
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// SecretOpen reports whether site s must keep a secret's shards (R14). An open upload
+// has opened every secret of its ID. A replica that lags may not have seen a secret
+// open yet, so "false" is final only after a Barrier, or if the ID has a tombstone.
+func SecretOpen(r kv.Reader, s vault.Site, id vault.BackupID, secret uint64) bool {
+	b := storedBackup(r, id)
+	if b == nil {
+		return storedUpload(r, id) != nil
+	}
+	return b.Gone == nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
+}
+
+// OpenSecretCommand opens a fresh, nonzero secret for b at this site, and closes any other fresh one.
+// Like the other revisions, it fails as Busy if b was revised after it was read.
+func OpenSecretCommand(b *Backup, secret uint64) []byte {
+	return revision(b, &Revise_OpenSecret{OpenSecret: secret})
+}
+
+// SwitchSecretCommand makes the fresh secret the backup's, and closes the old one.
+func SwitchSecretCommand(id vault.BackupID, wrap *Wrap) []byte {
+	return revision(&Backup{Id: id[:]}, &Revise_SwitchSecret{SwitchSecret: wrap})
+}
+
+// DamageCommand marks b as damaged at this site, which keeps it from being a parent, or as whole again.
+func DamageCommand(b *Backup, damaged bool) []byte {
+	return revision(b, &Revise_Damaged{Damaged: damaged})
+}
+
+func revision(b *Backup, change isRevise_Change) []byte {
+	return (&Command{Id: b.Id, Op: &Command_Revise{Revise: &Revise{Revision: b.Revision, Change: change}}}).Encode()
+}
+
+func (m *machine) revise(id vault.BackupID, c *Revise) error {
+	b := liveBackup(m, id)
+	if b == nil {
+		return NoSuchBackup(id)
+	}
+	current := c.GetRevision() == b.Revision
+	switch change := c.GetChange().(type) {
+	case *Revise_Damaged:
+		if b.Damaged == change.Damaged {
+			return nil
+		}
+		b.Damaged = change.Damaged
+	case *Revise_OpenSecret:
+		if b.FreshSecret == change.OpenSecret {
+			return nil
+		}
+		b.FreshSecret = change.OpenSecret
+	case *Revise_SwitchSecret:
+		secret := change.SwitchSecret.GetSecret()
+		if b.Wraps[m.at.Site].GetSecret() == secret {
+			return nil
+		}
+		// A secret that has closed never opens again, so being the fresh one is proof enough.
+		current = secret != 0 && secret == b.FreshSecret
+		b.Wraps[m.at.Site], b.FreshSecret = change.SwitchSecret, 0
+	default:
+		return malformed("revise")
+	}
+	if !current {
+		return vault.Errorf(vault.Busy, "backup %s was revised meanwhile", id)
+	}
+	b.Revision++
+	m.putBackup(id, b)
+	m.at.Emit(id[:])
+	return nil
+}

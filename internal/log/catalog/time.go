@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+const (
+	// MaxTick is the most run time that one tick adds.
+	MaxTick = time.Minute
+	// TicksToStart is how many ticks pass before a new countdown runs.
+	TicksToStart = 2
+	// keptTicks is how many ticks are remembered. An older countdown assumes that those two were the longest.
+	keptTicks = 4096
+	// shortCountdown is the length below which a countdown asks for its first tick at once.
+	shortCountdown = time.Hour
+
+	// sitesApart is the difference between the sites' clocks past which the earlier one dates things (R13).
+	sitesApart = 24 * time.Hour
+	// wildJump is how far the voters' clocks must be from the cell's calendar to be doubted,
+	// and doubtFor how long they must stay there to be believed.
+	wildJump = 366 * 24 * time.Hour
+	doubtFor = 7 * 24 * time.Hour
+)
+
+func (m *meta) now() *Moment { return &Moment{Ticks: m.ticks, RunTime: int64(m.runTime)} }
+
+// Now returns the cell's logged run time.
+func Now(r kv.Reader) *Moment {
+	m := readMeta(r)
+	return m.now()
+}
+
+func tickKey(n uint64) key { return tickTable.key().u32(uint32(n % keptTicks)) }
+
+func (m *machine) tick(t *Tick) error {
+	if t.GetTerm() != m.at.Term || t.GetAfter() != m.meta.ticks {
+		return vault.Errorf(vault.Busy, "the tick is out of date")
+	}
+	elapsed := min(max(time.Duration(t.GetElapsed()), 0), MaxTick)
+	m.meta.ticks++
+	m.meta.runTime += uint64(elapsed)
+	m.Set(tickKey(m.meta.ticks), binary.BigEndian.AppendUint64(number(m.meta.ticks), m.meta.runTime))
+
+	if m.meta.date != 0 {
+		m.meta.date += uint64(elapsed.Milliseconds())
+	}
+	if date := t.GetDate(); date > 0 {
+		m.meta.doubt += uint64(elapsed)
+		if m.meta.steady(date) == date || m.meta.doubt > uint64(doubtFor) {
+			m.meta.date, m.meta.doubt = uint64(date), 0
+		}
+	}
+	return nil
+}
+
+func (m *meta) steady(date int64) int64 {
+	if known := int64(m.date); known != 0 && max(date-known, known-date) > wildJump.Milliseconds() {
+		return known
+	}
+	return date
+}
+
+// Steady returns the voters' median clock, unless it has lately jumped by over a
+// year: then the calendar that the cell has kept by its run time.
+func Steady(r kv.Reader, median int64) int64 {
+	m := readMeta(r)
+	return m.steady(median)
+}
+
+// AgreedDate returns the date to use, given each site's (R13).
+func AgreedDate(a, b int64) int64 {
+	if max(a-b, b-a) > sitesApart.Milliseconds() {
+		return min(a, b)
+	}
+	return max(a, b)
+}
+
+// Since returns run time that has certainly passed after start. The first tick after
+// start may have been measured before it, and the second covers the time since that
+// measurement. So counting begins where the second ends.
+func Since(r kv.Reader, now, start *Moment) time.Duration {
+	first := start.GetTicks() + TicksToStart
+	if now.Ticks < first {
+		return time.Duration(start.GetEarlier())
+	}
+	began := start.GetRunTime() + TicksToStart*int64(MaxTick)
+	if raw := r.Get(tickKey(first)); numberIn(raw) == first {
+		began = int64(numberIn(raw[8:]))
+	}
+	return time.Duration(max(now.RunTime-began, 0) + start.GetEarlier())
+}
+
+// NewPeriod returns the period that lasts for span from a date, or nil for no span.
+func NewPeriod(date int64, span *api.Span) *Period {
+	if span.GetYears() == 0 && span.GetNanos() == 0 {
+		return nil
+	}
+	from := time.UnixMilli(date).UTC()
+	end := from.AddDate(int(span.Years), 0, 0).Add(time.Duration(span.Nanos))
+	return &Period{Until: end.Add(time.Millisecond - 1).UnixMilli(), Length: int64(end.Sub(from))}
+}
+
+// left returns what remains of the period's countdown, erring on the long side.
+func (p *Period) left(r kv.Reader, now *Moment) time.Duration {
+	if p == nil {
+		return 0
+	}
+	return max(time.Duration(p.Length)-Since(r, now, p.Start), 0)
+}
+
+// earliestEnd is a run time before which the countdown cannot run out.
+func (p *Period) earliestEnd() int64 { return p.GetStart().GetRunTime() + p.GetLength() }
+
+// started returns a copy of p whose countdown starts now, at this site.
+func (m *machine) started(p *Period) *Period {
+	if p == nil {
+		return nil
+	}
+	if p.Length < int64(shortCountdown) {
+		m.at.Emit(timerEvent)
+	}
+	return &Period{Until: p.Until, Length: p.Length, Start: m.meta.now()}
+}
+
+// extended returns a lock that ends no sooner than either, by date or by countdown.
+func (m *machine) extended(old, asked *Period) *Period {
+	lock := m.started(asked)
+	lock.Until = max(lock.Until, old.GetUntil())
+	lock.Length = max(lock.Length, int64(old.left(m, m.meta.now())))
+	return lock
+}
+
+func dateText(date int64) string { return time.UnixMilli(date).UTC().Format(time.RFC3339) }

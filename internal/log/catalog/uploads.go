@@ -1,0 +1,250 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+)
+
+// ID returns the upload's ID.
+func (u *Upload) ID() vault.BackupID { return vault.BackupID(u.Id) }
+
+// GetUpload returns an open upload, or nil.
+func GetUpload(r kv.Reader, id vault.BackupID) *Upload { return decode[Upload](storedUpload(r, id)) }
+
+func storedUpload(r kv.Reader, id vault.BackupID) []byte { return r.Get(keyFor(r, uploadTable).id(id)) }
+
+// Known reports whether the ID has been opened at this site, whatever has become of it since.
+func Known(r kv.Reader, id vault.BackupID) bool { return storedUpload(r, id) != nil || Ended(r, id) }
+
+// Uploads yields the open uploads of both homes.
+func Uploads(r kv.Reader) iter.Seq[*Upload] {
+	return func(yield func(*Upload) bool) {
+		for _, raw := range kv.ScanPrefix(r, uploadTable.key()) {
+			if !yield(decode[Upload](slices.Clone(raw))) {
+				return
+			}
+		}
+	}
+}
+
+// putUpload returns the upload as a command's result.
+func (m *machine) putUpload(u *Upload) []byte {
+	raw := m.borrow(u.SizeVT())
+	mustEncode(u.MarshalToSizedBufferVT(raw))
+	m.Set(m.key(uploadTable).id(u.ID()), raw)
+	return m.answer(raw)
+}
+
+// opened returns the stored upload if the ID is open, an error if it has ended, and neither if it is new.
+func (m *machine) opened(id vault.BackupID) ([]byte, error) {
+	raw := storedUpload(m, id)
+	if raw == nil && Ended(m, id) {
+		return nil, NoSuchUpload(id)
+	}
+	return raw, nil
+}
+
+func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
+	asked := c.GetUpload()
+	if err := CheckName("source", asked.GetSource()); err != nil {
+		return nil, err
+	}
+	if raw, err := m.opened(id); raw != nil || err != nil {
+		return raw, err
+	}
+	u := &Upload{Id: m.bytesOf(id), Source: asked.Source, Epoch: m.meta.epoch, Keep: asked.Keep, Lock: asked.Lock, Heard: m.meta.now()}
+	if asked.Replaces != nil {
+		original, err := asked.Replaces.usable(m)
+		if err != nil {
+			return nil, err
+		}
+		u.Source, u.Parent, u.Replaces = original.Source, original.Id, asked.Replaces
+	} else if head := headOf(m, u.Source); head != nil {
+		var usable bool
+		if u.ParentFiles, usable = m.parent(idAtEnd(head), u.Source); usable && !c.NoParent {
+			u.Parent = m.bytesOf(idAtEnd(head))
+		}
+	}
+	m.at.Emit(workEvent)
+	return m.putUpload(u), nil
+}
+
+func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
+	if raw, err := m.opened(id); raw != nil || err != nil {
+		return raw, err
+	}
+	u := &Upload{Id: m.bytesOf(id), Source: asked.GetSource(), Epoch: m.meta.epoch}
+	// While packs are being copied from the twin, a parent's refs must be claimed like any others (R8).
+	if len(asked.GetParent()) == idSize && packdir.SiteWhole(m) {
+		if _, usable := m.parent(vault.BackupID(asked.Parent), u.Source); usable {
+			u.Parent = asked.Parent
+		}
+	}
+	return m.putUpload(u), nil
+}
+
+// Fate is what has become of an upload.
+type Fate int
+
+// The fates.
+const (
+	NeverCommitted Fate = iota // and it never will be
+	StillOpen
+	Live
+	Removed // after its commit
+)
+
+// FateOf reads an upload's fate at its home.
+func FateOf(r kv.Reader, id vault.BackupID) Fate {
+	switch b := storedBackup(r, id); {
+	case b == nil && GetUpload(r, id) != nil:
+		return StillOpen
+	case b != nil && b.Gone == nil:
+		return Live
+	case b.GetSequence() > FirstSequence:
+		return Removed
+	}
+	return NeverCommitted
+}
+
+func (m *machine) touch(id vault.BackupID) error {
+	u := GetUpload(m, id)
+	if u == nil {
+		return NoSuchUpload(id)
+	}
+	u.Heard = m.meta.now()
+	m.putUpload(u)
+	return nil
+}
+
+// checkpoint logs refs and takes the current epoch in one step (R12).
+func (m *machine) checkpoint(id vault.BackupID, c *Checkpoint) ([]byte, error) {
+	u := GetUpload(m, id)
+	switch {
+	case u == nil:
+		return nil, NoSuchUpload(id)
+	case c.GetNumber() == u.Checkpoints && c.GetRefs().GetNonce() == u.CheckpointNonce:
+		return encode(u), nil
+	case c.GetNumber() != u.Checkpoints+1:
+		return nil, StaleCheckpoint(id)
+	}
+	parts, err := m.gather(id, c.Refs)
+	if err != nil {
+		return nil, err
+	}
+	for i, part := range parts {
+		m.Set(checkpointTable.key().id(id).u32(c.Number).u32(uint32(i)), part)
+	}
+	m.dropStaged(u)
+	m.at.Emit(workEvent) // cleanup may be waiting for the old epoch
+	u.Checkpoints, u.CheckpointNonce, u.Epoch, u.Heard = c.Number, c.Refs.GetNonce(), m.meta.epoch, m.meta.now()
+	return m.putUpload(u), nil
+}
+
+// StaleCheckpoint is the error for a request that was made before an upload's latest checkpoint.
+func StaleCheckpoint(id vault.BackupID) error {
+	return vault.Errorf(vault.Busy, "upload %s has moved to another checkpoint", id)
+}
+
+// abort ends an upload at its home, and leaves an intent so that the twin follows (R7).
+func (m *machine) abort(id vault.BackupID, silence int64) error {
+	u := GetUpload(m, id)
+	if u == nil {
+		if silence == 0 && liveBackup(m, id) != nil {
+			return vault.Errorf(vault.Failed, "abort upload %s: it has been committed", id)
+		}
+		return nil
+	}
+	if Since(m, m.meta.now(), u.Heard) < time.Duration(silence) {
+		return nil
+	}
+	m.bury(id, u)
+	m.putIntent(id, &Intent{Action: Action_ABORT, Sequence: FirstSequence})
+	return nil
+}
+
+// bury ends an ID that never became a backup. u may be nil.
+func (m *machine) bury(id vault.BackupID, u *Upload) {
+	m.closeUpload(id, u)
+	m.at.Emit(id[:])
+	m.putBackup(id, &Backup{Sequence: FirstSequence, Gone: &Tombstone{}})
+	m.meta.aborted++
+}
+
+// closeUpload lets go of all that an upload holds, its secrets included, which the caller announces. u may be nil.
+func (m *machine) closeUpload(id vault.BackupID, u *Upload) {
+	if u == nil {
+		return
+	}
+	m.Delete(m.key(uploadTable).id(id))
+	m.dropStaged(u)
+	if u.Checkpoints > 0 {
+		deletePrefix(m, checkpointTable.key().id(id))
+	}
+}
+
+func (m *machine) commit(id vault.BackupID, c *Commit) error {
+	u, b := GetUpload(m, id), c.GetBackup()
+	switch {
+	case u == nil && liveBackup(m, id) != nil:
+		return nil
+	case u == nil:
+		return NoSuchUpload(id)
+	case len(b.GetWraps()) != vault.Sites:
+		return malformed("commit")
+	case c.Checkpoints != u.Checkpoints:
+		return StaleCheckpoint(id)
+	}
+	if err := u.CheckEmpty(b.Files, c.AllowEmpty); err != nil {
+		return err
+	}
+	parts, err := m.gather(id, c.Refs)
+	if err != nil {
+		return err
+	}
+	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)
+	if u.Replaces != nil {
+		if err := b.inherit(m, u.Replaces); err != nil {
+			return err
+		}
+	}
+	m.closeUpload(id, u)
+	m.add(id, b, parts)
+	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})
+	return nil
+}
+
+// CheckEmpty refuses a source that has turned empty, unless the caller says that this is right (R17).
+func (u *Upload) CheckEmpty(files uint64, allowed bool) error {
+	if files > 0 || u.ParentFiles == 0 || allowed {
+		return nil
+	}
+	return vault.Errorf(vault.Failed, "source %q has no files now, and its last backup has %d: if that is right, use --allow-empty",
+		u.Source, u.ParentFiles)
+}
+
+// Silent returns the commands that time out this home's uploads, and whether it has any open.
+func Silent(r kv.Reader, home vault.Site, timeout time.Duration) (aborts []*Command, open bool) {
+	now := Now(r)
+	var suspects []*Upload
+	for u := range Uploads(r) {
+		if u.ID().Home() != home {
+			continue
+		}
+		open = true
+		if now.RunTime-u.Heard.GetRunTime() >= int64(timeout) {
+			suspects = append(suspects, u)
+		}
+	}
+	for _, u := range suspects {
+		if Since(r, now, u.Heard) >= timeout {
+			aborts = append(aborts, &Command{Id: u.Id, Op: &Command_Abort{Abort: &Abort{Silence: int64(timeout)}}})
+		}
+	}
+	return aborts, open
+}

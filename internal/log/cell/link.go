@@ -1,0 +1,260 @@
+package cell
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+)
+
+const (
+	exchangeTimeout = 10 * time.Second
+	// maxReplyDelay bounds how long a reply waits for the disk, so that a slow one is not
+	// taken for a dead node.
+	maxReplyDelay = 200 * time.Millisecond
+	// maxStartDelay is how long a message waits for a replica that is about to start.
+	maxStartDelay = 250 * time.Millisecond
+	// An outbox drops what is past these. Raft and the proposers send it again.
+	maxOutboxMessages = 4096
+	maxOutboxBytes    = 10 << 20
+	// Appends that nobody waits for are kept back for shortLazyDelay, or in a wide cluster lazyDelay,
+	// up to lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
+	shortLazyDelay = 4 * roundGap
+	lazyDelay      = 800 * time.Millisecond
+	lazyBytes      = 64 << 10
+	askerLife      = time.Second
+	// While no more than fewAskers have asked within shortLazyDelay, a commit is worth a call to each.
+	fewAskers = 3
+)
+
+// link is the way to one other node. One call is in flight on it, which keeps appends in
+// order and batches them, and a follower's acknowledgement rides in the reply.
+// The replica's lock guards it.
+type link struct {
+	node    vault.NodeID
+	outbox  *Envelope
+	bytes   int
+	calling bool
+	held    wake.Bell // set while a call from the node waits for its reply
+	asked   time.Time // when it last sent a proposal or a read
+
+	raftID      uint64    // the last one heard from it
+	silentSince time.Time // when a heartbeat first went unanswered
+	carried     uint64    // the last entry that this leader has sent it
+	failed      bool      // the last call got no reply
+	refused     bool      // the last call never reached it
+	sending     bool      // a snapshot is on its way
+}
+
+func (r *replica) linkTo(node vault.NodeID) *link {
+	l := r.links[node]
+	if l == nil {
+		l = &link{node: node}
+		r.links[node] = l
+	}
+	return l
+}
+
+func (l *link) heardFrom(id uint64) {
+	l.raftID, l.silentSince, l.failed, l.refused = id, time.Time{}, false, false
+}
+
+func (l *link) open() *Envelope {
+	if l.outbox == nil {
+		l.outbox = new(Envelope)
+	}
+	return l.outbox
+}
+
+// reserve makes room in the outbox, if there is any.
+func (l *link) reserve(bytes int) bool {
+	out := l.open()
+	if l.bytes+bytes > maxOutboxBytes || len(out.Messages)+len(out.Proposals) >= maxOutboxMessages {
+		return false
+	}
+	l.bytes += bytes
+	return true
+}
+
+func (l *link) post(m *Message) {
+	if !l.reserve(m.SizeVT()) {
+		return
+	}
+	if n := len(l.outbox.Messages); n == 0 || !l.outbox.Messages[n-1].absorb(m) {
+		l.outbox.Messages = append(l.outbox.Messages, m)
+	}
+	if m.kind() == raftpb.MsgAppResp && l.held != nil {
+		l.held.Ring()
+	}
+}
+
+// absorb merges into m an append that continues it.
+func (m *Message) absorb(next *Message) bool {
+	if m.kind() != raftpb.MsgApp || next.Type != m.Type || next.To != m.To || next.Term != m.Term ||
+		next.Index != m.Index+uint64(len(m.Entries)) {
+		return false
+	}
+	m.Entries, m.Commit = append(m.Entries, next.Entries...), next.Commit
+	return true
+}
+
+func (r *replica) send(m *raftpb.Message) {
+	l := r.linkTo(nodeOf(m.GetTo()))
+	out := fromRaft(m)
+	switch kind := m.GetType(); {
+	case kind == raftpb.MsgSnap:
+		r.sendSnapshot(l, m.GetTo())
+		return
+	case kind == raftpb.MsgHeartbeat && !r.beating && !r.roster.votes(out.To):
+		return // it confirms a read, in which a learner has no say
+	case kind == raftpb.MsgHeartbeat:
+		acknowledged := r.disk.position(out.Commit)
+		if p, ok := r.beatProgress[out.To]; ok && r.beating {
+			acknowledged = r.disk.position(p.Match)
+		}
+		out.Index, out.LogTerm = acknowledged.Index, acknowledged.Term
+		if l.silentSince.IsZero() {
+			l.silentSince = time.Now()
+		}
+	}
+	l.post(out)
+}
+
+func (r *replica) take(l *link) *Envelope {
+	out := l.open()
+	out.Lineage, out.From = r.lineage, r.id
+	l.outbox, l.bytes, l.carried = nil, 0, max(l.carried, out.lastEntry())
+	return out
+}
+
+// flushLinks starts a call wherever there is something to say. News of a commit waits
+// for a round that is about to start, and then shares its call, unless it is for one of only
+// a few nodes that wait for it.
+func (r *replica) flushLinks() {
+	askers := 0
+	for _, l := range r.links {
+		if l.asking() {
+			askers++
+		}
+	}
+	for _, l := range r.links {
+		switch {
+		case l.outbox == nil || l.calling || l.held != nil:
+		case r.roundTimerSet && !l.urgent() && (askers > fewAskers || !l.asking()):
+		case !r.lazyDue && r.canWait(l):
+			r.setLazyTimer()
+		default:
+			r.startCall(l, r.takeHeartbeat(l))
+		}
+	}
+	r.lazyDue = false
+	r.callMajority()
+}
+
+// startCall sends the envelope, or else the whole outbox.
+func (r *replica) startCall(l *link, out *Envelope) {
+	if l.calling = true; out == nil {
+		out = r.take(l)
+	}
+	go r.call(l, out)
+}
+
+// canWait reports whether the outbox holds only what no commit depends on: entries for a
+// learner or a spare voter, and news of commits. Such a node lags, as any may, until it asks for something.
+func (r *replica) canWait(l *link) bool {
+	out := l.outbox
+	if len(out.Messages) != 1 || out.Doubt || len(out.Proposals) > 0 || l.bytes > lazyBytes {
+		return false
+	}
+	m := out.Messages[0]
+	return m.kind() == raftpb.MsgApp && time.Since(l.asked) > askerLife &&
+		(len(m.Entries) == 0 || !r.roster.votes(m.To) || r.thrifty() && out.lastEntry() >= r.lastIndex)
+}
+
+func (r *replica) setLazyTimer() {
+	if !r.lazyTimerSet {
+		r.lazyTimerSet = true
+		r.lazyTimer.Reset(r.lazyDelay())
+	}
+}
+
+func (r *replica) lazyDelay() time.Duration {
+	if r.config.Peers.Map().Wide() {
+		return lazyDelay
+	}
+	return shortLazyDelay
+}
+
+func (l *link) asking() bool { return time.Since(l.asked) < shortLazyDelay }
+
+func (l *link) urgent() bool {
+	messages := l.outbox.Messages
+	return len(messages) != 1 || messages[0].kind() != raftpb.MsgApp || len(messages[0].Entries) > 0
+}
+
+func (r *replica) call(l *link, out *Envelope) {
+	ctx, cancel := context.WithTimeout(r.life, exchangeTimeout)
+	defer cancel()
+	reply, err := exchangeMethod.Call(ctx, r.config.Peers.Node(l.node), out)
+	r.do(func() {
+		l.calling = false
+		if err == nil && nodeOf(reply.From) == l.node {
+			r.receive(reply)
+			return
+		}
+		l.outbox, l.bytes, l.failed, l.refused = nil, 0, true, vault.KindOf(err) == vault.Unavailable
+		for _, id := range r.roster.all() {
+			if nodeOf(id) == l.node {
+				r.raft.ReportUnreachable(id)
+			}
+		}
+	})
+}
+
+func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Envelope) (*Envelope, error) {
+	if err := c.admit(from, in.From); err != nil {
+		return nil, err
+	}
+	r := c.running()
+	if r == nil {
+		c.news.Ring()
+		if wake.Await(ctx, c.started, maxStartDelay); c.running() == nil {
+			return nil, errStopped
+		}
+		r = c.replica
+	}
+	var l *link
+	var held wake.Bell
+	answers, appends := in.fromLeader()
+	ok := r.do(func() {
+		if l = r.linkTo(from.Node); answers && l.held == nil {
+			held = wake.NewBell()
+			l.held = held
+		}
+		r.receive(in)
+	})
+	reply := &Envelope{Lineage: r.lineage, From: r.id}
+	if held != nil {
+		if appends {
+			wake.Await(ctx, held, maxReplyDelay)
+		}
+		ok = r.do(func() { l.held, reply = nil, r.take(l) })
+	}
+	if !ok {
+		return nil, errStopped
+	}
+	return reply, nil
+}
+
+// fromLeader reports whether the envelope calls for an answer, and whether that has to
+// wait for the disk.
+func (e *Envelope) fromLeader() (answers, appends bool) {
+	for _, m := range e.Messages {
+		appends = appends || m.kind() == raftpb.MsgApp
+		answers = answers || appends || m.kind() == raftpb.MsgHeartbeat
+	}
+	return answers, appends
+}

@@ -1,0 +1,114 @@
+package cell
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	// deadAfter is how long a member leaves heartbeats unanswered before it is replaced.
+	deadAfter = 1500 * time.Millisecond
+	// maxLagEntries is how far behind a member may be and still count as current.
+	maxLagEntries = 2048
+)
+
+// steward is a leader's work on the roster, during one term.
+type steward struct {
+	changeIndex uint64 // of the last change that it proposed
+
+	// An entry that its own disk lacks, for how many ticks, and how many its commit took.
+	unwritten                   uint64
+	unwrittenTicks, commitTicks int
+}
+
+// watchDisk hands the leadership on if this node's disk is far behind the majority's, or the node has been set aside.
+// The log would go on, but a leader that cannot apply it does none of a leader's jobs.
+func (r *replica) watchDisk() {
+	if r.unwrittenTicks++; r.unwritten <= r.disk.lastIndex() {
+		r.unwritten, r.unwrittenTicks, r.commitTicks = r.lastIndex, 0, 0
+	}
+	if r.commit < r.unwritten {
+		r.commitTicks++
+	}
+	usual := time.Duration(max(r.commitTicks-1, 0)) * busyTick // the first tick only saw the entry
+	if time.Duration(r.unwrittenTicks-giveUpTicks)*busyTick > site.Allowance(usual, 0) || r.slow(r.id) {
+		r.abdicate()
+	}
+}
+
+// abdicate passes the leadership to the voter with the longest log.
+func (r *replica) abdicate() {
+	var heir, longest uint64
+	for id, p := range r.progress() {
+		if id != r.id && !p.IsLearner && p.Match > longest && r.healthOf(id, p) == current && r.member(nodeOf(id)) != nil && !r.slow(id) {
+			heir, longest = id, p.Match
+		}
+	}
+	if heir != 0 && r.raft.BasicStatus().LeadTransferee == 0 {
+		r.config.Logger.Info("handing the cell's leadership on", "member", nodeOf(heir))
+		r.raft.TransferLeader(heir)
+	}
+}
+
+func (r *replica) healthOf(id uint64, p tracker.Progress) health {
+	if id == r.id {
+		return current
+	}
+	l := r.linkTo(nodeOf(id))
+	switch {
+	case l.raftID != 0 && l.raftID != id, !l.silentSince.IsZero() && r.lastBeat.Sub(l.silentSince) > deadAfter:
+		return dead
+	case p.State != tracker.StateReplicate || p.Match+maxLagEntries < r.commit:
+		return lagging
+	}
+	return current
+}
+
+// welcome notes the Raft ID of a node that polls, which is how a new one asks for a seat.
+func (r *replica) welcome(asker *Standing) {
+	if asker.Charter != nil && asker.Charter.Lineage != r.lineage {
+		return
+	}
+	r.linkTo(nodeOf(asker.RaftId)).raftID = asker.RaftId
+	if r.doubted = true; r.leading() { // the asker may be waiting for us to miss a dead leader
+		r.tend()
+	}
+}
+
+// tend proposes the next change to the roster, if one is due and none is under way.
+func (r *replica) tend() {
+	status := r.raft.BasicStatus()
+	if r.appliedTerm != status.GetTerm() || status.Lead != r.id || status.Applied < r.changeIndex || status.LeadTransferee != 0 {
+		return
+	}
+	plan := planner{
+		self: r.id, nodes: r.config.Peers.Members(),
+		health: map[uint64]health{}, slow: map[uint64]bool{}, latest: map[vault.NodeID]uint64{},
+	}
+	for id, p := range r.progress() {
+		plan.health[id], plan.slow[id] = r.healthOf(id, p), r.slow(id)
+	}
+	for node, l := range r.links {
+		plan.latest[node] = l.raftID
+	}
+	id, seat := plan.next(r.roster)
+	switch id {
+	case 0:
+	case r.id:
+		r.abdicate()
+	default:
+		kinds := [...]raftpb.ConfChangeType{
+			outside: raftpb.ConfChangeRemoveNode, learner: raftpb.ConfChangeAddLearnerNode, voter: raftpb.ConfChangeAddNode,
+		}
+		change := &raftpb.ConfChange{Type: kinds[seat].Enum(), NodeId: &id, Context: encode(r.roster.with(id, seat))}
+		if r.raft.ProposeConfChange(change) == nil {
+			r.changeIndex = r.lastIndex + 1
+			r.config.Logger.Info("changing the cell's members", "member", nodeOf(id), "change", kinds[seat])
+		}
+	}
+}

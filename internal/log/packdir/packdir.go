@@ -1,0 +1,192 @@
+// Package packdir is a cell's pack directory: where each pack's shards are, and
+// whether each slot is live, condemned or reclaimed.
+//
+// A slot is reclaimed only by the second of two cycles that found it unmarked
+// with no rescue between them, and stays reclaimed. A shard begun before the
+// fence is never given a place. The package does no I/O.
+package packdir
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// formatVersion is the first byte of a command. Records gain fields as protocol buffers do.
+const formatVersion = 1
+
+// The second byte of each key.
+const (
+	cycleTable  = 'c' // the applied cycle
+	totalsTable = 't' // Totals
+	packTable   = 'p' // pack ID: Pack
+	deadTable   = 'd' // pack ID: it has reclaimed slots that are not trimmed
+	fenceTable  = 'f' // the fence
+	lackTable   = 'l' // the cells of this site that lack packs, two bytes each
+)
+
+// The first byte of each event.
+const (
+	// CycleApplied says that Cycle has grown.
+	CycleApplied = 'c'
+	// LackChanged says that Lacking has changed.
+	LackChanged = 'l'
+	// SlotsTrimmed says that some bytes may leave the disks.
+	SlotsTrimmed = 't'
+	// SlotsMended says that the bytes of some slots were replaced.
+	SlotsMended = 'm'
+	// ShardsPlaced is followed by a pack's ID and the nodes of its shards, four bytes each.
+	ShardsPlaced = 'p'
+)
+
+// present is the value of a key that needs none.
+var present = []byte{1}
+
+func key(table byte, id []byte) []byte {
+	return append(append(make([]byte, 0, 2+len(id)), byte(rsm.Packdir), table), id...)
+}
+
+// Apply is the directory's rsm.Apply.
+func Apply(store kv.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
+	if len(command) == 0 || command[0] != formatVersion {
+		return nil, vault.Errorf(vault.Invalid, "pack directory: the command's format is not known to this release")
+	}
+	var c Command
+	if err := c.UnmarshalVTUnsafe(command[1:]); err != nil {
+		return nil, vault.Errorf(vault.Invalid, "pack directory: malformed command: %v", err)
+	}
+	d := &directory{store: store, at: at, totals: Sum(store), result: Result{Cycle: uint64(Cycle(store))}}
+	if err := d.run(&c); err != nil {
+		return nil, err
+	}
+	if d.changed {
+		store.Set(key(totalsTable, nil), encode(d.totals))
+	}
+	return encode(&d.result), nil
+}
+
+// directory is the state while one command runs. Each command checks all of
+// its input before it writes, since a refusal must change nothing.
+type directory struct {
+	store   kv.Writer
+	at      *rsm.Entry
+	totals  *Totals
+	changed bool // totals must be written
+	result  Result
+}
+
+func (d *directory) run(c *Command) error {
+	switch {
+	case c.Register != nil:
+		return d.register(c.Register.Pack)
+	case c.Rescue != nil:
+		return d.rescue(c.Rescue)
+	case c.Sweep != nil:
+		return d.sweep(c.Sweep)
+	case c.Relocate != nil:
+		return d.relocate(c.Relocate)
+	case c.Trim != nil:
+		return d.trim(c.Trim)
+	case c.MarkLost != nil:
+		d.markLost(c.MarkLost)
+		return nil
+	case c.MarkSpoilt != nil:
+		return d.markSpoilt(c.MarkSpoilt)
+	case c.Lack != nil:
+		d.lack(c.Lack)
+		return nil
+	case c.Resume != nil:
+		d.resume(c.Resume)
+		return nil
+	case c.Fence != nil:
+		d.raiseFence(c.Fence.Before)
+		return nil
+	}
+	return vault.Errorf(vault.Invalid, "pack directory: the command is not known to this release")
+}
+
+// Encode returns the command as Apply takes it.
+func (c *Command) Encode() []byte { return append([]byte{formatVersion}, encode(c)...) }
+
+// Propose logs the command and returns its result.
+func (c *Command) Propose(ctx context.Context, log rsm.Log) (*Result, error) {
+	raw, err := log.Propose(ctx, rsm.Packdir, c.Encode())
+	if err != nil {
+		return nil, err
+	}
+	result := new(Result)
+	return result, result.UnmarshalVTUnsafe(raw)
+}
+
+func encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	raw, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("pack directory: encode %T: %v", message, err))
+	}
+	return raw
+}
+
+// mustRead stops the node if its own store holds a record that it did not write.
+func mustRead(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("pack directory: unreadable record: %v", err))
+	}
+}
+
+// Cycle returns the last cycle that the directory has applied in full.
+func Cycle(r kv.Reader) vault.Cycle {
+	if raw := r.Get(key(cycleTable, nil)); raw != nil {
+		return vault.Cycle(binary.BigEndian.Uint64(raw))
+	}
+	return 0
+}
+
+// Sum returns the directory's totals.
+func Sum(r kv.Reader) *Totals {
+	totals := new(Totals)
+	mustRead(totals.UnmarshalVTUnsafe(r.Get(key(totalsTable, nil))))
+	return totals
+}
+
+// Get returns a pack's record, or nil. Its byte fields must not be changed.
+func Get(r kv.Reader, id vault.PackID) *Pack { return get(r, id[:]) }
+
+func get(r kv.Reader, id []byte) *Pack {
+	raw := r.Get(key(packTable, id))
+	if raw == nil {
+		return nil
+	}
+	p := new(Pack)
+	mustRead(p.UnmarshalVTUnsafe(raw))
+	return p
+}
+
+// All yields every record in the order of their IDs. The caller may keep them.
+func All(r kv.Reader) iter.Seq[*Pack] {
+	return func(yield func(*Pack) bool) {
+		for _, raw := range kv.ScanPrefix(r, key(packTable, nil)) {
+			p := new(Pack)
+			mustRead(p.UnmarshalVT(raw))
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// Dead yields the packs with reclaimed slots that are not yet trimmed.
+func Dead(r kv.Reader) iter.Seq[*Pack] {
+	return func(yield func(*Pack) bool) {
+		prefix := key(deadTable, nil)
+		for k := range kv.ScanPrefix(r, prefix) {
+			if !yield(get(r, k[len(prefix):])) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package packdir
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+)
+
+// PackID returns the pack's ID.
+func (p *Pack) PackID() vault.PackID { return vault.PackID(p.Id) }
+
+// AllSlots returns every slot that the pack was registered with.
+func (p *Pack) AllSlots() refset.Slots { return refset.Slots(nil).WithRange(0, int(p.Slots)) }
+
+// CondemnedSlots returns the slots that the next cycle reclaims unless they are marked or rescued.
+func (p *Pack) CondemnedSlots() refset.Slots { return storedSlots(p.Condemned) }
+
+// ReclaimedSlots returns the slots that nothing may use again.
+func (p *Pack) ReclaimedSlots() refset.Slots { return storedSlots(p.Reclaimed) }
+
+// TrimmedSlots returns the reclaimed slots whose index entries are gone.
+func (p *Pack) TrimmedSlots() refset.Slots { return storedSlots(p.Trimmed) }
+
+// KeptSlots returns the slots that are not reclaimed.
+func (p *Pack) KeptSlots() refset.Slots { return p.AllSlots().AndNot(p.ReclaimedSlots()) }
+
+// SpoiltSlots returns the kept slots that are known to hold wrong bytes.
+func (p *Pack) SpoiltSlots() refset.Slots {
+	if len(p.Spoilt) == 0 {
+		return nil
+	}
+	return storedSlots(p.Spoilt).AndNot(p.ReclaimedSlots())
+}
+
+// EncodeSlots returns slots as a record or a command holds them.
+func EncodeSlots(slots refset.Slots) []byte {
+	if slots.Empty() {
+		return nil
+	}
+	return slots.Append(nil)
+}
+
+func parseSlots(raw []byte) (slots refset.Slots, err error) {
+	if len(raw) > 0 {
+		slots, _, err = slots.Read(raw)
+	}
+	return slots, err
+}
+
+func storedSlots(raw []byte) refset.Slots {
+	slots, err := parseSlots(raw)
+	mustRead(err)
+	return slots
+}
+
+// share is one record's part of the totals.
+type share struct {
+	packs, lost, chunks, bytes, condemned uint64
+	dead                                  bool // it belongs in the dead table
+}
+
+func (p *Pack) share() share {
+	reclaimed, trimmed := p.ReclaimedSlots().Len(), p.TrimmedSlots().Len()
+	s := share{packs: 1, chunks: uint64(int(p.Slots) - reclaimed), condemned: uint64(p.CondemnedSlots().Len())}
+	s.dead = trimmed < reclaimed
+	if s.chunks > 0 {
+		s.bytes = p.Bytes * s.chunks / uint64(int(p.Slots)-trimmed)
+		if p.Lost || !p.SpoiltSlots().Empty() {
+			s.lost = 1
+		}
+	}
+	return s
+}
+
+// update changes a record, and keeps the totals and the dead table in step.
+func (d *directory) update(p *Pack, change func()) {
+	before := p.share()
+	change()
+	d.store.Set(key(packTable, p.Id), encode(p))
+	d.account(p, before, p.share())
+}
+
+func (d *directory) account(p *Pack, before, after share) {
+	d.changed = true
+	d.totals.Packs += after.packs - before.packs
+	d.totals.LostPacks += after.lost - before.lost
+	d.totals.Chunks += after.chunks - before.chunks
+	d.totals.ChunkBytes += after.bytes - before.bytes
+	d.totals.CondemnedChunks += after.condemned - before.condemned
+	switch {
+	case after.dead && !before.dead:
+		d.store.Set(key(deadTable, p.Id), present)
+	case before.dead && !after.dead:
+		d.store.Delete(key(deadTable, p.Id))
+	}
+}

@@ -1,0 +1,149 @@
+package packdir
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+const idSize = len(vault.PackID{})
+
+// FencedBefore returns the fence: a shard begun before it that the directory does not name
+// is an orphan for good. It only grows, so a stale replica errs towards keeping shards.
+func FencedBefore(r kv.Reader) uint64 {
+	if raw := r.Get(key(fenceTable, nil)); raw != nil {
+		return binary.BigEndian.Uint64(raw)
+	}
+	return 0
+}
+
+func (d *directory) raiseFence(before uint64) {
+	if before = min(before, d.at.Index); before > FencedBefore(d.store) {
+		d.store.Set(key(fenceTable, nil), binary.BigEndian.AppendUint64(nil, before))
+	}
+}
+
+// checkFence refuses shards that may have been removed as orphans. Their writer starts again.
+func (d *directory) checkFence(begun uint64) error {
+	if begun < FencedBefore(d.store) {
+		return vault.Errorf(vault.Busy, "pack directory: the shards were given up before they were logged")
+	}
+	return nil
+}
+
+func (d *directory) register(given *Pack) error {
+	stripe := given.GetStripe()
+	if stripe == nil || len(given.Id) != idSize || given.Slots == 0 || given.Slots > vault.MaxSlots ||
+		stripe.DataShards == 0 || uint64(len(stripe.Nodes)) != uint64(stripe.DataShards)+uint64(stripe.ParityShards) {
+		return vault.Errorf(vault.Invalid, "register pack %x: malformed record", given.GetId())
+	}
+	absent, err := parseSlots(given.Trimmed)
+	if absent = absent.And(given.AllSlots()); err != nil || absent.Len() == int(given.Slots) {
+		return vault.Errorf(vault.Invalid, "register pack %x: malformed slots", given.Id)
+	}
+	if known := get(d.store, given.Id); known != nil {
+		// Cycles may have condemned its slots since, so a repeat vouches for no later one.
+		d.result.Cycle = known.Registered
+		return nil
+	}
+	if err := d.checkFence(stripe.Begun); err != nil {
+		return err
+	}
+	stripe.Begun = d.at.Index
+	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle}
+	p.Reclaimed, p.Trimmed = EncodeSlots(absent), EncodeSlots(absent)
+	d.store.Set(key(packTable, p.Id), encode(p))
+	d.account(p, share{}, p.share())
+	d.totals.RegisteredPacks++
+	d.emitPlaced(p)
+	return nil
+}
+
+func (d *directory) emitPlaced(p *Pack) {
+	event := append(append(make([]byte, 0, 1+idSize+4*len(p.Stripe.Nodes)), ShardsPlaced), p.Id...)
+	for _, node := range p.Stripe.Nodes {
+		event = binary.BigEndian.AppendUint32(event, node)
+	}
+	d.at.Emit(event)
+}
+
+// PlacedOn reads a ShardsPlaced event: which shard of which pack the node holds, if any.
+func PlacedOn(event []byte, node vault.NodeID) (id vault.PackID, shard int, ok bool) {
+	for raw := range slices.Chunk(event[1+idSize:], 4) {
+		if vault.NodeID(binary.BigEndian.Uint32(raw)) == node {
+			return vault.PackID(event[1:]), shard, true
+		}
+		shard++
+	}
+	return id, 0, false
+}
+
+func (d *directory) relocate(c *Relocate) error {
+	if err := d.checkFence(c.Begun); err != nil {
+		return err
+	}
+	for _, move := range c.Moves {
+		p := get(d.store, move.Pack)
+		nodes := p.GetStripe().GetNodes()
+		if uint64(move.Shard) < uint64(len(nodes)) && nodes[move.Shard] == move.From &&
+			c.Begun >= p.Stripe.Begun && !slices.Contains(nodes, c.To) {
+			d.update(p, func() { nodes[move.Shard] = c.To })
+			d.emitPlaced(p)
+		}
+	}
+	return nil
+}
+
+func (d *directory) trim(c *Trim) (err error) {
+	trimmed := make([]refset.Slots, len(c.Packs))
+	for i, t := range c.Packs {
+		if trimmed[i], err = parseSlots(t.Slots); err != nil {
+			return err
+		}
+	}
+	for i, t := range c.Packs {
+		p, slots := get(d.store, t.Pack), trimmed[i]
+		if p == nil || !slices.Clone(slots).AndNot(p.ReclaimedSlots()).Empty() || !p.TrimmedSlots().AndNot(slots).Empty() {
+			continue // wrong, or overtaken
+		}
+		if slots.Len() == int(p.Slots) {
+			d.store.Delete(key(packTable, p.Id))
+			d.account(p, p.share(), share{})
+			// A repeated Register must not bring back a pack whose shards are gone.
+			d.raiseFence(p.Stripe.Begun)
+			continue
+		}
+		d.update(p, func() {
+			p.Trimmed, p.Bytes = EncodeSlots(slots), t.Bytes
+			if slots.Len() == p.ReclaimedSlots().Len() {
+				p.DeadSince = 0
+			}
+		})
+	}
+	d.at.Emit([]byte{SlotsTrimmed})
+	return nil
+}
+
+func (d *directory) markLost(c *MarkLost) {
+	if p := get(d.store, c.Pack); p != nil {
+		d.update(p, func() { p.Lost = !c.Found })
+	}
+}
+
+func (d *directory) markSpoilt(c *MarkSpoilt) error {
+	slots, err := parseSlots(c.Slots)
+	p := get(d.store, c.Pack)
+	if err != nil || p == nil || slots.Empty() {
+		return err
+	}
+	spoilt := p.SpoiltSlots().Or(slots).And(p.KeptSlots())
+	if c.Mended {
+		spoilt = spoilt.AndNot(slots)
+		d.at.Emit([]byte{SlotsMended})
+	}
+	d.update(p, func() { p.Spoilt = EncodeSlots(spoilt) })
+	return nil
+}

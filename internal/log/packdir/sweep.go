@@ -1,0 +1,113 @@
+package packdir
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// Bounds of one sweep command, so that it does not hold up the backups behind it in the log.
+const (
+	maxSweepPacks = 1024
+	maxSweepBytes = 256 << 10
+)
+
+// Classify sorts out the slots that an upload wants from a pack (R10): those it
+// cannot have, and those that need a rescue. The rest are live. A nil or lost pack has none.
+func (p *Pack) Classify(wanted refset.Slots) (missed, condemned refset.Slots) {
+	if p == nil || p.Lost {
+		return slices.Clone(wanted), nil
+	}
+	missed = slices.Clone(wanted).AndNot(p.KeptSlots().AndNot(p.SpoiltSlots()))
+	return missed, p.CondemnedSlots().And(wanted)
+}
+
+func (d *directory) rescue(c *Rescue) error {
+	refs, err := refset.Decode(c.Refs)
+	if err != nil {
+		return err
+	}
+	missed := refset.Set{}
+	for _, id := range refs.Packs() {
+		p := Get(d.store, id)
+		gone, saved := p.Classify(refs[id])
+		if !gone.Empty() {
+			missed[id] = gone
+		}
+		if !saved.Empty() {
+			d.update(p, func() { p.Condemned = EncodeSlots(p.CondemnedSlots().AndNot(saved)) })
+			d.totals.RescuedChunks += uint64(saved.Len())
+		}
+	}
+	d.result.Missed = missed.Encode()
+	return nil
+}
+
+func (d *directory) sweep(c *Sweep) (err error) {
+	if c.Cycle <= d.result.Cycle {
+		return nil // a late entry of a cycle that has ended
+	}
+	unmarked := make([]refset.Slots, len(c.Packs))
+	for i, u := range c.Packs {
+		if unmarked[i], err = parseSlots(u.Slots); err != nil {
+			return err
+		}
+	}
+	for i, u := range c.Packs {
+		// R11: a second touch would reclaim what the first condemned.
+		if p := get(d.store, u.Pack); p != nil && p.Swept < c.Cycle {
+			d.update(p, func() { d.sweepPack(p, unmarked[i], c) })
+		}
+	}
+	if c.Last {
+		d.result.Cycle = c.Cycle
+		d.store.Set(key(cycleTable, nil), binary.BigEndian.AppendUint64(nil, c.Cycle))
+		d.at.Emit([]byte{CycleApplied})
+	}
+	return nil
+}
+
+func (d *directory) sweepPack(p *Pack, unmarked refset.Slots, c *Sweep) {
+	doomed := p.CondemnedSlots().And(unmarked)
+	reclaimed := p.ReclaimedSlots().Or(doomed)
+	p.Condemned = EncodeSlots(unmarked.And(p.AllSlots()).AndNot(reclaimed))
+	p.Reclaimed = EncodeSlots(reclaimed)
+	p.Swept = c.Cycle
+	if count := doomed.Len(); count > 0 {
+		d.totals.ReclaimedChunks += uint64(count)
+		if p.DeadSince == 0 {
+			p.DeadSince = c.UnixMilli
+		}
+	}
+}
+
+// Sweeps yields the commands that apply a cycle's complete marks to the directory
+// as r shows it, the last of which ends the cycle. A pack whose slots are all
+// live and marked is in none of them. r may be stale: a pack that it lacks waits
+// for the next cycle.
+func Sweeps(r kv.Reader, cycle vault.Cycle, marks refset.Set, unixMilli int64) iter.Seq[*Command] {
+	return func(yield func(*Command) bool) {
+		sweep, size := &Sweep{Cycle: uint64(cycle), UnixMilli: unixMilli}, 0
+		for p := range All(r) {
+			unmarked := p.AllSlots().AndNot(p.ReclaimedSlots()).AndNot(marks[p.PackID()])
+			if p.Swept >= uint64(cycle) || unmarked.Empty() && len(p.Condemned) == 0 {
+				continue
+			}
+			if len(sweep.Packs) == maxSweepPacks || size >= maxSweepBytes {
+				if !yield(&Command{Sweep: sweep}) {
+					return
+				}
+				sweep, size = &Sweep{Cycle: uint64(cycle), UnixMilli: unixMilli}, 0
+			}
+			slots := EncodeSlots(unmarked)
+			sweep.Packs = append(sweep.Packs, &Unmarked{Pack: p.Id, Slots: slots})
+			size += len(slots)
+		}
+		sweep.Last = true
+		yield(&Command{Sweep: sweep})
+	}
+}

@@ -1,0 +1,57 @@
+package cases
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+func history(t testing.TB) (commands [][]byte) {
+	for _, c := range []*api.Case{
+		{Reference: "DSR-1", Deadline: 30, Nonce: 1, SealedPaths: []byte("sealed")},
+		{Reference: "DSR-1", Deadline: 99, Nonce: 2, SealedPaths: []byte("a rival's")},
+		{Reference: "DSR-1", Backups: [][]byte{[]byte("one backup's ID.")}},
+		{Reference: "DSR-1", Closed: 20, ClosedBy: "carol"},
+		{Reference: "DSR-1", Closed: 25, ClosedBy: "dave"},
+	} {
+		command, err := encode(c)
+		require.NoError(t, err)
+		commands = append(commands, command)
+	}
+	return commands
+}
+
+func TestLateCommandsNeitherReopenACaseNorBringItsPathsBack(t *testing.T) {
+	state, commands := new(kv.Mem), history(t)
+	_, err := Apply(state, nil, commands[2])
+	require.ErrorIs(t, err, vault.NotFound)
+	for _, command := range append(commands, commands[:3]...) {
+		_, err := Apply(state, nil, command)
+		require.NoError(t, err)
+	}
+	c, err := new(service).whole(state, "DSR-1", true)
+	require.NoError(t, err)
+	require.Equal(t, &api.Case{
+		Reference: "DSR-1", Deadline: 30, Nonce: 1, Closed: 20, ClosedBy: "carol", Backups: [][]byte{[]byte("one backup's ID.")},
+	}, c)
+}
+
+func FuzzApply(f *testing.F) {
+	commands := history(f)
+	for _, command := range commands {
+		f.Add(command)
+	}
+	f.Fuzz(func(t *testing.T, command []byte) {
+		state := new(kv.Mem)
+		for _, c := range [][]byte{commands[0], command} {
+			_, _ = Apply(state, nil, c) // most are malformed
+		}
+		c, err := get(state, "DSR-1")
+		require.NoError(t, err)
+		require.EqualValues(t, 30, c.Deadline)
+	})
+}

@@ -1,0 +1,215 @@
+// Package cases serves patients' erasure requests: it keeps their records, finds the
+// backups that hold their paths, and redacts those.
+//
+// Nothing here acts by itself. A backup that is locked is refused and shown as
+// due later, and an original is erased only while its replacement is committed.
+package cases
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/twin"
+)
+
+const (
+	// answerWithin is how long after its receipt a request must have taken effect.
+	answerWithin = 30 * 24 * time.Hour
+
+	maxPaths         = 1024
+	maxPathBytes     = 128 << 10 // of all paths together
+	maxBackupsAtOnce = 4096
+	casesPerPage     = 500
+)
+
+var (
+	mergeCall  = wire.NewMethod[api.Case, api.Case]("cases.merge", vault.RoleNode)
+	redactCall = wire.NewMethod[api.RedactRequest, api.ChangeReply]("cases.redact", vault.RoleNode)
+)
+
+// Opener opens backups with this site's keys and packs. A gateway is one.
+type Opener interface {
+	Manifest(ctx context.Context, b *catalog.Backup) (*api.Manifest, error)
+	Chunks(priority packs.Priority) tree.Fetch
+}
+
+// Config is what the service needs. The log must run Apply as rsm.Cases.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Twin   *twin.Service
+	Opener Opener
+	// Local reaches this node's gateway as a client would.
+	Local func(as *vault.Identity) wire.Caller
+
+	DedupSecret [32]byte
+	// PathSecret keeps paths, which may name a patient, out of the log.
+	PathSecret [32]byte
+}
+
+type service struct {
+	Config
+	codec *chunk.Codec
+}
+
+// Register makes a node answer the calls about cases.
+func Register(config Config) {
+	s := &service{config, chunk.NewCodec(config.DedupSecret)}
+	api.Search.Handle(s.Server, s.search)
+	api.Redact.Handle(s.Server, s.passToHome)
+	redactCall.Handle(s.Server, s.redact)
+	if s.Peers.Self().CellID() == 0 {
+		api.OpenCase.Handle(s.Server, s.open)
+		api.ChangeCase.Handle(s.Server, s.change)
+		api.ListCases.Handle(s.Server, s.list)
+		mergeCall.Handle(s.Server, s.mergeHere)
+	}
+}
+
+func (s *service) open(ctx context.Context, from *vault.Identity, asked *api.Case) (*api.Case, error) {
+	if err := catalog.CheckName("case", asked.Reference); err != nil {
+		return nil, err
+	}
+	if err := policy.CheckPatterns(asked.Sources); err != nil {
+		return nil, err
+	}
+	if _, err := checkPaths(asked.Paths); err != nil {
+		return nil, err
+	}
+	today, err := s.Twin.Today(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &api.Case{Reference: asked.Reference, Sources: asked.Sources, OpenedBy: from.Name, Received: asked.Received, Nonce: asked.Nonce}
+	if c.Received == 0 {
+		c.Received = today
+	}
+	if c.Received < 0 || c.Received > today+(24*time.Hour).Milliseconds() {
+		return nil, vault.Errorf(vault.Invalid, "a request cannot have been received in the future, or before 1970")
+	}
+	c.Deadline = c.Received + answerWithin.Milliseconds()
+	plain, err := (&api.Case{Paths: asked.Paths}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	c.SealedPaths = keys.Seal((*vault.BackupKey)(&s.PathSecret), vault.BackupID{}, plain)
+	if c, err = s.merge(ctx, c); err != nil {
+		return nil, err
+	}
+	if c.Nonce != asked.Nonce {
+		return nil, vault.Errorf(vault.Failed, "there is already a case with the reference %q", c.Reference)
+	}
+	return c, s.audit(ctx, c.Nonce, "case open", from, c)
+}
+
+func (s *service) change(ctx context.Context, from *vault.Identity, change *api.CaseChange) (*api.Case, error) {
+	if len(change.Backups) > maxBackupsAtOnce || slices.ContainsFunc(change.Backups, func(id []byte) bool { return len(id) != len(vault.BackupID{}) }) {
+		return nil, vault.Errorf(vault.Invalid, "a case takes up to %d backup IDs at once", maxBackupsAtOnce)
+	}
+	// Both sites must answer before either is changed.
+	today, err := s.Twin.Today(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &api.Case{Reference: change.Reference, Backups: change.Backups}
+	if change.Close {
+		c.Closed, c.ClosedBy = today, from.Name
+	}
+	if c, err = s.merge(ctx, c); err != nil || !change.Close {
+		return c, err
+	}
+	return c, s.audit(ctx, ^c.Nonce, "case close", from, c)
+}
+
+func (s *service) audit(ctx context.Context, nonce uint64, action string, from *vault.Identity, c *api.Case) error {
+	if err := s.Twin.AuditOnce(ctx, nonce, &catalog.Event{Action: action, By: from.Name, Detail: c.Reference}); err != nil {
+		return vault.Errorf(vault.Unknown, "case %q is not yet in the audit trail: %v", c.Reference, err)
+	}
+	return nil
+}
+
+// merge logs a change at the first site, and then what that made of it at the second.
+func (s *service) merge(ctx context.Context, change *api.Case) (*api.Case, error) {
+	merged, err := mergeCall.Call(ctx, s.Peers.Cell(0, 0), change)
+	if err != nil {
+		return nil, err
+	}
+	merged.Backups = change.Backups
+	if merged, err = mergeCall.Call(ctx, s.Peers.Cell(1, 0), merged); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "only one site has recorded the change to case %q; repeat it: %v", change.Reference, err)
+	}
+	merged.SealedPaths = nil
+	return merged, nil
+}
+
+func (s *service) mergeHere(ctx context.Context, _ *vault.Identity, change *api.Case) (*api.Case, error) {
+	command, err := encode(change)
+	if err != nil {
+		return nil, err
+	}
+	merged, err := s.Log.Propose(ctx, rsm.Cases, command)
+	if err != nil {
+		return nil, err
+	}
+	return decode(merged)
+}
+
+func (s *service) list(ctx context.Context, from *vault.Identity, request *api.CasesRequest) (*api.CasesReply, error) {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	reply := &api.CasesReply{Today: s.Twin.OwnDate()}
+	state, release := s.Log.Snapshot()
+	defer release()
+	if request.Reference != "" {
+		c, err := s.whole(state, request.Reference, from.Has(vault.RoleCompliance))
+		reply.Cases = []*api.Case{c}
+		return reply, err
+	}
+	for _, raw := range state.Scan(append(caseKey(request.After), 0), kv.PrefixEnd(caseKey(""))) {
+		if reply.More = len(reply.Cases) == casesPerPage; reply.More {
+			break
+		}
+		c, err := decode(raw)
+		if err != nil {
+			return nil, err
+		}
+		c.SealedPaths, reply.Cases = nil, append(reply.Cases, c)
+	}
+	return reply, nil
+}
+
+// whole returns a case with its backups.
+func (s *service) whole(r kv.Reader, reference string, withPaths bool) (*api.Case, error) {
+	c, err := get(r, reference)
+	if err != nil {
+		return nil, err
+	}
+	prefix := backupsPrefix(reference)
+	for key := range kv.ScanPrefix(r, prefix) {
+		c.Backups = append(c.Backups, slices.Clone(key[len(prefix):]))
+	}
+	sealed := c.SealedPaths
+	if c.SealedPaths = nil; !withPaths || sealed == nil {
+		return c, nil
+	}
+	plain, err := keys.Unseal((*vault.BackupKey)(&s.PathSecret), vault.BackupID{}, sealed)
+	if err != nil {
+		return nil, vault.Errorf(vault.Damaged, "the paths of case %q cannot be read", reference)
+	}
+	return c, c.UnmarshalVT(plain)
+}

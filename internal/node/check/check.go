@@ -1,0 +1,178 @@
+// Package check proves that backups can be restored: each one's key opens its
+// manifest, its tree reaches exactly its refset (R2), and all of that is stored.
+// A backup that fails is marked damaged, so that no later one inherits its loss.
+package check
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+)
+
+const (
+	// backupsAtOnce lets the reads of many small backups share batches.
+	backupsAtOnce = 256
+	// routineAtOnce keeps the routine check out of the way of clients.
+	routineAtOnce = 4
+	// maxDamage bounds the backups that one reply names.
+	maxDamage = 1000
+)
+
+// Config is what the service needs.
+type Config struct {
+	Server wire.Registrar
+	Log    rsm.Log
+	Logger *slog.Logger
+	Packs  *packs.Service
+	Codec  *chunk.Codec
+	// Manifest and Chunks open any backup with what this site holds.
+	Manifest func(context.Context, *catalog.Backup) (*api.Manifest, error)
+	Chunks   tree.Fetch
+}
+
+type service struct {
+	Config
+	turn *semaphore.Weighted // callers take turns, which bounds memory
+}
+
+// Register serves api.Check, and has the cell's leader check by itself each day
+// and whenever a pack is lost.
+func Register(config Config) {
+	s := &service{Config: config, turn: semaphore.NewWeighted(1)}
+	api.Check.Handle(s.Server, s.serve)
+	s.Log.Lead(newRoutine(s.lostPacks, s.checkUnasked).lead)
+}
+
+func (s *service) serve(ctx context.Context, from *vault.Identity, request *api.CheckRequest) (*api.CheckReply, error) {
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.turn.Release(1)
+	reply, err := s.checkCell(ctx, request.ReadData, backupsAtOnce)
+	for _, damage := range reply.GetDamage() {
+		if !from.Has(vault.RoleRestore) {
+			damage.Paths = nil
+		}
+	}
+	return reply, err
+}
+
+func (s *service) lostPacks() (lost uint64) {
+	s.Log.View(func(state kv.Reader) { lost = packdir.Sum(state).LostPacks })
+	return lost
+}
+
+// checkUnasked reports whether it has finished.
+func (s *service) checkUnasked(ctx context.Context) bool {
+	reply, err := s.checkCell(ctx, false, routineAtOnce)
+	if err != nil {
+		s.Logger.Warn("the routine check did not finish", "error", err)
+	} else if reply.DamagedBackups > 0 {
+		s.Logger.Error("backups are damaged; run lockvault check", "backups", reply.DamagedBackups)
+	}
+	return err == nil
+}
+
+func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*api.CheckReply, error) {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	if !packdir.SiteWhole(state) {
+		return nil, vault.Errorf(vault.Unavailable, "the site is still copying keys or packs from the other")
+	}
+	all := refset.Set{}
+	for b := range catalog.Backups(state) {
+		refs, _ := catalog.Union(b.EncodedRefs(state)) // an unreadable refset is reported below
+		all.Merge(refs)
+	}
+	lost, doubted, err := s.verify(ctx, all, readData)
+	if err != nil {
+		return nil, err
+	}
+	found := faults{lost: lost.Clone(), disputed: refset.Set{}}
+	if readData {
+		opened := &contents{service: s, mend: s.mend, doubted: doubted, taken: lost.Without(doubted), faults: found}
+		if err := eachBackup(ctx, state, atOnce, opened.open); err != nil {
+			return nil, err
+		}
+	}
+
+	var mu sync.Mutex
+	reply := &api.CheckReply{}
+	return reply, eachBackup(ctx, state, atOnce, func(ctx context.Context, b *catalog.Backup) error {
+		var encoded [][]byte
+		s.Log.View(func(now kv.Reader) {
+			if still := catalog.GetBackup(now, b.ID()); still != nil {
+				encoded = still.EncodedRefs(now)
+			}
+		})
+		refs, _ := catalog.Union(encoded)
+		damage, err := s.judge(ctx, b, refs, found, readData)
+		mu.Lock()
+		defer mu.Unlock()
+		if reply.Backups++; damage != nil {
+			if reply.DamagedBackups++; len(reply.Damage) < maxDamage {
+				reply.Damage = append(reply.Damage, damage)
+			}
+		}
+		return err
+	})
+}
+
+func eachBackup(ctx context.Context, state kv.Reader, atOnce int, visit func(context.Context, *catalog.Backup) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for b := range catalog.Backups(state) {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error { return visit(groupCtx, b) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// current returns a backup as it is now, or nil.
+func (s *service) current(ctx context.Context, id vault.BackupID) (b *catalog.Backup, err error) {
+	if err = s.Log.Barrier(ctx); err == nil {
+		s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) })
+	}
+	return b, err
+}
+
+// judge inspects a backup and logs any change in its state. A backup that was
+// erased, or whose key was rewritten, since the snapshot is not damaged by that.
+// Only a check that has read the data takes the mark off again.
+func (s *service) judge(ctx context.Context, b *catalog.Backup, refs refset.Set, found faults, readData bool) (*api.Damage, error) {
+	damage, err := s.inspect(ctx, b, refs, found)
+	if damage == nil && err == nil && (!b.Damaged || !readData) {
+		return nil, nil
+	}
+	if b, err = s.current(ctx, b.ID()); b == nil {
+		return nil, err
+	}
+	if damage, err = s.inspect(ctx, b, refs, found); err != nil {
+		return nil, err
+	}
+	if _, err = s.Log.Propose(ctx, rsm.Catalog, catalog.DamageCommand(b, damage != nil)); vault.KindOf(err) == vault.NotFound {
+		return nil, nil
+	}
+	return damage, err
+}

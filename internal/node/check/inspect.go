@@ -1,0 +1,101 @@
+package check
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// maxPathBytes bounds the names listed for one backup.
+const maxPathBytes = 8 << 10
+
+// faults is what a check has found wrong with a cell's chunks.
+type faults struct {
+	lost refset.Set
+	// disputed chunks have a wrong key in some tree, so each backup opens them with its own.
+	disputed refset.Set
+}
+
+// inspect returns a backup's damage, or nil. An error means that it could not tell.
+func (s *service) inspect(ctx context.Context, b *catalog.Backup, refs refset.Set, found faults) (*api.Damage, error) {
+	damage := &api.Damage{Backup: b.Id, Source: b.Source}
+	err := s.walk(ctx, b, refs, found, damage)
+	switch {
+	case err == nil:
+		return nil, nil
+	case vault.Transient(err) || ctx.Err() != nil:
+		return nil, err
+	}
+	damage.Problem = err.Error()
+	return damage, nil
+}
+
+func (s *service) rootOf(ctx context.Context, b *catalog.Backup) (vault.Pointer, error) {
+	manifest, err := s.Manifest(ctx, b)
+	if err != nil {
+		return vault.Pointer{}, err
+	}
+	return vault.ParsePointer(manifest.Root)
+}
+
+func (s *service) walk(ctx context.Context, b *catalog.Backup, refs refset.Set, found faults, damage *api.Damage) error {
+	root, err := s.rootOf(ctx, b)
+	if err != nil {
+		return err
+	}
+	gone := shared(refs, found.lost)
+	if gone+shared(refs, found.disputed) > 0 {
+		if err := nameFiles(ctx, root, s.Chunks, found, damage); err != nil {
+			return err
+		}
+	}
+	if gone > 0 {
+		return vault.Errorf(vault.Damaged, "%d of its chunks are lost", gone)
+	}
+	if damage.Files > 0 {
+		return vault.Errorf(vault.Damaged, "its tree holds keys that do not open their chunks")
+	}
+	summary, err := tree.Survey(ctx, root, s.Chunks)
+	if err == nil && !bytes.Equal(summary.Refs.Encode(), refs.Encode()) {
+		err = vault.Errorf(vault.Damaged, "its tree and its refset differ")
+	}
+	return err
+}
+
+func shared(refs, with refset.Set) int {
+	if len(with) == 0 {
+		return 0
+	}
+	return refs.Len() - refs.Without(with).Len()
+}
+
+// nameFiles notes the files that use lost chunks, or cannot open disputed ones.
+func nameFiles(ctx context.Context, root vault.Pointer, fetch tree.Fetch, found faults, damage *api.Damage) error {
+	listed := 0
+	for entry, err := range tree.NewReader(ctx, root, fetch).Under("") {
+		if err != nil {
+			return err
+		}
+		for extent, err := range entry.Content.All(ctx, fetch) {
+			if err == nil && found.disputed.Has(extent.Ref) {
+				_, err = fetch(ctx, []vault.Pointer{extent.Pointer})
+			}
+			if vault.Transient(err) {
+				return err
+			}
+			if err != nil || found.lost.Has(extent.Ref) {
+				damage.Files++
+				if listed += len(entry.Path); listed <= maxPathBytes {
+					damage.Paths = append(damage.Paths, []byte(entry.Path))
+				}
+				break
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package check
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+)
+
+// repairPatience is how long a check waits for repairs before it gives up as Unavailable.
+const repairPatience = 30 * time.Second
+
+// verify is Packs.Verify, but waits until a repair has brought back, or given up on, what the site
+// lacks. A backup must not be marked damaged for chunks that are on their way.
+func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (lost, doubted refset.Set, err error) {
+	if lost, doubted, err = s.Packs.Verify(ctx, refs, readData); err != nil || len(lost) == 0 {
+		return lost, doubted, err
+	}
+	err = retry.For(ctx, repairPatience, func() error {
+		still, _, err := s.Packs.Verify(ctx, lost, readData)
+		if err != nil {
+			return err
+		}
+		lost = still
+		return s.goneForGood(ctx, lost.Without(doubted))
+	})
+	return lost, doubted, err
+}
+
+// goneForGood asks for one chunk of each pack as a client would, which fails while a repair is due.
+func (s *service) goneForGood(ctx context.Context, refs refset.Set) error {
+	var samples []vault.Ref
+	for id, slots := range refs {
+		for slot := range slots.All() {
+			samples = append(samples, vault.Ref{Pack: id, Slot: slot})
+			break
+		}
+	}
+	for some := range slices.Chunk(samples, readChunks) {
+		sealed, err := s.Packs.Read(ctx, some, packs.Backup)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(sealed, func(chunk []byte) bool { return chunk != nil }) {
+			return vault.Errorf(vault.Unavailable, "packs are being repaired")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package cleanup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// CyclesToReclaim is one cycle to condemn a slot and one to reclaim it.
+	CyclesToReclaim = 2
+	// electionPatience is how long a GC call goes on after a cell first fails to answer.
+	electionPatience = 4 * time.Second
+)
+
+func (s *Service) gc(ctx context.Context, _ *vault.Identity, request *api.GCRequest) (*api.GCReply, error) {
+	if !request.Wait {
+		s.gcWanted.Ring()
+		return &api.GCReply{}, nil
+	}
+	reclaimed, err := s.collect(ctx)
+	if vault.Transient(err) {
+		// However far it got, no backup is in doubt.
+		return nil, vault.Errorf(vault.Unavailable, "cleanup cannot finish: %v", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cleanup cannot finish: %w", err)
+	}
+	return &api.GCReply{ReclaimedChunks: reclaimed}, nil
+}
+
+// collect expires what is due and then frees all that is unreachable. It returns
+// how many chunks each site reclaimed meanwhile.
+func (s *Service) collect(ctx context.Context) ([]uint64, error) {
+	var before [vault.Sites]*Survey
+	// Each backup expires from its home, so neither site may mark until both are done.
+	err := eachSite(ctx, func(ctx context.Context, at vault.Site) (err error) {
+		before[at], err = s.surveySite(ctx, at, expireMethod, patiently)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reclaimed := make([]uint64, vault.Sites)
+	return reclaimed, eachSite(ctx, func(ctx context.Context, at vault.Site) error {
+		if err := s.Cycles(ctx, at, CyclesToReclaim); err != nil {
+			return err
+		}
+		after, err := s.surveySite(ctx, at, compactMethod, patiently)
+		if err == nil {
+			reclaimed[at] = after.ReclaimedChunks - before[at].ReclaimedChunks
+		}
+		return err
+	})
+}
+
+// Cycles returns once a site has finished that many cycles which began after the call.
+func (s *Service) Cycles(ctx context.Context, at vault.Site, count uint32) error {
+	return s.request(ctx, at, &RunRequest{Cycles: count})
+}
+
+// Enlist returns once both sites have finished a cycle that lists the cell. Only
+// then may the cell stop joining, and take uploads and packs (R9).
+func (s *Service) Enlist(ctx context.Context, cell vault.CellID) error {
+	return eachSite(ctx, func(ctx context.Context, at vault.Site) error {
+		return s.request(ctx, at, &RunRequest{Cycles: 1, Cells: uint32(cell) + 1})
+	})
+}
+
+func (s *Service) request(ctx context.Context, at vault.Site, request *RunRequest) error {
+	err := patiently(ctx, func() error {
+		_, err := runMethod.Call(ctx, s.Peers.Cell(at, coordinatingCell), request)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("run a cycle at %s: %w", s.Peers.Map().Sites[at].Name, err)
+	}
+	return nil
+}
+
+// surveySite calls a method on every cell of a site, and sums up their answers.
+func (s *Service) surveySite(
+	ctx context.Context, at vault.Site, method wire.Method[Empty, Survey], attempts func(context.Context, func() error) error,
+) (*Survey, error) {
+	var mu sync.Mutex
+	sum := &Survey{}
+	return sum, s.eachCell(ctx, at, len(s.Peers.Map().Cells), func(ctx context.Context, id vault.CellID) error {
+		return attempts(ctx, func() error {
+			survey, err := method.Call(ctx, s.Peers.Cell(at, id), &Empty{})
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			sum.Changes += survey.Changes
+			sum.Unsettled = sum.Unsettled || survey.Unsettled
+			sum.ReclaimedChunks += survey.ReclaimedChunks
+			return nil
+		})
+	})
+}
+
+// handleThenSurvey answers a method by doing work on an up-to-date replica.
+func (s *Service) handleThenSurvey(method wire.Method[Empty, Survey], work func(context.Context) error) {
+	method.Handle(s.Server, func(ctx context.Context, _ *vault.Identity, _ *Empty) (*Survey, error) {
+		if err := s.Log.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		if err := work(ctx); err != nil {
+			return nil, err
+		}
+		return s.survey(), nil
+	})
+}
+
+func eachSite(ctx context.Context, call func(context.Context, vault.Site) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for at := range vault.Site(vault.Sites) {
+		group.Go(func() error { return call(ctx, at) })
+	}
+	return group.Wait()
+}
+
+func once(_ context.Context, try func() error) error { return try() }
+
+// patiently counts its patience from the first failure, since one try may rightly take hours.
+func patiently(ctx context.Context, try func() error) error {
+	if err := try(); !vault.Transient(err) {
+		return err
+	}
+	return retry.For(ctx, electionPatience, try)
+}

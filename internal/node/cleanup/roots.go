@@ -1,0 +1,118 @@
+package cleanup
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// take returns this cell's marks for a cycle that has begun, which means that
+// every cell has applied the one before.
+func (m *marker) take(ctx context.Context, cycle vault.Cycle) (Marks, error) {
+	epoch := cycle - 1
+	// Logged even if it is not new, so that the snapshot is later than the cycle's start.
+	if _, err := m.Log.Propose(ctx, rsm.Catalog, catalog.EpochCommand(epoch)); err != nil {
+		return nil, fmt.Errorf("log epoch %d: %w", epoch, err)
+	}
+	if err := m.drain(ctx, epoch); err != nil {
+		return nil, err
+	}
+	m.tracing.Lock()
+	defer m.tracing.Unlock()
+	state, release := m.Log.Snapshot()
+	defer release()
+	began, before := time.Now(), m.marked.Load()
+	marks, err := m.unions.Mark(ctx, state, &m.marked)
+	if err == nil {
+		m.Logger.Info("marked for cleanup", "cycle", cycle, "took", time.Since(began), "pairs", m.marked.Load()-before)
+	}
+	return marks, err
+}
+
+// drain waits until no open upload holds an epoch before this one, which has been
+// logged, so that no more can come. Such an upload may rely on slots that no root reaches.
+func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
+	var old []vault.BackupID
+	state, release := m.Log.Snapshot()
+	for u := range catalog.Uploads(state) {
+		if vault.Cycle(u.Epoch) < epoch {
+			old = append(old, u.ID())
+		}
+	}
+	release()
+	for len(old) > 0 {
+		changed := m.catalogChanged.Next()
+		var u *catalog.Upload
+		m.Log.View(func(r kv.Reader) { u = catalog.GetUpload(r, old[0]) })
+		if u == nil || vault.Cycle(u.Epoch) >= epoch {
+			old = old[1:]
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// Mark returns all that the roots of one snapshot reach (R9). It reads only the
+// generations that have lost a member, and the members that others have gained.
+func (kept *Unions) Mark(ctx context.Context, state kv.Reader, work *atomic.Uint64) (Marks, error) {
+	pinned, err := trace(ctx, catalog.UploadRoots(state), work)
+	if err != nil {
+		return nil, err
+	}
+	all, known := encodeMarks(pinned), *kept
+	*kept = Unions{}
+	for _, generation := range catalog.Generations(state) {
+		u := known[generation.ID]
+		if u == nil || u.lastLoss != generation.LastLoss {
+			u = &union{marks: Marks{}, lastLoss: generation.LastLoss}
+		}
+		gained, err := trace(ctx, func(yield func([]byte) bool) {
+			for index, root := range catalog.Roots(state, generation.ID, u.through) {
+				if u.through = index; !yield(root) {
+					return
+				}
+			}
+		}, work)
+		if err == nil {
+			err = u.grow(gained)
+		}
+		if err != nil {
+			return nil, err // and the union, which is now incomplete, is forgotten
+		}
+		(*kept)[generation.ID] = u
+		all.add(u.marks)
+	}
+	return all, nil
+}
+
+// Marked returns how many (backup, pack) pairs this node has read while marking.
+func (s *Service) Marked() uint64 { return s.marked.Load() }
+
+func (s *Service) survey() *Survey {
+	survey := new(Survey)
+	s.Log.View(func(r kv.Reader) {
+		totals := packdir.Sum(r)
+		backups, removed := catalog.Totals(r)
+		committed := backups + removed
+		survey.Changes = committed + catalog.Released(r) + totals.RegisteredPacks + totals.RescuedChunks
+		survey.Unsettled = totals.CondemnedChunks > 0
+		survey.ReclaimedChunks = totals.ReclaimedChunks
+		for range catalog.Uploads(r) {
+			survey.Unsettled = true
+			break
+		}
+	})
+	return survey
+}

@@ -1,0 +1,119 @@
+// Package cleanup finds the chunks that no backup reaches and reclaims them,
+// while backups go on.
+//
+// A cell sweeps cycle n only with complete marks from every cell that the cycle
+// lists, each taken after that cell's uploads of epochs before n-1 had ended or
+// moved on (R9 to R12). No clock and no timeout stands in for that, so a dead
+// cell stalls the cycle. All that a leader holds in memory can be worked out again.
+package cleanup
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Clock  *clock.Wall
+	Logger *slog.Logger
+	// Twin expires this cell's backups whose time has come.
+	Twin interface{ ExpireDue(context.Context) error }
+	// Packs takes this cell's reclaimed chunks out of the index and off the disks.
+	Packs interface{ Compact(context.Context) error }
+}
+
+// Service is one node's part in cleanup.
+type Service struct {
+	Config
+
+	tenure    atomic.Pointer[tenure]    // nil unless this node leads its cell
+	appliedAt atomic.Pointer[time.Time] // when this node last saw a cycle end, or started
+	gcWanted  wake.Bell
+	// marked counts the (root, pack) pairs that marking has read.
+	marked atomic.Uint64
+}
+
+// tenure is what a cell's leader holds for one term.
+type tenure struct {
+	ctx         context.Context
+	marker      *marker
+	sweeping    chan struct{} // holds a token while a sweep runs
+	coordinator *coordinator  // only in cell 0
+}
+
+// New starts taking part in cycles.
+func New(config Config) (*Service, error) {
+	s := &Service{Config: config, gcWanted: wake.NewBell()}
+	s.appliedAt.Store(new(time.Now()))
+	s.Log.Watch(rsm.Packdir, func(event []byte) {
+		if event == nil || event[0] == packdir.CycleApplied {
+			s.appliedAt.Store(new(time.Now()))
+		}
+	})
+	catalogChanged := new(wake.All)
+	s.Log.Watch(rsm.Catalog, func([]byte) { catalogChanged.Raise() })
+	s.Log.Lead(func(ctx context.Context, _ uint64) {
+		t := &tenure{ctx: ctx, marker: newMarker(s, catalogChanged), sweeping: make(chan struct{}, 1)}
+		if s.Peers.Self().CellID() == coordinatingCell {
+			t.coordinator = newCoordinator(s)
+		}
+		s.tenure.Store(t)
+		defer s.tenure.CompareAndSwap(t, nil)
+		if t.coordinator != nil {
+			t.coordinator.run(ctx)
+		}
+		<-ctx.Done()
+	})
+	s.register()
+	return s, nil
+}
+
+// Run does the work of GC calls that do not wait, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.gcWanted:
+			if _, err := s.collect(ctx); err != nil && ctx.Err() == nil {
+				s.Logger.Warn("cleanup was asked for and did not finish", "error", err)
+			}
+		}
+	}
+}
+
+// Report adds the cell's cycle, and a stalled one as a problem.
+func (s *Service) Report(report *api.NodeReport) {
+	if report.Cell == nil {
+		return
+	}
+	s.Log.View(func(r kv.Reader) {
+		totals := packdir.Sum(r)
+		report.Cell.Cycle = uint64(packdir.Cycle(r))
+		report.Cell.ReclaimedChunks, report.Cell.RescuedChunks = totals.ReclaimedChunks, totals.RescuedChunks
+	})
+	report.Cell.CycleAge = int64(time.Since(*s.appliedAt.Load()))
+	if t := s.tenure.Load(); t != nil && t.coordinator != nil {
+		if problem := t.coordinator.problem(); problem != "" {
+			report.Problems, report.Cell.CycleHeldUp = append(report.Problems, problem), true
+		}
+	}
+}
+
+// cell reaches a cell of this node's site.
+func (s *Service) cell(id vault.CellID) wire.Caller { return s.Peers.Cell(s.Peers.Self().SiteID(), id) }

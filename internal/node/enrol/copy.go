@@ -1,0 +1,24 @@
+package enrol
+
+import (
+	"iter"
+
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Copies yields commands that merge all that r holds into another site's registry (R8).
+func Copies(r kv.Reader) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, stored := range kv.ScanPrefix(r, recordKey("")) {
+			record := new(api.Credential)
+			if decode(stored, record) != nil {
+				continue // Apply wrote it, so it cannot be
+			}
+			command, _ := encode(&api.CredentialList{Credentials: []*api.Credential{record}}) // no field can fail
+			if !yield(command) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,126 @@
+// Package enrol issues, renews and revokes clients' credentials. A token yields a
+// certificate for one key only: cell 0 of the first site decides which, and both
+// sites log it before the certificate is signed.
+package enrol
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// The registry is in cell 0 of each site.
+const (
+	registryCell vault.CellID = 0
+	decidingSite vault.Site   = 0
+)
+
+// callPatience bounds one client's call.
+const callPatience = 30 * time.Second
+
+// FindMethod names the call by which a node reads the registry for a client.
+const FindMethod = "enrol.find"
+
+var (
+	logRecords  = wire.NewMethod[api.CredentialList, api.Empty]("enrol.log", vault.RoleNode)
+	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList](FindMethod, vault.RoleNode)
+)
+
+// Config is what the service needs. The log must run Apply as rsm.Enrol.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Clock  *clock.Wall
+	Logger *slog.Logger
+
+	Issuer      *pki.Authority
+	DedupSecret [32]byte
+	// UpdateMap changes the map at both sites.
+	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
+	// Audit adds an event to the audit trail.
+	Audit func(context.Context, *catalog.Event) error
+}
+
+// Service answers the credential calls. Its Admit must screen every call to the node.
+type Service struct {
+	config Config
+	date   dateTimer
+}
+
+// New registers the service's calls and its leader's job.
+func New(config Config) (*Service, error) {
+	s := &Service{config: config}
+	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
+	api.Enrol.Handle(config.Server, bounded(s.enrol))
+	api.RenewCredential.Handle(config.Server, bounded(s.renew))
+	api.RevokeCredential.Handle(config.Server, bounded(s.revoke))
+	api.ListCredentials.Handle(config.Server, bounded(s.list))
+	if self := config.Peers.Self(); self.CellID() == registryCell {
+		logRecords.Handle(config.Server, s.logHere)
+		findRecords.Handle(config.Server, s.findHere)
+		if self.SiteID() == decidingSite {
+			s.date.noteNewMap()
+			config.Log.Watch(rsm.Settings, func([]byte) { s.date.noteNewMap() })
+			config.Log.Lead(s.keepDate)
+		}
+	}
+	return s, nil
+}
+
+type handler[Request, Reply any] = func(context.Context, *vault.Identity, *Request) (*Reply, error)
+
+func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request, Reply] {
+	return func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error) {
+		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		defer cancel()
+		return serve(ctx, from, request)
+	}
+}
+
+func (s *Service) logHere(ctx context.Context, _ *vault.Identity, list *api.CredentialList) (*api.Empty, error) {
+	command, err := encode(list)
+	if err == nil {
+		_, err = s.config.Log.Propose(ctx, rsm.Enrol, command)
+	}
+	return new(api.Empty), err
+}
+
+func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	return find(state, request)
+}
+
+// log merges records into both sites' registries, the deciding one first.
+func (s *Service) log(ctx context.Context, records ...*api.Credential) error {
+	for _, at := range []vault.Site{decidingSite, decidingSite.Other()} {
+		if _, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.CredentialList{Credentials: records}); vault.KindOf(err) == vault.Denied {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[at].Name, err)
+		}
+	}
+	return nil
+}
+
+func (s *Service) list(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
+	return findRecords.Call(ctx, s.config.Peers.Cell(s.config.Peers.Self().SiteID(), registryCell), request)
+}
+
+func (s *Service) audit(ctx context.Context, from *vault.Identity, action, detail string) error {
+	return s.config.Audit(ctx, &catalog.Event{Action: action, By: from.Name, Detail: detail})
+}

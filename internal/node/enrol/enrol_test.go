@@ -1,0 +1,223 @@
+package enrol
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
+)
+
+var admin = &vault.Identity{Name: "admin", Serial: "a", Roles: vault.RoleAdmin}
+
+const day = 24 * time.Hour
+
+// fixture is two cells a site, of one node each, which share a wall clock and a map.
+type fixture struct {
+	*testing.T
+	net      *testnet.Net
+	services []*Service
+	clock    clock.Wall
+	current  atomic.Pointer[site.Map]
+	audited  atomic.Pointer[catalog.Event] // the last
+}
+
+type peers struct {
+	site.Peers
+	f *fixture
+}
+
+func (p peers) Map() *site.Map { return p.f.current.Load() }
+
+func newFixture(t *testing.T) *fixture { return newFixtureFor(t.Context(), t) }
+
+// newFixtureFor has leaders whose reigns end with ctx.
+func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
+	f := &fixture{T: t, net: testnet.New(ctx, 2, 1, map[rsm.Machine]rsm.Apply{rsm.Enrol: Apply})}
+	f.net.Map.Credentials = &site.Credentials{Date: time.Now().Unix()}
+	f.current.Store(f.net.Map)
+	trust, err := pki.NewTrust(nil, [32]byte{1}, [32]byte{2})
+	require.NoError(t, err)
+	issuer, err := trust.Issuer([32]byte{2})
+	require.NoError(t, err)
+	for _, node := range f.net.Nodes {
+		service, err := New(Config{
+			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer,
+			Audit: func(_ context.Context, event *catalog.Event) error {
+				f.audited.Store(event)
+				return nil
+			},
+			UpdateMap: func(_ context.Context, change func(*site.Map) error) (*site.Map, error) {
+				next := f.current.Load().CloneVT()
+				defer f.current.Store(next)
+				return next, change(next)
+			},
+		})
+		require.NoError(t, err)
+		f.services = append(f.services, service)
+	}
+	return f
+}
+
+func (f *fixture) identify(der []byte) *vault.Identity {
+	cert, err := x509.ParseCertificate(der)
+	require.NoError(f, err)
+	id, err := pki.Identify(cert)
+	require.NoError(f, err)
+	return id
+}
+
+func newKey() *api.CertifyRequest { return &api.CertifyRequest{PublicKey: pki.PublicKey(pki.NewKey())} }
+
+func (f *fixture) issue(name string, tokenLife time.Duration) *vault.Identity {
+	reply, err := f.services[3].issue(f.Context(), admin, &api.IssueRequest{
+		TokenSeconds: int64(tokenLife / time.Second),
+		Credentials: []*api.Credential{
+			{Serial: pki.NewSerial(), Name: name, Source: name, Roles: uint32(vault.RoleSource), PublicKey: newKey().PublicKey},
+		},
+	})
+	require.NoError(f, err)
+	return f.identify(reply.Certificates[0])
+}
+
+func TestATokenWorksForOneKeyThroughAnyNode(t *testing.T) {
+	f := newFixture(t)
+	token := f.issue("laptop", time.Hour)
+	require.Equal(t, vault.RoleInvited, token.Roles)
+	winners := make(chan *api.CertifyRequest, 16)
+	var racing sync.WaitGroup
+	for i := range cap(winners) {
+		racing.Go(func() {
+			key := newKey()
+			if _, err := f.services[i%4].enrol(t.Context(), token, key); err == nil {
+				winners <- key
+			}
+		})
+	}
+	racing.Wait()
+	require.Len(t, winners, 1)
+
+	reply, err := f.services[1].enrol(t.Context(), token, <-winners)
+	require.NoError(t, err, "the winner may ask again")
+	id := f.identify(reply.Certificate)
+	require.True(t, id.Owns("laptop") && id.Roles == vault.RoleSource && id.Serial == token.Serial)
+}
+
+func TestATokenOutlivesACutButNotItsTime(t *testing.T) {
+	f := newFixture(t)
+	token, late, key := f.issue("laptop", time.Hour), f.issue("late", time.Hour), newKey()
+	f.net.Cut.Store(true)
+	for _, service := range f.services {
+		_, err := service.enrol(t.Context(), token, key)
+		require.ErrorIs(t, err, vault.Unavailable)
+	}
+	f.net.Cut.Store(false)
+	_, err := f.services[1].enrol(t.Context(), token, key)
+	require.NoError(t, err)
+
+	f.clock.SetOffset(2 * time.Hour)
+	_, err = f.services[0].enrol(t.Context(), late, key)
+	require.ErrorIs(t, err, vault.Denied)
+}
+
+func TestNoClientCredentialNamesANode(t *testing.T) {
+	f := newFixture(t)
+	for _, roles := range []vault.Roles{0, vault.RoleNode, vault.RoleAdmin | vault.RoleNode, vault.RoleInvited} {
+		_, err := f.services[0].issue(t.Context(), admin, &api.IssueRequest{
+			Credentials: []*api.Credential{{Serial: pki.NewSerial(), Name: "x", Roles: uint32(roles), PublicKey: newKey().PublicKey}},
+		})
+		require.ErrorIs(t, err, vault.Invalid)
+	}
+}
+
+func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		s := f.services[2]
+		first, token, other := f.issue("laptop", 0), f.issue("laptop", day), f.issue("other", 0)
+		time.Sleep(200 * day)
+		reply, err := s.renew(t.Context(), first, newKey())
+		require.NoError(t, err)
+		renewed := f.identify(reply.Certificate)
+		require.Greater(t, renewed.Expires, first.Expires)
+		require.Equal(t, "credential-renew", f.audited.Load().Action)
+		require.Contains(t, f.audited.Load().Detail, first.Serial)
+
+		revoked, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: "laptop"})
+		require.NoError(t, err)
+		require.Len(t, revoked.Credentials, 2)
+		require.NoError(t, s.Admit(other, ""))
+		for range 700 {
+			for _, id := range []*vault.Identity{first, renewed, token} {
+				require.ErrorIs(t, s.Admit(id, ""), vault.Denied)
+			}
+			time.Sleep(day)
+		}
+		require.Empty(t, f.current.Load().Credentials.Revoked)
+		require.ErrorContains(t, s.Admit(other, ""), "expired")
+	})
+}
+
+func TestClocksTenYearsOffExpireNobodyWhoRenews(t *testing.T) {
+	for _, offset := range []time.Duration{10 * site.Year, -10 * site.Year} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.clock.SetOffset(offset)
+			id := f.issue("laptop", 0)
+			for range 12 {
+				time.Sleep(100 * day)
+				require.NoError(t, f.services[1].Admit(id, ""))
+				if pki.RenewalDue(id, f.current.Load().Credentials.Date) {
+					reply, err := f.services[1].renew(t.Context(), id, newKey())
+					require.NoError(t, err)
+					id = f.identify(reply.Certificate)
+				}
+			}
+		})
+	}
+}
+
+func TestTheDateMovesThoughNoReignLastsADay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, endReign := context.WithCancel(t.Context())
+		f := newFixtureFor(ctx, t)
+		endReign()
+		for range 200 {
+			ctx, endReign = context.WithTimeout(t.Context(), 12*time.Hour)
+			f.services[0].keepDate(ctx, 0)
+			endReign()
+		}
+		require.WithinDuration(t, time.Now(), time.Unix(f.current.Load().Credentials.Date, 0), 2*day)
+	})
+}
+
+func FuzzApply(f *testing.F) {
+	command, err := encode(&api.CredentialList{Credentials: []*api.Credential{{Serial: "s", Name: "n", PublicKey: []byte{1}}}})
+	require.NoError(f, err)
+	f.Add(command)
+	f.Add([]byte{formatVersion + 1})
+	f.Fuzz(func(t *testing.T, command []byte) {
+		store := new(kv.Mem)
+		_, refused := Apply(store, new(rsm.Entry), command)
+		list, err := find(store, new(api.ListCredentialsRequest))
+		require.NoError(t, err)
+		if refused != nil {
+			require.Empty(t, list.Credentials)
+		}
+	})
+}

@@ -1,0 +1,147 @@
+package enrol
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+)
+
+// maxTokenLife keeps a token's life well inside that of a revocation.
+const maxTokenLife = 365 * 24 * time.Hour
+
+// CheckIdentity refuses an identity that a client's credential cannot have.
+func CheckIdentity(id *vault.Identity) error {
+	if err := catalog.CheckName("credential", id.Name); err != nil {
+		return err
+	}
+	if id.Roles == 0 || id.Roles&^vault.AnyUser != 0 {
+		return vault.Errorf(vault.Invalid, "the credential for %q needs one or more of the roles %s", id.Name, strings.Join(vault.AnyUser.Names(), ", "))
+	}
+	if id.Has(vault.RoleSource) {
+		return catalog.CheckName("source", id.Source)
+	} else if id.Source != "" {
+		return vault.Errorf(vault.Invalid, "the credential for %q names a source, and lacks the source role", id.Name)
+	}
+	return nil
+}
+
+func identityOf(record *api.Credential) vault.Identity {
+	return vault.Identity{Name: record.Name, Serial: record.Serial, Roles: vault.Roles(record.Roles), Source: record.Source}
+}
+
+func describe(record *api.Credential) string {
+	text := fmt.Sprintf("%q (%s) as %s", record.Name, record.Serial, strings.Join(vault.Roles(record.Roles).Names(), "+"))
+	if record.Source != "" && record.Source != record.Name {
+		text += fmt.Sprintf(" for %q", record.Source)
+	}
+	return text
+}
+
+func (s *Service) issue(ctx context.Context, from *vault.Identity, request *api.IssueRequest) (*api.IssueReply, error) {
+	if n := len(request.Credentials); n == 0 || n > api.MaxCredentialBatch {
+		return nil, vault.Errorf(vault.Invalid, "one call issues 1 to %d credentials, not %d", api.MaxCredentialBatch, n)
+	}
+	if request.TokenSeconds < 0 || request.TokenSeconds > int64(maxTokenLife/time.Second) {
+		return nil, vault.Errorf(vault.Invalid, "a token lasts at most %d days", maxTokenLife/(24*time.Hour))
+	}
+	now, action := s.config.Clock.Now().Unix(), "credential-issue"
+	reply, records := new(api.IssueReply), make([]*api.Credential, len(request.Credentials))
+	for i, asked := range request.Credentials {
+		id := identityOf(asked)
+		if err := CheckIdentity(&id); err != nil {
+			return nil, err
+		}
+		if !pki.IsSerial(id.Serial) {
+			return nil, vault.Errorf(vault.Invalid, "the credential for %q has a malformed serial", id.Name)
+		}
+		record := &api.Credential{Serial: id.Serial, Name: id.Name, Roles: uint32(id.Roles), Source: id.Source, Created: now}
+		if request.TokenSeconds == 0 {
+			record.PublicKey = asked.PublicKey
+		} else {
+			record.TokenExpires, action = now+request.TokenSeconds, "credential-invite"
+			id.Roles, id.Source = vault.RoleInvited, ""
+		}
+		certificate, err := s.sign(id, asked.PublicKey)
+		if err != nil {
+			return nil, err
+		}
+		records[i], reply.Certificates = record, append(reply.Certificates, certificate)
+	}
+	if err := s.log(ctx, records...); err != nil {
+		return nil, err
+	}
+	return reply, s.auditAll(ctx, from, action, records)
+}
+
+// auditAll gives each credential its own event, except that machines which act
+// only for themselves share one: there may be tens of thousands.
+func (s *Service) auditAll(ctx context.Context, from *vault.Identity, action string, records []*api.Credential) error {
+	var machines []*api.Credential
+	for _, record := range records {
+		if vault.Roles(record.Roles) == vault.RoleSource && record.Source == record.Name && record.Source != vault.AnySource {
+			machines = append(machines, record)
+		} else if err := s.audit(ctx, from, action, describe(record)); err != nil {
+			return err
+		}
+	}
+	if len(machines) == 0 {
+		return nil
+	}
+	detail := describe(machines[0])
+	if len(machines) > 1 {
+		detail += fmt.Sprintf(", and %d more sources", len(machines)-1)
+	}
+	return s.audit(ctx, from, action, detail)
+}
+
+func (s *Service) enrol(ctx context.Context, from *vault.Identity, request *api.CertifyRequest) (*api.CertifyReply, error) {
+	if len(request.PublicKey) != ed25519.PublicKeySize {
+		return nil, vault.Errorf(vault.Invalid, "enrol: the public key is malformed")
+	}
+	found, err := findRecords.Call(ctx, s.config.Peers.Cell(decidingSite, registryCell), &api.ListCredentialsRequest{Match: from.Serial})
+	if err != nil {
+		return nil, fmt.Errorf("look up the token: %w", err)
+	}
+	if len(found.Credentials) != 1 || found.Credentials[0].Serial != from.Serial {
+		return nil, vault.Errorf(vault.Denied, "the cluster has no record of the token for %q: ask for a new one", from.Name)
+	}
+	record := found.Credentials[0]
+	if s.config.Clock.Now().Unix() > record.TokenExpires {
+		return nil, vault.Errorf(vault.Denied, "the token for %q has expired: ask for a new one", from.Name)
+	}
+	record.PublicKey = request.PublicKey
+	if err := s.log(ctx, record); err != nil {
+		return nil, err
+	}
+	if err := s.audit(ctx, from, "enrol", describe(record)); err != nil {
+		return nil, err
+	}
+	return s.certify(identityOf(record), request.PublicKey)
+}
+
+// renew logs only to this site's audit trail, so it works at one site alone. The serial stays, and with it any revocation.
+func (s *Service) renew(ctx context.Context, from *vault.Identity, request *api.CertifyRequest) (*api.CertifyReply, error) {
+	record := &api.Credential{Serial: from.Serial, Name: from.Name, Roles: uint32(from.Roles), Source: from.Source}
+	reply, err := s.certify(identityOf(record), request.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	return reply, s.audit(ctx, from, "credential-renew", describe(record))
+}
+
+func (s *Service) certify(id vault.Identity, key []byte) (*api.CertifyReply, error) {
+	certificate, err := s.sign(id, key)
+	return &api.CertifyReply{Certificate: certificate, DedupSecret: s.config.DedupSecret[:], Map: s.config.Peers.Map()}, err
+}
+
+func (s *Service) sign(id vault.Identity, key []byte) ([]byte, error) {
+	id.Expires = pki.Expiry(s.config.Peers.Map().GetCredentials().GetDate())
+	return s.config.Issuer.Certify(id, key)
+}

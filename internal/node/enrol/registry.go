@@ -1,0 +1,101 @@
+package enrol
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// formatVersion is the first byte of each command and record.
+const formatVersion = 1
+
+func recordKey(serial string) []byte { return append([]byte{byte(rsm.Enrol)}, serial...) }
+
+func encode(m interface{ MarshalVT() ([]byte, error) }) ([]byte, error) {
+	raw, err := m.MarshalVT()
+	return append([]byte{formatVersion}, raw...), err
+}
+
+func decode(raw []byte, into interface{ UnmarshalVT([]byte) error }) error {
+	if len(raw) == 0 || raw[0] != formatVersion {
+		return vault.Errorf(vault.Invalid, "a credential record is not in format %d, which this program reads", formatVersion)
+	}
+	if err := into.UnmarshalVT(raw[1:]); err != nil {
+		return fmt.Errorf("read a credential record: %w", err)
+	}
+	return nil
+}
+
+// Apply merges a list of records into the registry. A record only ever gains a key,
+// once, and a revocation, so a command may come again at any time.
+func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+	var list api.CredentialList
+	if err := decode(command, &list); err != nil {
+		return nil, err
+	}
+	values := make([][]byte, len(list.Credentials))
+	for i, update := range list.Credentials {
+		merged, err := merge(store.Get(recordKey(update.Serial)), update)
+		if err != nil {
+			return nil, err
+		}
+		if values[i], err = encode(merged); err != nil {
+			return nil, err
+		}
+	}
+	for i, update := range list.Credentials {
+		store.Set(recordKey(update.Serial), values[i])
+	}
+	return nil, nil
+}
+
+func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
+	if stored == nil {
+		return update, nil
+	}
+	record := new(api.Credential)
+	if err := decode(stored, record); err != nil {
+		return nil, err
+	}
+	if record.Name != update.Name || record.Roles != update.Roles || record.Source != update.Source {
+		return nil, vault.Errorf(vault.Invalid, "serial %s belongs to another credential", update.Serial)
+	}
+	if len(update.PublicKey) > 0 {
+		if record.Revoked {
+			return nil, vault.Errorf(vault.Denied, "the credential for %q has been revoked", record.Name)
+		}
+		if len(record.PublicKey) > 0 && !bytes.Equal(record.PublicKey, update.PublicKey) {
+			return nil, vault.Errorf(vault.Denied, "the token for %q has already been used", record.Name)
+		}
+		record.PublicKey = update.PublicKey
+	}
+	record.Revoked = record.Revoked || update.Revoked
+	return record, nil
+}
+
+// find returns one page of records.
+func find(state kv.Reader, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
+	list := new(api.CredentialList)
+	from, to := recordKey(request.After+"\x00"), kv.PrefixEnd(recordKey(""))
+	if exact := recordKey(request.Match); state.Get(exact) != nil {
+		from, to = exact, recordKey(request.Match+"\x00")
+	}
+	for _, value := range state.Scan(from, to) {
+		record := new(api.Credential)
+		if err := decode(value, record); err != nil {
+			return nil, err
+		}
+		if request.Match != "" && request.Match != record.Name && request.Match != record.Serial {
+			continue
+		}
+		if list.Credentials = append(list.Credentials, record); len(list.Credentials) == api.MaxCredentialBatch {
+			list.Next = record.Serial
+			break
+		}
+	}
+	return list, nil
+}

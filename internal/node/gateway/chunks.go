@@ -1,0 +1,201 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/index"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+)
+
+// The index names a chunk while its pack is still being flushed, so a claim that
+// misses a young pack is repeated. Giving up only costs space.
+const (
+	youngPackAge  = 30 * time.Second
+	queryPatience = 150 * time.Millisecond
+	leastPatience = 400 * time.Millisecond
+	mostPatience  = 5 * time.Second
+	reclaimPause  = 10 * time.Millisecond
+	// raceRounds is how many winners a chunk's writer tries before it keeps its own copy.
+	raceRounds = 2
+)
+
+// borrowedPutBytes is the size from which a put's memory is used again once it is answered.
+const borrowedPutBytes = 256 << 10
+
+const idSize = len(vault.ChunkID{})
+
+func (g *Gateway) query(ctx context.Context, from *vault.Identity, request *api.QueryRequest) (*api.QueryReply, error) {
+	if len(request.Ids)%idSize != 0 || len(request.Ids) > api.MaxBatchChunks*idSize {
+		return nil, vault.Errorf(vault.Invalid, "a query holds up to %d IDs of %d bytes", api.MaxBatchChunks, idSize)
+	}
+	u, err := g.upload(ctx, from, request.Upload)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]vault.ChunkID, len(request.Ids)/idSize)
+	for i := range ids {
+		ids[i] = vault.ChunkID(request.Ids[i*idSize:])
+	}
+	refs, grant, err := g.find(ctx, u, ids)
+	return &api.QueryReply{Refs: vault.AppendRefs(nil, refs), Grant: grant}, err
+}
+
+// find returns a claimed ref for each chunk that is stored and zero for the others, or no refs if none is.
+func (g *Gateway) find(ctx context.Context, u *upload, ids []vault.ChunkID) (refs []vault.Ref, grant []byte, err error) {
+	u.seat.keepStep(ctx, atQuery, len(ids)*idSize)
+	refs = g.Index.Lookup(ctx, ids)
+	hits := refset.Of(refs...)
+	if len(hits) == 0 {
+		return nil, nil, nil
+	}
+	joined, err := g.join(ctx, u)
+	if err != nil {
+		return nil, nil, err
+	}
+	hits.Subtract(g.tryClaim(ctx, hits, joined.Epochs, queryPatience))
+	for i, ref := range refs {
+		if !hits.Has(ref) {
+			refs[i] = vault.Ref{}
+		}
+	}
+	return refs, g.grants.Issue(u.id, hits, joined.Epochs), nil
+}
+
+// tryClaim claims refs that the upload can do without, and returns those that it did not get.
+func (g *Gateway) tryClaim(ctx context.Context, refs refset.Set, epochs vault.Cycles, patience time.Duration) refset.Set {
+	began, lost := time.Now(), refset.Set{}
+	for pause := reclaimPause; ; pause *= 2 {
+		missed, err := g.Claims.Claim(ctx, refs, epochs)
+		if err != nil {
+			lost.Merge(refs)
+			return lost
+		}
+		refs = refset.Set{}
+		for id, slots := range missed {
+			if time.Since(id.Made()).Abs() < youngPackAge {
+				refs[id] = slots
+			} else {
+				lost[id] = slots
+			}
+		}
+		if left := patience - time.Since(began); len(refs) == 0 || left <= 0 || !retry.Sleep(ctx, min(pause, left)) {
+			lost.Merge(refs)
+			return lost
+		}
+	}
+}
+
+func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
+	u, err := g.upload(ctx, from, request.Upload)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.Quotas.Admit(u.Upload, len(request.Sealed)); err != nil {
+		return nil, err
+	}
+	if request.Ahead && wire.Borrowed(ctx) {
+		request.Sealed = slices.Clone(request.Sealed) // its chunks outlive the call
+	}
+	chunks, err := g.verifyAll(request)
+	if err != nil {
+		return nil, err
+	}
+	if request.Ahead {
+		return g.putAhead(ctx, u, chunks, request)
+	}
+	u.seat.keepStep(ctx, atPut, len(request.Sealed))
+	pending, err := g.Packs.Append(chunks)
+	if err != nil {
+		return nil, harmless(err)
+	}
+	refs, liveAfter, err := g.settle(ctx, u, chunkIDs(chunks), pending)
+	if err != nil {
+		return nil, err
+	}
+	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.Issue(u.id, refset.Of(refs...), liveAfter)}, nil
+}
+
+// settle returns the refs to use for appended chunks, once they are durable at both sites.
+func (g *Gateway) settle(ctx context.Context, u *upload, ids []vault.ChunkID, pending *packs.Pending) ([]vault.Ref, vault.Cycles, error) {
+	began := time.Now()
+	winners := g.Index.Publish(ctx, ids, pending.Refs)
+	liveAfter, err := pending.Wait(ctx)
+	if err != nil {
+		// The flush outlives a caller that gives up, whose next try can use it. The index purges failed ones by itself too, later.
+		if ctx.Err() == nil {
+			_ = g.Index.Drop(ctx, ids, pending.Refs)
+		}
+		return nil, liveAfter, harmless(err)
+	}
+	if time.Since(began) > index.Grace {
+		winners = g.Index.Publish(ctx, ids, pending.Refs) // the first entries may have been purged
+	}
+	refs := pending.Refs
+	if !slices.Equal(winners, refs) {
+		joined, err := g.join(ctx, u)
+		if err != nil {
+			return nil, liveAfter, err
+		}
+		// The winners began their flush before this one, so this one's time is a fair measure.
+		patience := min(max(time.Since(began), leastPatience), mostPatience)
+		refs = g.settleRaces(ctx, ids, refs, winners, joined.Epochs, patience)
+		liveAfter = liveAfter.Min(joined.Epochs)
+	}
+	return refs, liveAfter, nil
+}
+
+func chunkIDs(chunks []pack.Chunk) []vault.ChunkID {
+	ids := make([]vault.ChunkID, len(chunks))
+	for i := range chunks {
+		ids[i] = chunks[i].ID
+	}
+	return ids
+}
+
+// settleRaces returns the ref to use for each chunk: the winner's if that can be
+// claimed, which makes the upload's own copy garbage, or else its own.
+func (g *Gateway) settleRaces(
+	ctx context.Context, ids []vault.ChunkID, own, winners []vault.Ref, epochs vault.Cycles, patience time.Duration,
+) []vault.Ref {
+	refs := slices.Clone(own)
+	open := make([]int, len(ids)) // winners[i] is the rival of chunk open[i]
+	for i := range open {
+		open[i] = i
+	}
+	for range raceRounds {
+		rivals := refset.Set{}
+		for i, at := range open {
+			if winners[i] != own[at] {
+				rivals.Add(winners[i])
+			}
+		}
+		if len(rivals) == 0 {
+			break
+		}
+		missed := g.tryClaim(ctx, rivals, epochs, patience)
+		var again []int
+		var againIDs []vault.ChunkID
+		var stale, fresh []vault.Ref
+		for i, at := range open {
+			if !missed.Has(winners[i]) {
+				refs[at] = winners[i]
+				continue
+			}
+			again, againIDs = append(again, at), append(againIDs, ids[at])
+			stale, fresh = append(stale, winners[i]), append(fresh, own[at])
+		}
+		if len(again) == 0 {
+			break
+		}
+		open, winners = again, g.Index.Replace(ctx, againIDs, stale, fresh)
+	}
+	return refs
+}

@@ -1,0 +1,206 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/twin"
+)
+
+// maxManifestBytes bounds a backup's paths and labels, which go through the log.
+const maxManifestBytes = 64 << 10
+
+// commit fails as NotFound only if the upload has made no backup and never will (R5).
+func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
+	g.serving.Add(1)
+	defer g.serving.Add(-1)
+	reply, err := g.commitOpen(ctx, from, request)
+	// A client in doubt ends its upload and asks again, and this replica may not have heard of that.
+	if vault.KindOf(err) == vault.Stale && g.Log.Barrier(ctx) == nil && !g.isOpen(vault.BackupID(request.Upload)) {
+		err = vault.NotFound
+	}
+	// Any step may be the first to find the upload gone: the twin can know of a commit before this replica does.
+	if vault.KindOf(err) == vault.NotFound {
+		return g.commitAgain(ctx, from, vault.BackupID(request.Upload))
+	}
+	return reply, err
+}
+
+func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
+	u, err := g.upload(ctx, from, request.Upload)
+	if err != nil {
+		return nil, err
+	}
+	u.seat.keepStep(ctx, atCommit, 0)
+	defer u.seat.leave()
+	commit, err := g.makeDurable(ctx, u, request)
+	if vault.KindOf(err) == vault.Denied && request.RefsAhead {
+		// The Put may have been repeated, and this node may remember the try whose answer was lost.
+		err = vault.Rekind(vault.Stale, err)
+	} else if vault.KindOf(err) == vault.Denied {
+		err = g.unlessBehind(ctx, u, err)
+	}
+	if err != nil {
+		return nil, harmless(err)
+	}
+	u.seat.keepStep(ctx, atLog, 0)
+	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
+	if err != nil {
+		return nil, err
+	}
+	g.sessions.Remove(u.id)
+	g.noteBackupTime(u.began)
+	return &api.CommitReply{Backup: backup}, nil
+}
+
+// unlessBehind lets a denial stand only if it was judged by all of the upload's checkpoints.
+// This replica may have lacked the last, and the client no longer has the grants that went into it.
+func (g *Gateway) unlessBehind(ctx context.Context, u *upload, denial error) error {
+	if err := g.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	if now, err := g.Twin.Upload(ctx, u.id); err != nil || now.Checkpoints != u.Checkpoints {
+		return catalog.StaleCheckpoint(u.id)
+	}
+	return denial
+}
+
+// commitAgain answers a commit whose upload has ended, perhaps by this very commit.
+func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vault.BackupID) (*api.CommitReply, error) {
+	backup, err := g.Twin.Committed(ctx, id)
+	if vault.KindOf(err) == vault.NotFound {
+		var fate catalog.Fate
+		switch g.Log.View(func(state kv.Reader) { fate = catalog.FateOf(state, id) }); fate {
+		case catalog.StillOpen:
+			return nil, vault.Errorf(vault.Unavailable, "upload %s has ended at the other site, and not yet here", id)
+		case catalog.Live:
+			return nil, vault.Errorf(vault.Busy, "upload %s has only now been committed", id)
+		case catalog.Removed:
+			return &api.CommitReply{Backup: &api.Backup{Id: id[:]}}, nil // saved, and erased or expired since
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !from.Owns(backup.Source) {
+		return nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
+	}
+	return &api.CommitReply{Backup: backup}, nil
+}
+
+// makeDurable brings about all that a commit's record relies on: the root chunk,
+// the key's shards, and a hold at both sites on every ref that the tree reaches.
+func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.CommitRequest) (commit twin.Commit, err error) {
+	manifest := request.Manifest
+	if size := manifest.SizeVT(); size > maxManifestBytes {
+		return commit, vault.Errorf(vault.Invalid, "the backup's paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
+	}
+	root, err := g.takeRoot(u, request)
+	if err != nil {
+		return commit, err
+	}
+	joined, err := g.join(ctx, u)
+	if err != nil {
+		return commit, err
+	}
+	rights, err := g.rightsOf(u, request.Grants, joined)
+	if err != nil {
+		return commit, err
+	}
+	if request.RefsAhead {
+		if err := u.awaitAhead(ctx, rights, joined.Epochs); err != nil {
+			return commit, err
+		}
+	}
+	summary, err := g.survey(ctx, u, root, rights)
+	if err != nil {
+		return commit, err
+	}
+	unheld, err := rights.Unheld(summary.Refs)
+	if err != nil {
+		return commit, err
+	}
+	key, wraps, err := g.storedKey(ctx, u)
+	if err != nil {
+		return commit, err
+	}
+	if root.flush != nil {
+		liveAfter, err := root.flush.Wait(ctx)
+		if err != nil {
+			return commit, err
+		}
+		root.Ref = root.flush.Refs[0]
+		summary.Refs.Add(root.Ref)
+		if !liveAfter.AtLeast(joined.Epochs) {
+			unheld.Add(root.Ref)
+		}
+	}
+	if err := g.claimAll(ctx, u, unheld, joined.Epochs); err != nil {
+		return commit, err
+	}
+	charge, err := g.Quotas.Charge(ctx, u.Upload, summary.Refs, rights.parent)
+	if err != nil {
+		return commit, err
+	}
+	manifest.Root = root.Append(nil)
+	plain, err := manifest.MarshalVT()
+	return twin.Commit{
+		Refs: summary.Refs, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
+		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain),
+		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge,
+	}, err
+}
+
+// treeRoot is a tree's root. One that came with the commit has its bytes, and no ref until it is flushed.
+type treeRoot struct {
+	vault.Pointer
+	plain []byte
+	flush *packs.Pending
+}
+
+func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot, err error) {
+	if root.Pointer, err = vault.ParsePointer(request.Manifest.GetRoot()); err != nil {
+		return root, err
+	}
+	if root.Ref.IsZero() == (len(request.SealedRoot) == 0) {
+		return root, vault.Errorf(vault.Invalid, "a commit gives either its root's ref or its bytes")
+	}
+	if !root.Ref.IsZero() {
+		return root, nil
+	}
+	if root.plain, err = g.openSent(nil, &root.Key, request.SealedRoot); err != nil {
+		return root, err
+	}
+	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {
+		return root, err
+	}
+	root.flush, err = g.Packs.Append([]pack.Chunk{{Sealed: request.SealedRoot}})
+	return root, err
+}
+
+// survey works out from the tree itself what the backup reaches (R2).
+func (g *Gateway) survey(ctx context.Context, u *upload, root treeRoot, rights *Rights) (tree.Summary, error) {
+	if root.flush == nil && root.Pointer == u.parentRoot {
+		if parent, err := g.Twin.Backup(ctx, vault.BackupID(u.Parent)); err == nil {
+			return tree.Summary{Refs: rights.parent, Files: parent.Files, LogicalBytes: parent.LogicalBytes}, nil
+		}
+	}
+	return tree.Survey(ctx, root.Pointer, func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+		if len(pointers) == 1 && root.flush != nil && pointers[0] == root.Pointer {
+			return [][]byte{root.plain}, nil
+		}
+		for _, p := range pointers {
+			if !rights.allows(p.Ref) {
+				return nil, errForeignRefs
+			}
+		}
+		return g.Chunks(packs.Backup)(ctx, pointers)
+	})
+}

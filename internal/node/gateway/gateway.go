@@ -1,0 +1,101 @@
+// Package gateway serves clients' uploads and restores.
+//
+// A gateway trusts no client's account (R1, R2, R4) and holds nothing that
+// matters: what an upload may use travels with the client as signed grants, so
+// any node of the upload's cell can answer its next call.
+package gateway
+
+import (
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/quota"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/claim"
+	"github.com/lockvault/lockvault/internal/stores/index"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/twin"
+)
+
+// Cache sizes, in entries. A miss costs time only.
+const (
+	maxSessions = 1 << 16
+	maxRefsets  = 256
+)
+
+// Config is what a Gateway needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Logger *slog.Logger
+
+	Twin   *twin.Service
+	Keys   *keys.Service
+	Packs  *packs.Service
+	Claims *claim.Service
+	Index  *index.Service
+	Quotas *quota.Service
+	// MapVersion returns the oldest version of the map that a client may go on using.
+	MapVersion func() uint64
+
+	DedupSecret [32]byte
+	GrantSecret [32]byte
+}
+
+// Gateway is one node's door for clients.
+type Gateway struct {
+	Config
+	codec      *chunk.Codec
+	grants     *GrantSigner
+	sessions   *lru.Cache[vault.BackupID, *session]
+	refsets    *lru.Cache[vault.BackupID, refset.Set]
+	traffic    traffic
+	serving    atomic.Int64 // Begins and Commits under way
+	backupTime atomic.Int64 // a time.Duration
+	commits    tally        // of the backups that begin in this cell
+	threads    int
+}
+
+// New registers the gateway's calls.
+func New(config Config) (g *Gateway, err error) {
+	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: NewGrantSigner(config.GrantSecret)}
+	g.threads = runtime.GOMAXPROCS(0)
+	if g.sessions, err = lru.New[vault.BackupID, *session](maxSessions); err != nil {
+		return nil, err
+	}
+	if g.refsets, err = lru.New[vault.BackupID, refset.Set](maxRefsets); err != nil {
+		return nil, err
+	}
+	g.Log.Watch(rsm.Catalog, g.countCommit)
+	api.Begin.Handle(g.Server, g.begin)
+	api.Query.Handle(g.Server, g.query)
+	api.Put.BorrowFrom(borrowedPutBytes, g.Server, g.put)
+	api.Renew.Handle(g.Server, g.renew)
+	api.Commit.Handle(g.Server, g.commit)
+	api.Abort.Handle(g.Server, g.abort)
+	api.Open.Handle(g.Server, g.open)
+	api.Lease.Handle(g.Server, g.lease)
+	api.ServeRead.Handle(g.Server, g.read)
+	sightingsCall.Handle(g.Server, g.sightings)
+	g.Log.Lead(g.endDeserted)
+	return g, nil
+}
+
+// harmless is for steps that cannot make a backup: whatever became of them, nothing has changed.
+func harmless(err error) error {
+	if vault.KindOf(err) == vault.Unknown {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+)
+
+// Manifest opens a backup's manifest with this site's shards of its key.
+func (g *Gateway) Manifest(ctx context.Context, b *catalog.Backup) (*api.Manifest, error) {
+	return g.Keys.StartRead(b).Manifest(ctx)
+}
+
+// Chunks reads and opens chunks, of trees or of files, from this site, whichever backup they belong to.
+func (g *Gateway) Chunks(priority packs.Priority) tree.Fetch {
+	return func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+		refs := make([]vault.Ref, len(pointers))
+		for i, p := range pointers {
+			refs[i] = p.Ref
+		}
+		chunks, err := g.Packs.Read(ctx, refs, priority)
+		if err != nil {
+			return nil, err
+		}
+		for i, sealed := range chunks {
+			if sealed == nil {
+				return nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost", refs[i].Slot, refs[i].Pack)
+			}
+			if chunks[i], err = g.codec.Open(nil, &pointers[i].Key, sealed); err != nil {
+				return nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is damaged: %v", refs[i].Slot, refs[i].Pack, err)
+			}
+		}
+		return chunks, nil
+	}
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+const (
+	// renewsPerTimeout leaves room for several renewals to fail.
+	renewsPerTimeout = 5
+	// longestRenewal bounds how long an upload can keep a cleanup cycle waiting.
+	longestRenewal = 3 * time.Second
+)
+
+func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+	g.serving.Add(1)
+	defer g.serving.Add(-1)
+	seat := g.admit(ctx)
+	// The parent's key is fetched while the log is written.
+	var parent *catalog.Backup
+	var parentKey keys.Reading
+	if from.Owns(request.Source) && !request.NoParent {
+		if g.Log.View(func(state kv.Reader) { parent = catalog.Newest(state, request.Source) }); parent != nil {
+			parentKey = g.Keys.StartRead(parent)
+		}
+	}
+	asked := time.Now()
+	record, err := g.Twin.Begin(ctx, from, request)
+	if err != nil {
+		seat.leave()
+		return nil, harmless(err)
+	}
+	g.traffic.observe(time.Since(asked))
+	u := &upload{record, newSession(), vault.BackupID(record.Id)}
+	current := g.Peers.Map()
+	reply := &api.BeginReply{
+		Upload:     record.Id,
+		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
+		MapVersion: g.MapVersion(),
+		Fronts:     uint32(g.fronts()),
+	}
+	u.seat, u.began = seat, asked
+	go g.prepare(u)
+	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
+		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {
+			parentKey = g.Keys.StartRead(parent)
+		}
+	}
+	// A parent only saves work, so the upload goes on without one that cannot be opened.
+	if len(record.Parent) > 0 && parent != nil {
+		manifest, err := parentKey.Manifest(ctx)
+		if err == nil {
+			u.parentRoot, err = vault.ParsePointer(manifest.Root)
+		}
+		if err == nil {
+			reply.Parent, reply.ParentManifest = record.Parent, manifest
+		}
+	}
+	u.noteVisit(ctx)
+	g.sessions.Add(u.id, u.session)
+	return reply, nil
+}
+
+func (g *Gateway) renew(ctx context.Context, from *vault.Identity, request *api.RenewRequest) (*api.RenewReply, error) {
+	u, err := g.upload(ctx, from, request.Upload)
+	if err != nil {
+		return nil, err
+	}
+	if request.Checkpoint {
+		return &api.RenewReply{}, harmless(g.checkpoint(ctx, u, request.Grants))
+	}
+	wanted, err := g.Twin.Touch(ctx, u.id)
+	return &api.RenewReply{CheckpointWanted: wanted}, harmless(err)
+}
+
+// checkpoint makes the granted refs roots, and lets the upload's old epochs go (R12).
+func (g *Gateway) checkpoint(ctx context.Context, u *upload, grants [][]byte) error {
+	joined, err := g.join(ctx, u)
+	if err != nil {
+		return err
+	}
+	safe, stale, err := g.grants.Redeem(u.id, grants, joined.Epochs)
+	if err != nil {
+		return err
+	}
+	if err := g.claimAll(ctx, u, stale, joined.Epochs); err != nil {
+		return err
+	}
+	safe.Merge(stale)
+	return g.Twin.Checkpoint(ctx, u.Upload, safe)
+}
+
+// claimAll claims refs that the upload cannot do without.
+func (g *Gateway) claimAll(ctx context.Context, u *upload, refs refset.Set, epochs vault.Cycles) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	missed, err := g.Claims.Claim(ctx, refs, epochs)
+	if err != nil || len(missed) == 0 {
+		return harmless(err)
+	}
+	g.disownParent(ctx, u, missed)
+	return vault.Errorf(vault.Unavailable, "upload %s: %d chunks that it relies on are no longer stored; back up again", u.id, missed.Len())
+}
+
+// disownParent marks the parent damaged if it has lost chunks, so that the next backup sends them again.
+func (g *Gateway) disownParent(ctx context.Context, u *upload, missed refset.Set) {
+	if len(u.Parent) == 0 {
+		return
+	}
+	parent, err := g.Twin.Backup(ctx, vault.BackupID(u.Parent))
+	if err != nil {
+		return
+	}
+	if refs, err := g.Twin.Refs(parent.ID()); err == nil && missed.Without(refs).Len() < missed.Len() {
+		if _, err := g.Log.Propose(ctx, rsm.Catalog, catalog.DamageCommand(parent, true)); err != nil {
+			g.Logger.Warn("a damaged backup could not be marked", "backup", parent.ID(), "error", err)
+		}
+	}
+}
+
+func (g *Gateway) abort(ctx context.Context, from *vault.Identity, request *api.AbortRequest) (*api.Empty, error) {
+	if request.Unanswered != nil {
+		return &api.Empty{}, g.Twin.Withdraw(ctx, from, request.Unanswered)
+	}
+	u, err := g.upload(ctx, from, request.Upload)
+	if vault.KindOf(err) == vault.NotFound {
+		return &api.Empty{}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	g.sessions.Remove(u.id)
+	return &api.Empty{}, g.Twin.Abort(ctx, u.id)
+}

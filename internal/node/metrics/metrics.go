@@ -1,0 +1,136 @@
+// Package metrics serves one node's report to Prometheus. It does nothing between
+// scrapes, and no name or label comes from a user.
+package metrics
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	// scrapePatience is under Prometheus's default timeout of 10 seconds.
+	scrapePatience = 6 * time.Second
+	// measureEvery spaces the walks of the node's folder.
+	measureEvery = 5 * time.Minute
+	maxScrapes   = 4
+)
+
+// Node is what is measured.
+type Node interface {
+	Node(context.Context, *api.StatusRequest) *api.NodeReport
+	TwinAnswers(context.Context) bool
+}
+
+// Handler serves /metrics.
+func Handler(node Node, peers site.Peers, logger *slog.Logger) http.Handler {
+	self := peers.Self()
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(&collector{
+		node: node, peers: peers, measure: rate.Sometimes{Interval: measureEvery},
+		labels: prometheus.Labels{"node": self.Name, "site": peers.Map().Sites[self.SiteID()].Name, "cell": strconv.Itoa(int(self.Cell))},
+	})
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		MaxRequestsInFlight: maxScrapes, DisableCompression: true, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}))
+	return routes
+}
+
+type collector struct {
+	node    Node
+	peers   site.Peers
+	labels  prometheus.Labels
+	measure rate.Sometimes
+}
+
+// Describe names nothing, because what a node exports depends on whether it leads.
+func (*collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *collector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapePatience)
+	defer cancel()
+	request := &api.StatusRequest{Quick: true}
+	c.measure.Do(func() { request.Quick = false })
+	report, s := c.node.Node(ctx, request), scrape{out, c.labels}
+	s.node(report)
+	if report.Cell != nil {
+		s.cell(report.Cell, c.peers.Map().Settings)
+		s.gauge("cell_twin_reachable", "Whether the cell's twin at the other site answers.", truth(c.node.TwinAnswers(ctx)))
+	}
+}
+
+type scrape struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (s scrape) node(r *api.NodeReport) {
+	s.gauge("node_caught_up", "Whether the node has caught up with its cell, and serves.", truth(r.CaughtUp))
+	s.gauge("node_leader", "Whether the node leads its cell.", truth(r.Leader))
+	s.gauge("node_voter", "Whether the node votes in its cell.", truth(r.Voter))
+	s.gauge("node_problems", "Problems that lockvault status lists for the node.", float64(len(r.Problems)))
+	s.gauge("node_clock_seconds", "The node's wall clock, in Unix time.", float64(r.Clock)/1000)
+	s.gauge("node_disk_bytes", "All that the node stores, measured at most five minutes before.", float64(r.DiskBytes))
+	s.gauge("node_free_bytes", "What the node has room for.", float64(r.FreeBytes))
+	s.gauge("node_memory_bytes", "Memory that the Go runtime holds.", float64(r.MemoryBytes))
+	s.gauge("node_index_entries", "Entries in the node's part of the index.", float64(r.IndexEntries))
+	s.gauge("node_duplicate_chunks", "Second copies among the chunks that the node indexes.", float64(r.DuplicateChunks))
+	s.gauge("node_key_slots", "Shards of backup keys that the node holds.", float64(r.KeySlots))
+	s.counter("node_cpu_seconds_total", "CPU time used.", seconds(r.CpuNanos))
+	s.counter("node_index_lookups_total", "Chunks looked up in the index.", float64(r.IndexLookups))
+	s.counter("node_shard_reads_total", "Reads of shards.", float64(r.ShardReads))
+	s.counter("node_shard_read_bytes_total", "Bytes of shards read from the disk.", float64(r.ShardBytesRead))
+	s.counter("node_other_site_sent_bytes_total", "Bytes sent to the other site.", float64(r.BytesToOtherSite))
+}
+
+func (s scrape) cell(r *api.CellReport, settings *site.Settings) {
+	s.gauge("cell_backups", "Backups in the cell.", float64(r.Backups))
+	s.gauge("cell_open_uploads", "Backups that are running.", float64(r.OpenUploads))
+	s.gauge("cell_packs", "Packs in the cell.", float64(r.Packs))
+	s.gauge("cell_chunks", "Chunks that are stored and not reclaimed.", float64(r.Chunks))
+	s.gauge("cell_chunk_bytes", "Their size, before erasure coding.", float64(r.ChunkBytes))
+	s.gauge("cell_degraded_packs", "Packs that lack a shard.", float64(r.DegradedPacks))
+	s.gauge("cell_degraded_keys", "Backup keys that lack a shard.", float64(r.DegradedKeys))
+	s.gauge("cell_lost_packs", "Packs with chunks that neither site can read.", float64(r.LostPacks))
+	s.gauge("cell_worst_missing_shards", "The most shards that any pack or key lacks. Two can be spared.", float64(r.WorstMissingShards))
+	s.gauge("cell_live_voters", "Voters that the leader hears from.", float64(r.LiveVoters))
+	s.gauge("cell_cleanup_age_seconds", "Time since the last cleanup cycle, or since the leader started. An idle site runs none.", seconds(r.CycleAge))
+	s.gauge("cell_cleanup_held_up", "Whether the site's cleanup cycle is failing or overdue. Only cell 0 knows.", truth(r.CycleHeldUp))
+	s.gauge("cell_oldest_dead_byte_age_seconds", "How long erased or expired bytes have waited on disk.", seconds(r.OldestDeadByteAge))
+	s.gauge("cell_compaction_deadline_seconds", "How long they may wait.", seconds(settings.CompactionDeadline))
+	s.counter("cell_cleanup_cycles_total", "The last cleanup cycle applied.", float64(r.Cycle))
+	s.counter("cell_reclaimed_chunks_total", "Chunks that cleanup has reclaimed.", float64(r.ReclaimedChunks))
+	s.counter("cell_rescued_chunks_total", "Condemned chunks that a backup took up again.", float64(r.RescuedChunks))
+	s.counter("cell_removed_backups_total", "Backups that were erased or have expired.", float64(r.RemovedBackups))
+}
+
+func (s scrape) gauge(name, help string, value float64) {
+	s.send(name, help, prometheus.GaugeValue, value)
+}
+
+func (s scrape) counter(name, help string, value float64) {
+	s.send(name, help, prometheus.CounterValue, value)
+}
+
+func (s scrape) send(name, help string, kind prometheus.ValueType, value float64) {
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("lockvault_"+name, help, nil, s.labels), kind, value)
+}
+
+func seconds(nanos int64) float64 { return time.Duration(nanos).Seconds() }
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,137 @@
+package quota
+
+import (
+	"bytes"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+)
+
+const (
+	// A backup of up to maxRoughChunks is charged the whole of each pack that it adds to, while that leaves half
+	// of the quota free. It is measured only if a refusal or an answer comes to depend on it.
+	maxRoughChunks = 1 << 14
+	// A node adds a source up at least once in trustedBackups, and for each part in trustedPart of its quota.
+	trustedBackups = 16
+	trustedPart    = 64
+)
+
+// Charge returns what to record with a backup, or fails as Full if that is over its quota. It gives nil
+// for a source with none. Sizes come from the packs, since those in a tree are the client's word.
+func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRefs refset.Set) (*catalog.Charge, error) {
+	limit := s.limitOf(u)
+	if limit == 0 {
+		return nil, nil
+	}
+	if err := s.checkCell(u); err != nil {
+		return nil, err
+	}
+	var parent, newest *catalog.Backup
+	s.config.Log.View(func(r kv.Reader) {
+		newest = catalog.Newest(r, u.Source)
+		if parent = newest; !bytes.Equal(u.Parent, newest.GetId()) {
+			id, _ := vault.ID16[vault.BackupID](u.Parent) // no backup has the zero ID
+			parent = catalog.GetBackup(r, id)
+		}
+	})
+	if parent == nil {
+		parentRefs = nil
+	}
+	wholeKnown := parent == nil || parent.Charge != nil
+	added := refs.Without(parentRefs)
+	var charge *catalog.Charge
+	if wholeKnown && refs.Len() <= maxRoughChunks {
+		bound, err := s.bound(ctx, added)
+		if err != nil {
+			return nil, err
+		}
+		charge = &catalog.Charge{Whole: parent.GetCharge().GetWhole() + bound, Added: bound, Parent: parent.GetId(), Rough: true}
+		earlier := newest.GetCharge().GetAllWholes()
+		charge.AllWholes = earlier + recordBytes + charge.Whole
+		if (newest == nil || earlier > 0) && charge.AllWholes <= limit/2 && s.sender(u.Source).trust(bound, limit) {
+			return charge, nil
+		}
+	}
+
+	used := s.usageOf(u.Source)
+	if used.backups >= maxBackups {
+		return nil, vault.Errorf(vault.Full, "source %q has %d backups, which is the most that a quota allows", u.Source, used.backups)
+	}
+	if charge != nil && used.atMost+recordBytes+charge.Added <= limit/2 && charge.Whole <= limit/2 {
+		s.sender(u.Source).foundRoom()
+	} else {
+		var err error
+		if charge, err = s.measure(ctx, added, refs, parentRefs, parent); err != nil {
+			return nil, err
+		}
+	}
+	charge.AllWholes = used.wholes + recordBytes + charge.Whole
+	if used.atMost+recordBytes+charge.Added <= limit {
+		return charge, nil
+	}
+	stored, err := s.exactly(ctx, used)
+	if err == nil && stored+recordBytes+charge.Added > limit {
+		err = overQuota(u.Source, limit, stored)
+	}
+	return charge, err
+}
+
+// trust reports whether a backup may rest on the sum in the newest one. That sum lacks backups that
+// were committed side by side, so each node trusts it for only so much before it adds the source up.
+func (from *sender) trust(size, limit uint64) bool {
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	from.trusted += max(size, limit/trustedPart/trustedBackups, recordBytes)
+	return from.trusted <= limit/trustedPart
+}
+
+func (from *sender) foundRoom() {
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	from.trusted = 0
+}
+
+// bound returns no less than the chunks' size. It reads tables only for packs that this replica does not list.
+func (s *Service) bound(ctx context.Context, refs refset.Set) (size uint64, err error) {
+	unlisted := refset.Set{}
+	s.config.Log.View(func(r kv.Reader) {
+		for id, slots := range refs {
+			if p := packdir.Get(r, id); p != nil {
+				size += p.Bytes
+			} else {
+				unlisted[id] = slots
+			}
+		}
+	})
+	if len(unlisted) == 0 {
+		return size, nil
+	}
+	rest, err := s.config.Size(ctx, unlisted)
+	return size + rest, err
+}
+
+// measure reads the sizes of what a backup adds and drops, or if its parent's whole is not known, of what it adds and keeps.
+func (s *Service) measure(ctx context.Context, added, refs, parentRefs refset.Set, parent *catalog.Backup) (*catalog.Charge, error) {
+	charge := &catalog.Charge{Parent: parent.GetId()}
+	var measuring errgroup.Group
+	measuring.Go(func() (err error) { charge.Added, err = s.config.Size(ctx, added); return err })
+	measuring.Go(func() (err error) {
+		if parent != nil && (parent.Charge == nil || parent.Charge.Rough) {
+			charge.Whole, err = s.config.Size(ctx, refs.Without(added))
+			return err
+		}
+		inherited := parent.GetCharge().GetWhole()
+		dropped, err := s.config.Size(ctx, parentRefs.Without(refs))
+		charge.Whole = inherited - min(inherited, dropped)
+		return err
+	})
+	err := measuring.Wait()
+	charge.Whole += charge.Added
+	return charge, err
+}

@@ -1,0 +1,136 @@
+package quota
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	chunkBytes = 100_000
+	packSlots  = 10
+	perBackup  = chunkBytes + recordBytes
+)
+
+// laptop makes backups that each add one chunk, in a pack that others have filled.
+type laptop struct {
+	*Service
+	t          *testing.T
+	serial     uint64
+	measures   atomic.Int64
+	unrecorded bool // its charges are not stored, as without a quota
+}
+
+func newLaptop(t *testing.T, limit uint64) *laptop {
+	l := &laptop{Service: newService(t, &site.Quota{Sources: "*", Bytes: limit}), t: t}
+	l.config.Size = func(_ context.Context, refs refset.Set) (uint64, error) {
+		l.measures.Add(1)
+		return uint64(refs.Len()) * chunkBytes, nil
+	}
+	return l
+}
+
+func (l *laptop) log(command *catalog.Command) {
+	_, err := l.config.Log.Propose(l.t.Context(), rsm.Catalog, command.Encode())
+	require.NoError(l.t, err)
+}
+
+// prepare charges a backup that keeps all of the newest one's chunks, and returns how to commit it.
+func (l *laptop) prepare() (commit func(), err error) {
+	l.serial++
+	id, packID := vault.NewBackupID(0, 0, 1, l.serial), vault.NewPackID(0, 1, l.serial)
+	stored := &packdir.Pack{Id: packID[:], Slots: packSlots, Bytes: packSlots * chunkBytes, Stripe: &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1}}
+	_, err = (&packdir.Command{Register: &packdir.Register{Pack: stored}}).Propose(l.t.Context(), l.config.Log)
+	require.NoError(l.t, err)
+	l.log(&catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: &catalog.Upload{Id: id[:], Source: "laptop"}}}})
+
+	state, release := l.config.Log.Snapshot()
+	defer release()
+	u, inherited := &catalog.Upload{Id: id[:], Source: "laptop"}, refset.Set{}
+	if parent := catalog.Newest(state, u.Source); parent != nil {
+		u.Parent = parent.Id
+		inherited, err = catalog.Union(parent.EncodedRefs(state))
+		require.NoError(l.t, err)
+	}
+	refs := inherited.Clone()
+	refs.Add(vault.Ref{Pack: packID})
+	charge, err := l.Charge(l.t.Context(), u, refs, inherited)
+	if l.unrecorded {
+		charge = nil
+	}
+	return func() {
+		_, parts := catalog.Staged(id, 0, [][]byte{refs.Encode()})
+		b := &catalog.Backup{Files: 1, LogicalBytes: uint64(refs.Len()) * chunkBytes, Wraps: []*catalog.Wrap{{}, {}}, Charge: charge}
+		l.log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: b, Refs: parts}}})
+	}, err
+}
+
+func (l *laptop) used() uint64 {
+	used, err := l.serveUsage(l.t.Context(), &vault.Identity{Roles: vault.RoleAdmin}, &api.UsageRequest{Source: "laptop"})
+	require.NoError(l.t, err)
+	return used.Bytes
+}
+
+func TestRoughChargesReadNoTablesAndChangeNoVerdict(t *testing.T) {
+	const fit = 200
+	l := newLaptop(t, fit*perBackup)
+	for n := range uint64(fit) {
+		commit, err := l.prepare()
+		require.NoError(t, err)
+		if commit(); n == 4 {
+			require.Zero(t, l.measures.Load())
+		}
+		if n >= 4 {
+			require.Equal(t, (n+1)*perBackup, l.used())
+		}
+	}
+	_, err := l.prepare()
+	require.ErrorIs(t, err, vault.Full)
+}
+
+// Redacted copies, and backups from before the quota, have no charge on record.
+func TestBackupsWithNoChargeAreNotEachChargedWhole(t *testing.T) {
+	const fit = 20
+	l := newLaptop(t, fit*perBackup)
+	for n := range fit {
+		l.unrecorded = n < fit-3
+		commit, err := l.prepare()
+		require.NoError(t, err)
+		commit()
+	}
+	require.EqualValues(t, fit*perBackup, l.used())
+	_, err := l.prepare()
+	require.ErrorIs(t, err, vault.Full)
+}
+
+// Of each round's backups only the last is in the sum that the next round sees.
+func TestBackupsSideBySideCannotHideFromTheSumForLong(t *testing.T) {
+	const fit, round = 1000, 200
+	l := newLaptop(t, fit*perBackup)
+	for made := 0; ; made += round {
+		require.LessOrEqual(t, made, fit+round)
+		var commits []func()
+		for range round {
+			commit, err := l.prepare()
+			if err != nil {
+				require.ErrorIs(t, err, vault.Full)
+				require.GreaterOrEqual(t, made, fit)
+				return
+			}
+			commits = append(commits, commit)
+		}
+		for _, commit := range commits {
+			commit()
+		}
+	}
+}

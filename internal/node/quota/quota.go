@@ -1,0 +1,146 @@
+// Package quota keeps one source from filling the cluster.
+//
+// What a source is charged is never less than the chunks that its backups reach,
+// and is worked out by the servers from the packs. A source with no quota costs nothing here.
+package quota
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	maxQuotas = 1024
+	// recordBytes is charged for each backup, for its records and key shards.
+	recordBytes = 4 << 10
+	// maxBackups bounds the work of adding up a source that has a quota.
+	maxBackups  = 20_000
+	maxSenders  = 1 << 16
+	maxMeasured = 1 << 16
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	// Size returns the stored bytes of chunks.
+	Size func(context.Context, refset.Set) (uint64, error)
+	// UpdateMap changes the map at both sites, and Audit adds to the audit trail.
+	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
+	Audit     func(context.Context, *catalog.Event) error
+}
+
+// Service judges one gateway's uploads.
+type Service struct {
+	config   Config
+	senders  *lru.Cache[string, *sender]
+	measured *lru.Cache[share, uint64]
+}
+
+// New registers the calls about quotas.
+func New(config Config) (s *Service, err error) {
+	s = &Service{config: config}
+	if s.measured, err = lru.New[share, uint64](maxMeasured); err != nil {
+		return nil, err
+	}
+	if s.senders, err = lru.New[string, *sender](maxSenders); err != nil {
+		return nil, err
+	}
+	api.SetQuota.Handle(config.Server, s.set)
+	api.GetUsage.Handle(config.Server, s.serveUsage)
+	return s, nil
+}
+
+// limit returns the source's own quota, or else that of the longest pattern that stands for it, or 0.
+func (s *Service) limit(source string) (bytes uint64) {
+	longest := 0
+	for _, q := range s.config.Peers.Map().Quotas {
+		if q.Sources == source {
+			return q.Bytes
+		}
+		if len(q.Sources) > longest && policy.Matches([]string{q.Sources}, source) {
+			longest, bytes = len(q.Sources), q.Bytes
+		}
+	}
+	return bytes
+}
+
+// limitOf is 0 for a redaction, which only takes away.
+func (s *Service) limitOf(u *catalog.Upload) uint64 {
+	if u.Replaces != nil {
+		return 0
+	}
+	return s.limit(u.Source)
+}
+
+// checkCell keeps a source from using its quota once in every cell.
+func (s *Service) checkCell(u *catalog.Upload) error {
+	if s.config.Peers.Map().CellFor(u.Source) != u.ID().Cell() {
+		return vault.Errorf(vault.Failed, "source %q has a quota, and now belongs to another cell: back up again", u.Source)
+	}
+	return nil
+}
+
+func overQuota(source string, limit, used uint64) error {
+	return vault.Errorf(vault.Full, "this backup would take source %q over its quota of %s, of which its backups use %s",
+		source, humanize.IBytes(limit), humanize.IBytes(used))
+}
+
+func (s *Service) serveUsage(ctx context.Context, from *vault.Identity, request *api.UsageRequest) (*api.Usage, error) {
+	if err := catalog.CheckName("source", request.Source); err != nil {
+		return nil, err
+	}
+	if !from.Has(vault.RoleAdmin|vault.RoleAuditor) && !from.Owns(request.Source) {
+		return nil, vault.Errorf(vault.Denied, "this credential may not see the usage of source %q", request.Source)
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	used := s.usageOf(request.Source)
+	bytes, err := s.exactly(ctx, used)
+	return &api.Usage{Backups: used.backups, Bytes: bytes, Limit: s.limit(request.Source)}, err
+}
+
+func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.QuotaChange) (*api.Empty, error) {
+	if err := policy.CheckPatterns([]string{change.Sources}); err != nil {
+		return nil, err
+	}
+	_, err := s.config.UpdateMap(ctx, func(m *site.Map) error {
+		m.Quotas = slices.DeleteFunc(m.Quotas, func(q *site.Quota) bool { return q.Sources == change.Sources })
+		if change.Bytes == 0 {
+			return nil
+		}
+		if len(m.Quotas) >= maxQuotas {
+			return vault.Errorf(vault.Failed, "there are already %d quotas, which is the limit: use patterns", maxQuotas)
+		}
+		m.Quotas = append(m.Quotas, &site.Quota{Sources: change.Sources, Bytes: change.Bytes})
+		slices.SortFunc(m.Quotas, func(a, b *site.Quota) int { return strings.Compare(a.Sources, b.Sources) })
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	detail := fmt.Sprintf("%q: %d bytes", change.Sources, change.Bytes)
+	if change.Bytes == 0 {
+		detail = fmt.Sprintf("%q: removed", change.Sources)
+	}
+	if err := s.config.Audit(ctx, &catalog.Event{Action: "quota", By: from.Name, Detail: detail}); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "the quota is set, but that is not yet in the audit trail: %v", err)
+	}
+	return new(api.Empty), nil
+}

@@ -1,0 +1,82 @@
+package quota
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
+)
+
+func newService(t *testing.T, quotas ...*site.Quota) *Service {
+	net := testnet.New(context.Background(), 1, 1, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply})
+	net.Map.Quotas = quotas
+	s, err := New(Config{Peers: net.Nodes[0], Server: net.Nodes[0], Log: net.Nodes[0].Log})
+	require.NoError(t, err)
+	return s
+}
+
+func TestTheNameWinsAndThenTheLongestPattern(t *testing.T) {
+	s := newService(t, &site.Quota{Sources: "*", Bytes: 1}, &site.Quota{Sources: "lab", Bytes: 2}, &site.Quota{Sources: "lab*", Bytes: 3})
+	require.Equal(t, []uint64{1, 2, 3}, []uint64{s.limit("la"), s.limit("lab"), s.limit("lab-7")})
+}
+
+func TestUploadsThatNeverCommitCannotFillTheCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, serial := newService(t, &site.Quota{Sources: "*", Bytes: 1000}), uint64(0)
+		log := func(command *catalog.Command) {
+			_, err := s.config.Log.Propose(t.Context(), rsm.Catalog, command.Encode())
+			require.NoError(t, err)
+		}
+		begin := func(source string) *catalog.Upload {
+			serial++
+			id := vault.NewBackupID(0, 0, 1, serial)
+			u := &catalog.Upload{Id: id[:], Source: source}
+			log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: u}}})
+			return u
+		}
+		for range wasteAllowed {
+			u := begin("laptop")
+			require.NoError(t, s.Admit(u, 1000))
+			require.ErrorIs(t, s.Admit(begin("laptop"), 1), vault.Full, "its open uploads share the quota")
+			log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Abort{Abort: &catalog.Abort{}}})
+		}
+		require.ErrorIs(t, s.Admit(begin("laptop"), 1), vault.Full)
+		require.NoError(t, s.Admit(begin("server"), 1000))
+		time.Sleep(wasteFor + time.Second)
+		require.NoError(t, s.Admit(begin("laptop"), 1000))
+	})
+}
+
+func TestASourceAtItsQuotaMaySendOnlyASlightPartAndCommitNothing(t *testing.T) {
+	const limit = 1 << 30
+	s := newService(t, &site.Quota{Sources: "*", Bytes: limit})
+	s.config.Size = func(context.Context, refset.Set) (uint64, error) { return 0, nil }
+	log := func(command *catalog.Command) {
+		_, err := s.config.Log.Propose(t.Context(), rsm.Catalog, command.Encode())
+		require.NoError(t, err)
+	}
+	var u *catalog.Upload
+	for serial := range uint64(2) {
+		if u != nil {
+			full := &catalog.Backup{Files: 1, Wraps: []*catalog.Wrap{{}, {}}, Charge: &catalog.Charge{Whole: limit}}
+			log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: full}}})
+		}
+		id := vault.NewBackupID(0, 0, 1, serial)
+		u = &catalog.Upload{Id: id[:], Source: "laptop"}
+		log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: u}}})
+	}
+	require.NoError(t, s.Admit(u, slightBytes))
+	require.ErrorIs(t, s.Admit(u, 1), vault.Full)
+	_, err := s.Charge(t.Context(), u, nil, nil)
+	require.ErrorIs(t, err, vault.Full)
+}

@@ -1,0 +1,108 @@
+package quota
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+)
+
+// Chunks take space before any commit, and an upload need never commit. So each
+// gateway also counts what a source has sent through it.
+const (
+	// recountAfter is how long a count is trusted while it says that there is room.
+	recountAfter = time.Second
+	// Uploads that came to nothing may have sent wasteAllowed quotas in wasteFor, by when cleanup has caught up.
+	wasteAllowed = 4
+	wasteFor     = time.Hour
+	// Until a source has sent slightBytes, or one part in slightPart of its quota, only its commit adds up what it stores.
+	slightBytes = 1 << 20
+	slightPart  = 16
+)
+
+type sender struct {
+	mu      sync.Mutex
+	uploads map[vault.BackupID]*sent
+	counted time.Time
+	// As of counted, and since then for open.
+	stored, open, wasted uint64
+	added                bool // stored has been added up
+
+	trusted uint64 // committed through this node since it last found room
+}
+
+type sent struct {
+	bytes uint64
+	last  time.Time
+}
+
+func (s *Service) sender(source string) *sender {
+	from, known := s.senders.Get(source)
+	if !known {
+		from = &sender{uploads: map[vault.BackupID]*sent{}}
+		if rival, lost, _ := s.senders.PeekOrAdd(source, from); lost {
+			from = rival
+		}
+	}
+	return from
+}
+
+// Admit fails as Full if an upload may not store this many more bytes.
+func (s *Service) Admit(u *catalog.Upload, bytes int) error {
+	limit := s.limitOf(u)
+	if limit == 0 {
+		return nil
+	}
+	if err := s.checkCell(u); err != nil {
+		return err
+	}
+	from := s.sender(u.Source)
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	fits := func() bool { return from.stored+from.open+uint64(bytes) <= limit }
+	if time.Since(from.counted) > recountAfter || !fits() {
+		s.recount(from)
+	}
+	if !from.added && from.open+from.wasted+uint64(bytes) > min(slightBytes, limit/slightPart) {
+		from.stored, from.added = s.usageOf(u.Source).sure, true
+	}
+	switch {
+	case !fits():
+		return overQuota(u.Source, limit, from.stored)
+	case from.wasted/wasteAllowed >= limit:
+		return vault.Errorf(vault.Full, "source %q has lately sent %d times its quota in backups that failed: try again in an hour", u.Source, wasteAllowed)
+	}
+	if from.uploads[u.ID()] == nil {
+		from.uploads[u.ID()] = new(sent)
+	}
+	*from.uploads[u.ID()] = sent{from.uploads[u.ID()].bytes + uint64(bytes), time.Now()}
+	from.open += uint64(bytes)
+	return nil
+}
+
+func (s *Service) recount(from *sender) {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	from.counted, from.added, from.stored, from.open, from.wasted = time.Now(), false, 0, 0, 0
+	for id, upload := range from.uploads {
+		switch {
+		case catalog.GetUpload(state, id) != nil:
+			from.open += upload.bytes
+			continue
+		case time.Since(upload.last) > wasteFor:
+			delete(from.uploads, id)
+			continue
+		}
+		// What a backup sent beyond its own chunks is waste too.
+		kept := uint64(0)
+		if b := catalog.GetBackup(state, id); b != nil {
+			kept = 2*b.Charge.GetWhole() + recordBytes // a batch may have been sent twice
+		}
+		if upload.bytes <= kept {
+			delete(from.uploads, id)
+			continue
+		}
+		from.wasted += upload.bytes - kept
+	}
+}

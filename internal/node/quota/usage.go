@@ -1,0 +1,106 @@
+package quota
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+const (
+	// maxCharge keeps sums from overflowing, whatever sizes a tree claims.
+	maxCharge = 1 << 49
+	// measuredAtOnce lets the measurements of one source share reads of tables.
+	measuredAtOnce = 64
+)
+
+// usage is what a source's backups in this cell are charged.
+type usage struct {
+	backups uint64
+	sure    uint64 // all but the rough shares
+	atMost  uint64
+	wholes  uint64 // what they would be charged if none had a parent
+	rough   []share
+}
+
+// share is the chunks of a backup that its parent lacks, or with no parent all of them.
+type share struct{ backup, parent vault.BackupID }
+
+// usageOf charges each backup what it adds to its parent or, once that has gone, to the backup before it.
+func (s *Service) usageOf(source string) (used usage) {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	earlier := map[vault.BackupID]bool{}
+	var previous vault.BackupID
+	for id := range catalog.Listed(state, source, nil) {
+		b := catalog.GetBackup(state, id)
+		charge := b.Charge
+		if charge == nil { // it was made without a quota, or by redaction
+			charge = &catalog.Charge{Whole: min(b.LogicalBytes, maxCharge), Rough: true}
+		}
+		charged, bytes, rough := share{id, previous}, charge.Whole, charge.Rough || len(earlier) > 0
+		if parent, none := vault.ID16[vault.BackupID](charge.Parent); none == nil && earlier[parent] {
+			charged.parent, bytes, rough = parent, charge.Added, charge.Rough
+		}
+		used.wholes += recordBytes + charge.Whole
+		if used.atMost += recordBytes + bytes; rough {
+			used.rough, bytes = append(used.rough, charged), 0
+		}
+		used.sure += recordBytes + bytes
+		earlier[id], previous = true, id
+	}
+	used.backups = uint64(len(earlier))
+	return used
+}
+
+// exactly measures the backups for which the records give only a bound.
+func (s *Service) exactly(ctx context.Context, used usage) (uint64, error) {
+	var rest atomic.Uint64
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(measuredAtOnce)
+	for _, rough := range used.rough {
+		all.Go(func() error {
+			bytes, err := s.measureShare(ctx, rough)
+			rest.Add(bytes)
+			return err
+		})
+	}
+	err := all.Wait()
+	return used.sure + rest.Load(), err
+}
+
+func (s *Service) measureShare(ctx context.Context, of share) (uint64, error) {
+	if bytes, known := s.measured.Get(of); known {
+		return bytes, nil
+	}
+	var own, inherited [][]byte
+	whole := true
+	s.config.Log.View(func(r kv.Reader) {
+		if b := catalog.GetBackup(r, of.backup); b != nil {
+			own = b.EncodedRefs(r)
+		}
+		if parent := catalog.GetBackup(r, of.parent); parent != nil {
+			inherited, whole = parent.EncodedRefs(r), false
+		}
+	})
+	if whole { // the parent may have gone just now
+		of.parent = vault.BackupID{}
+	}
+	refs, err := catalog.Union(own)
+	if err != nil {
+		return 0, err
+	}
+	parentRefs, err := catalog.Union(inherited)
+	if err != nil {
+		return 0, err
+	}
+	bytes, err := s.config.Size(ctx, refs.Without(parentRefs))
+	if err == nil && own != nil {
+		s.measured.Add(of, bytes)
+	}
+	return bytes, err
+}

@@ -1,0 +1,186 @@
+package rebuild
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	backfillPause = 500 * time.Millisecond
+	// keysAtOnce lets rewrites share batches.
+	keysAtOnce = 512
+	// pullsPerNode lets small packs share syncs. The nodes bound the bytes.
+	pullsPerNode = 64
+	// noticePatience is how long a cell waits to tell the site's others that it lacks packs.
+	noticePatience = 2 * time.Second
+)
+
+// backfill, on the leader, works until no cell of the site is noted as lacking keys or packs.
+func (s *Service) backfill(ctx context.Context, _ uint64) {
+	for failing := false; ; {
+		var err error
+		lacking := view(s, packdir.Lacking)
+		for _, cell := range lacking {
+			err = cmp.Or(s.mend(ctx, cell), err)
+		}
+		if err != nil && !failing && ctx.Err() == nil {
+			s.Logger.Warn("the site still lacks keys or packs that the other has", "error", err)
+		}
+		if failing = err != nil; failing && retry.Sleep(ctx, backfillPause) {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.lacks:
+		}
+	}
+}
+
+// mend fetches what this cell lacks, or sees whether another has done so.
+func (s *Service) mend(ctx context.Context, cell vault.CellID) error {
+	if self := s.Peers.Self(); cell == self.CellID() {
+		s.tellSite(ctx)
+		// Packs are fetched even if some key cannot be.
+		if err := cmp.Or(s.fetchKeys(ctx), s.fetchPacks(ctx)); err != nil {
+			s.tell("Its cell has yet to copy some keys or packs from its twin: %v.", err)
+			return err
+		}
+		s.progress.Store(nil)
+	} else if standing, err := call(ctx, standingCall, s.Peers.Cell(self.SiteID(), cell), &StandingRequest{}); !standing.GetWhole() {
+		return cmp.Or(err, vault.Errorf(vault.Busy, "cell %d is copying from its twin", cell))
+	}
+	_, err := (&packdir.Command{Lack: &packdir.Lack{Cell: uint32(cell), Ended: true}}).Propose(ctx, s.Log)
+	return err
+}
+
+// tellSite does not wait for cells that are down. They commit nothing while they are.
+func (s *Service) tellSite(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, noticePatience)
+	defer cancel()
+	var all sync.WaitGroup
+	self := s.Peers.Self()
+	for cell := range vault.CellID(len(s.Peers.Map().Cells)) {
+		if cell != self.CellID() {
+			all.Go(func() { _, _ = lackCall.Call(ctx, s.Peers.Cell(self.SiteID(), cell), &packdir.Lack{Cell: self.Cell}) })
+		}
+	}
+	all.Wait()
+}
+
+// keyless returns the backups whose keys only the twin has, locked ones first.
+func (s *Service) keyless() []vault.BackupID {
+	state, release := s.Log.Snapshot()
+	defer release()
+	var locked, rest []vault.BackupID
+	for b := range catalog.Backups(state) {
+		switch {
+		case !b.Keyless(s.Peers.Self().SiteID()):
+		case b.Lock != nil:
+			locked = append(locked, b.ID())
+		default:
+			rest = append(rest, b.ID())
+		}
+	}
+	return append(locked, rest...)
+}
+
+func (s *Service) fetchKeys(ctx context.Context) error {
+	return inTurn(ctx, s, "backup keys", s.keyless(), keysAtOnce, func(_ int, id vault.BackupID) error {
+		b := view(s, func(r kv.Reader) *catalog.Backup { return catalog.GetBackup(r, id) })
+		if b == nil || !b.Keyless(s.Peers.Self().SiteID()) {
+			return nil
+		}
+		return s.keys.Rewrite(ctx, b)
+	})
+}
+
+// missingPacks lists the twin's packs that this cell lacks.
+func (s *Service) missingPacks(ctx context.Context) (missing []vault.PackID, err error) {
+	for after := new(Page); ; {
+		page, err := call(ctx, packsCall, s.twin(), after)
+		if err != nil || len(page.Items) < idSize {
+			return missing, err
+		}
+		state, release := s.Log.Snapshot()
+		for raw := range slices.Chunk(page.Items, idSize) {
+			if id, err := vault.ID16[vault.PackID](raw); err == nil && packdir.Get(state, id) == nil {
+				missing = append(missing, id)
+			}
+			after.Items = raw
+		}
+		release()
+	}
+}
+
+// fetchPacks shares the copying out among the cell's nodes.
+func (s *Service) fetchPacks(ctx context.Context) error {
+	missing, err := s.missingPacks(ctx)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	s.lockedFirst(missing)
+	nodes := slices.DeleteFunc(site.Placement(s.Peers, nil), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
+	if len(nodes) < vault.TotalShards {
+		return vault.Errorf(vault.Unavailable, "fewer than %d of its nodes can store shards", vault.TotalShards)
+	}
+	return inTurn(ctx, s, "packs", missing, pullsPerNode*len(nodes), func(i int, id vault.PackID) error {
+		_, err := call(ctx, pullCall, s.Peers.Node(nodes[i%len(nodes)].NodeID()), &Page{Items: id[:]})
+		return err
+	})
+}
+
+func (s *Service) lockedFirst(ids []vault.PackID) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	locked := refset.Set{}
+	for _, generation := range catalog.Generations(state) {
+		if generation.ID != catalog.Young {
+			for _, refs := range catalog.Roots(state, generation.ID, 0) {
+				_ = locked.MergeEncoded(refs) // an unreadable refset only loses its turn
+			}
+		}
+	}
+	rank := func(id vault.PackID) int { return -min(len(locked[id]), 1) }
+	slices.SortStableFunc(ids, func(a, b vault.PackID) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// inTurn copies every item, whatever becomes of the others, and shows how far it is.
+func inTurn[T any](ctx context.Context, s *Service, what string, items []T, atOnce int, copyOne func(int, T) error) error {
+	var all errgroup.Group
+	var done atomic.Int64
+	all.SetLimit(atOnce)
+	began := time.Now()
+	for i, item := range items {
+		if ctx.Err() != nil {
+			break
+		}
+		s.tell("Its cell is copying %s from its twin: %d of %d.", what, done.Load(), len(items))
+		all.Go(func() error {
+			err := copyOne(i, item)
+			if err == nil {
+				done.Add(1)
+			}
+			return err
+		})
+	}
+	err := cmp.Or(all.Wait(), ctx.Err())
+	if done.Load() > 0 {
+		s.Logger.Info("copied from the twin", "what", what, "count", done.Load(), "took", time.Since(began))
+	}
+	return err
+}

@@ -1,0 +1,263 @@
+package rebuild
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	idSize = len(vault.BackupID{})
+	// copiesAtOnce overlaps the link's round trips with the log's.
+	copiesAtOnce = 8
+	idsPerCopy   = 512
+	// commandsAtOnce lets small commands share entries of the log.
+	commandsAtOnce = 256
+)
+
+// calls read the twin's state, with its quorum or from one node's disk.
+type calls struct {
+	outline   wire.Method[Nothing, Outline]
+	trail     wire.Method[TrailRequest, CopyReply]
+	summaries wire.Method[Page, Page]
+	copies    wire.Method[CopyRequest, CopyReply]
+	registry  wire.Method[RegistryRequest, RegistryReply]
+}
+
+var quorumCalls = calls{outlineCall, trailCall, summariesCall, copyCall, registryCall}
+
+// witness is the twin, or one of its nodes, and what it said first.
+type witness struct {
+	at wire.Caller
+	*calls
+	*Outline
+}
+
+func (w *witness) begin(ctx context.Context) (err error) {
+	if w.Outline, err = call(ctx, w.outline, w.at, &Nothing{}); err != nil {
+		return err
+	}
+	if len(w.Uploads) != len(w.Checkpoints) || len(w.TrailLengths) != vault.Sites || len(w.TrailHashes) != vault.Sites {
+		return vault.Errorf(vault.Failed, "the twin's outline is malformed")
+	}
+	return nil
+}
+
+// compare adopts all in which the twin is ahead. Each step may be repeated, by any leader.
+func (st *starter) compare(ctx context.Context) error {
+	from := &witness{at: st.twin(), calls: &quorumCalls}
+	if err := from.begin(ctx); err != nil {
+		return err
+	}
+	st.setStage(Stage_CLOSED)
+	defer func() { st.lastHeard = time.Now() }()
+	if err := st.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	st.behind = st.behind || from.Established && !view(st.Service, established)
+	// Uploads end before the records are read, so that none can become a backup unseen.
+	for _, step := range []func(context.Context, *witness) error{
+		st.refreshMap, st.copyTrails, st.abandonUploads, st.copyRecords, st.copyRegistries, st.noteLack,
+	} {
+		if err := step(ctx, from); err != nil {
+			return err
+		}
+	}
+	if _, err := st.Log.Propose(ctx, rsm.Rebuild, []byte{formatVersion}); err != nil {
+		return err
+	}
+	st.level = true
+	return nil
+}
+
+func (s *Service) refreshMap(ctx context.Context, from *witness) error {
+	return s.Settings.Refresh(ctx, from.at)
+}
+
+// adopt logs commands that the twin has made, in order.
+func (s *Service) adopt(ctx context.Context, commands []*catalog.Command) error {
+	raw, err := s.Log.Propose(ctx, rsm.Catalog, catalog.BatchOf(commands).Encode())
+	if err != nil {
+		return err
+	}
+	results, err := catalog.ParseResults(raw)
+	for _, result := range results {
+		if err := result.Err(); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *Service) copyTrails(ctx context.Context, from *witness) error {
+	for origin := range vault.Site(vault.Sites) {
+		length := from.TrailLengths[origin]
+		after := view(s, func(r kv.Reader) uint64 {
+			if origin != s.Peers.Self().SiteID() {
+				held, _ := catalog.TrailEnd(r, origin)
+				return held
+			}
+			if hash := sha256.Sum256(catalog.TrailEntry(r, origin, length)); bytes.Equal(hash[:], from.TrailHashes[origin]) {
+				return length
+			}
+			return 0 // this site's own trail is short, or went on from an old state
+		})
+		for after < length {
+			s.tell("Its cell is copying the audit trail from its twin: %d of %d entries.", after, length)
+			reply, err := call(ctx, from.trail, from.at, &TrailRequest{Origin: uint32(origin), After: after})
+			if err == nil {
+				err = s.adopt(ctx, reply.Commands)
+			}
+			if err != nil {
+				return err
+			}
+			after += uint64(max(reply.Done, 1))
+		}
+	}
+	return nil
+}
+
+// abandonUploads ends, at their homes, the uploads of which this cell knows less than its twin.
+// It may have promised them epochs and slots that it has forgotten.
+func (s *Service) abandonUploads(ctx context.Context, from *witness) error {
+	var byHome [vault.Sites][]byte
+	for i, raw := range from.Uploads {
+		id, err := vault.ID16[vault.BackupID](raw)
+		if err != nil {
+			return err
+		}
+		if view(s, func(r kv.Reader) bool {
+			u := catalog.GetUpload(r, id)
+			return !catalog.Ended(r, id) && (u == nil || u.Checkpoints < from.Checkpoints[i])
+		}) {
+			byHome[id.Home()] = append(byHome[id.Home()], raw...)
+		}
+	}
+	for home, ids := range byHome {
+		for some := range slices.Chunk(ids, idsPerCopy*idSize) {
+			if _, err := call(ctx, abandonCall, s.Peers.Cell(vault.Site(home), s.Peers.Self().CellID()), &Page{Items: some}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (st *starter) copyRecords(ctx context.Context, from *witness) error {
+	compared, copied := 0, 0
+	for after := new(Page); ; {
+		page, err := call(ctx, from.summaries, from.at, after)
+		if err != nil {
+			return err
+		}
+		if len(page.Items)%catalog.SummarySize != 0 {
+			return vault.Errorf(vault.Failed, "the twin's list of backups is malformed")
+		}
+		if len(page.Items) == 0 {
+			break
+		}
+		var wanted []byte
+		state, release := st.Log.Snapshot()
+		for summary := range slices.Chunk(page.Items, catalog.SummarySize) {
+			if compared, after.Items = compared+1, summary[:idSize]; catalog.Behind(state, summary) {
+				wanted = append(wanted, summary[:idSize]...)
+			}
+		}
+		release()
+		st.behind = st.behind || len(wanted) > 0
+		var all errgroup.Group
+		all.SetLimit(copiesAtOnce)
+		for ids := range slices.Chunk(wanted, idsPerCopy*idSize) {
+			all.Go(func() error { return st.copySome(ctx, from, ids) })
+		}
+		if err := all.Wait(); err != nil {
+			return err
+		}
+		copied += len(wanted) / idSize
+		st.tell("Its cell is catching up with its twin: %d records compared, %d copied.", compared, copied)
+	}
+	if copied > 0 {
+		st.Logger.Warn("the cell was behind its twin, and has copied its records", "records", copied)
+	}
+	return nil
+}
+
+func (s *Service) copySome(ctx context.Context, from *witness, ids []byte) error {
+	for request := (&CopyRequest{Ids: ids}); len(request.Ids) > 0; {
+		reply, err := call(ctx, from.copies, from.at, request)
+		if err == nil {
+			err = s.adopt(ctx, reply.Commands)
+		}
+		if err != nil {
+			return err
+		}
+		request = &CopyRequest{Ids: request.Ids[min(int(reply.Done)*idSize, len(request.Ids)):], Skip: reply.Skip}
+	}
+	return nil
+}
+
+// copyRegistries merges in the credentials and erasure cases, which cell 0 keeps.
+func (s *Service) copyRegistries(ctx context.Context, from *witness) error {
+	if s.Peers.Self().Cell != 0 || !from.Established {
+		return nil
+	}
+	for machine := range registries {
+		for request := (&RegistryRequest{Machine: uint32(machine)}); ; {
+			reply, err := call(ctx, from.registry, from.at, request)
+			if err != nil {
+				return err
+			}
+			if len(reply.Commands) == 0 {
+				break
+			}
+			if err := s.merge(ctx, machine, reply.Commands); err != nil {
+				return err
+			}
+			request.Skip += uint64(len(reply.Commands))
+		}
+	}
+	return nil
+}
+
+func (s *Service) merge(ctx context.Context, machine rsm.Machine, commands [][]byte) error {
+	var all errgroup.Group
+	all.SetLimit(commandsAtOnce)
+	if machine == rsm.Cases {
+		all.SetLimit(1) // a case goes before its backups
+	}
+	for _, command := range commands {
+		all.Go(func() error {
+			// Any other refusal means that this site's record is the further on.
+			if _, err := s.Log.Propose(ctx, machine, command); vault.Transient(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// noteLack logs it if keys or packs must be fetched, and tells the site's other cells, whose backups may use those packs.
+func (st *starter) noteLack(ctx context.Context, _ *witness) error {
+	missing, err := st.missingPacks(ctx)
+	if err != nil || len(missing)+len(st.keyless()) == 0 {
+		return err
+	}
+	lack := &packdir.Lack{Cell: st.Peers.Self().Cell}
+	if _, err := (&packdir.Command{Lack: lack}).Propose(ctx, st.Log); err != nil {
+		return err
+	}
+	st.tellSite(ctx)
+	return nil
+}

@@ -1,0 +1,128 @@
+package rebuild
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A twin that has no leader cannot say what is current. But all that any of its nodes has applied
+// was committed, and an ID only moves forward. So a cell that must serve alone first adopts that.
+
+// HearsayFamily starts the names of the calls that a node answers from its own disk, at any stage.
+const HearsayFamily = "hearsay"
+
+const (
+	// hearsayPatience is how long a node that answers pings is given to say how far it is.
+	hearsayPatience = 10 * time.Second
+	// hearsayTries keeps one faulty node of the twin from closing this site for good.
+	hearsayTries = 3
+)
+
+var (
+	appliedCall  = wire.NewMethod[Nothing, Standing](HearsayFamily+".applied", vault.RoleNode)
+	hearsayCalls = calls{
+		outline:   wire.NewMethod[Nothing, Outline](HearsayFamily+".outline", vault.RoleNode),
+		trail:     wire.NewMethod[TrailRequest, CopyReply](HearsayFamily+".trail", vault.RoleNode),
+		summaries: wire.NewMethod[Page, Page](HearsayFamily+".summaries", vault.RoleNode),
+		copies:    wire.NewMethod[CopyRequest, CopyReply](HearsayFamily+".copy", vault.RoleNode),
+		registry:  wire.NewMethod[RegistryRequest, RegistryReply](HearsayFamily+".registry", vault.RoleNode),
+	}
+)
+
+func (s *Service) registerHearsay() {
+	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
+		return &Standing{Applied: s.Log.Applied()}, nil
+	})
+	hearsayCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
+	hearsayCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
+	hearsayCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))
+	hearsayCalls.copies.Handle(s.Server, fromSnapshot(s, serveCopy))
+	hearsayCalls.registry.Handle(s.Server, fromSnapshot(s, serveRegistry))
+}
+
+// fromSnapshot answers from all that this node has applied.
+func fromSnapshot[Request, Reply any](
+	s *Service, serve func(context.Context, kv.Reader, *Request) (*Reply, error),
+) func(context.Context, *vault.Identity, *Request) (*Reply, error) {
+	return func(ctx context.Context, _ *vault.Identity, request *Request) (*Reply, error) {
+		state, release := s.Log.Snapshot()
+		defer release()
+		return serve(ctx, state, request)
+	}
+}
+
+// readAlone serves reads, once the cell has all that the twin's nodes within reach have to tell.
+func (st *starter) readAlone(ctx context.Context) error {
+	known := func(id vault.NodeID) (wire.Caller, func()) { return st.Peers.Node(id), func() {} }
+	heard := st.heardUpTo.Load()
+	words := slices.DeleteFunc(st.askTwinsNodes(ctx, known), func(w word) bool { return w.applied <= heard })
+	for _, w := range words {
+		st.setStage(Stage_CLOSED)
+		err := st.hear(ctx, w.from)
+		if err == nil {
+			break
+		} else if !st.givesUpOn(ctx, w.from) {
+			return err
+		}
+		st.Logger.Warn("a node of the twin cannot tell all that it has", "twin", w.from, "error", err)
+	}
+	if len(words) > 0 {
+		st.heardUpTo.Store(words[0].applied)
+	}
+	if st.Stage() == Stage_READING {
+		return nil
+	}
+	return st.enter(ctx, Stage_READING)
+}
+
+// hear adopts what one node of the twin has. A step that fails does not keep back the others.
+func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
+	from := &witness{at: st.Peers.Node(id), calls: &hearsayCalls}
+	if err := from.begin(ctx); err != nil {
+		return errors.Join(err, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
+	}
+	return errors.Join(st.refreshMap(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from))
+}
+
+// givesUpOn counts a failure against a node of the twin, unless this cell or the link may be to blame.
+func (st *starter) givesUpOn(ctx context.Context, id vault.NodeID) bool {
+	if !wire.Down(st.Peers.Node(id)) && st.Log.Barrier(ctx) == nil {
+		st.failedToTell[id]++
+	}
+	return st.failedToTell[id] >= hearsayTries
+}
+
+// word is how far one node of the twin has applied its log.
+type word struct {
+	from    vault.NodeID
+	applied uint64
+}
+
+// askTwinsNodes returns a word for each, the furthest first. One that does not answer is at 0.
+func (s *Service) askTwinsNodes(ctx context.Context, reach func(vault.NodeID) (wire.Caller, func())) []word {
+	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
+	defer cancel()
+	self := s.Peers.Self()
+	nodes := s.Peers.Map().Members(self.SiteID().Other(), self.CellID())
+	words := make([]word, len(nodes))
+	var all sync.WaitGroup
+	for i, node := range nodes {
+		all.Go(func() {
+			to, done := reach(node.NodeID())
+			defer done()
+			standing, _ := appliedCall.Call(ctx, to, &Nothing{})
+			words[i] = word{node.NodeID(), standing.GetApplied()}
+		})
+	}
+	all.Wait()
+	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(b.applied, a.applied) })
+	return words
+}

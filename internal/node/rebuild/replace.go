@@ -1,0 +1,73 @@
+package rebuild
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// EndedMethod is the one call, besides that for the map, which a retired node may make.
+const EndedMethod = "rebuild.ended"
+
+// TwinComplete returns nil if this cell could be made again from its twin.
+func (s *Service) TwinComplete(ctx context.Context) error {
+	return s.Complete(ctx, s.Peers.Self().SiteID().Other(), s.Peers.Self().CellID())
+}
+
+// Complete returns nil if a cell serves, and is no unfinished copy.
+func (s *Service) Complete(ctx context.Context, at vault.Site, cell vault.CellID) error {
+	name := s.Peers.Map().Sites[at].Name
+	standing, err := call(ctx, standingCall, s.Peers.Cell(at, cell), &StandingRequest{Quorum: true})
+	switch {
+	case err != nil:
+		return vault.Errorf(vault.Unavailable, "cell %d at %s does not answer: %v", cell, name, err.Error())
+	case standing.Stage == Stage_CLOSED || !standing.Complete:
+		return vault.Errorf(vault.Unavailable, "cell %d at %s has not finished copying from its twin", cell, name)
+	}
+	return nil
+}
+
+// CatchUpOnErasures destroys a retired node's key shards of all that the twin has removed (R8).
+func (s *Service) CatchUpOnErasures(ctx context.Context) error {
+	for ids := range slices.Chunk(s.keys.Held(), itemsPerPage) {
+		request := new(Page)
+		for _, id := range ids {
+			request.Items = append(request.Items, id[:]...)
+		}
+		reply, err := call(ctx, endedCall, s.twin(), request)
+		if err != nil {
+			return err
+		}
+		if ids, err = parseIDs(reply.Items); err != nil {
+			return err
+		}
+		if err := s.keys.Drop(ids); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func serveEnded(_ context.Context, state kv.Reader, request *Page) (*Page, error) {
+	ids, err := parseIDs(request.Items)
+	reply := new(Page)
+	for _, id := range ids {
+		if catalog.GetTombstone(state, id) != nil {
+			reply.Items = append(reply.Items, id[:]...)
+		}
+	}
+	return reply, err
+}
+
+func parseIDs(raw []byte) (ids []vault.BackupID, err error) {
+	if len(raw)%idSize != 0 {
+		return nil, vault.Errorf(vault.Invalid, "%d bytes are not whole IDs", len(raw))
+	}
+	for id := range slices.Chunk(raw, idSize) {
+		ids = append(ids, vault.BackupID(id))
+	}
+	return ids, nil
+}

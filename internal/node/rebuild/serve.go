@@ -1,0 +1,211 @@
+package rebuild
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/cases"
+	"github.com/lockvault/lockvault/internal/node/cleanup"
+	"github.com/lockvault/lockvault/internal/node/enrol"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	itemsPerPage = 1 << 15
+	// replyBytes is where a reply takes no further command. With that one it still fits an entry of the log.
+	replyBytes = rsm.MaxCommandBytes / 2
+	// standingWait is how long a node's question is held back while the answer is the same.
+	standingWait = 5 * time.Second
+)
+
+// Calls within a site.
+var (
+	standingCall = wire.NewMethod[StandingRequest, Standing]("rebuild.standing", vault.RoleNode)
+	cycleCall    = wire.NewMethod[CycleRequest, CycleReply]("rebuild.cycle", vault.RoleNode)
+	lackCall     = wire.NewMethod[packdir.Lack, Nothing]("rebuild.lack", vault.RoleNode)
+	pullCall     = wire.NewMethod[Page, Nothing]("rebuild.pull", vault.RoleNode)
+)
+
+// Calls from a cell to its twin. A cell answers them at any stage, since both may start at once.
+var (
+	outlineCall   = wire.NewMethod[Nothing, Outline]("rebuild.outline", vault.RoleNode)
+	trailCall     = wire.NewMethod[TrailRequest, CopyReply]("rebuild.trail", vault.RoleNode)
+	abandonCall   = wire.NewMethod[Page, Nothing]("rebuild.abandon", vault.RoleNode)
+	summariesCall = wire.NewMethod[Page, Page]("rebuild.summaries", vault.RoleNode)
+	copyCall      = wire.NewMethod[CopyRequest, CopyReply]("rebuild.copy", vault.RoleNode)
+	registryCall  = wire.NewMethod[RegistryRequest, RegistryReply]("rebuild.registry", vault.RoleNode)
+	endedCall     = wire.NewMethod[Page, Page](EndedMethod, vault.RoleNode)
+	packsCall     = wire.NewMethod[Page, Page]("rebuild.packs", vault.RoleNode)
+)
+
+// registries are the machines whose commands merge in any order.
+var registries = map[rsm.Machine]func(kv.Reader) iter.Seq[[]byte]{rsm.Enrol: enrol.Copies, rsm.Cases: cases.Copies}
+
+func (s *Service) register() {
+	standingCall.Handle(s.Server, s.serveStanding)
+	pullCall.Handle(s.Server, s.servePull)
+	handle(s, cycleCall, s.serveCycle)
+	handle(s, lackCall, s.serveLack)
+	handle(s, outlineCall, s.serveOutline)
+	handle(s, trailCall, s.serveTrail)
+	handle(s, abandonCall, s.serveAbandon)
+	handle(s, summariesCall, serveSummaries)
+	handle(s, copyCall, serveCopy)
+	handle(s, registryCall, serveRegistry)
+	handle(s, endedCall, serveEnded)
+	handle(s, packsCall, servePacks)
+	s.registerHearsay()
+}
+
+// handle answers a method from a snapshot of all that the cell has committed.
+func handle[Request, Reply any](s *Service, method wire.Method[Request, Reply], serve func(context.Context, kv.Reader, *Request) (*Reply, error)) {
+	answer := fromSnapshot(s, serve)
+	method.Handle(s.Server, func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error) {
+		if err := s.Log.Barrier(ctx); err != nil {
+			return nil, vault.Rekind(vault.Unavailable, err)
+		}
+		return answer(ctx, from, request)
+	})
+}
+
+// Joined reports whether the node has caught up with its own cell. Until then it must not be asked.
+func (s *Service) Joined() bool { return s.joined.Load() }
+
+func (s *Service) serveStanding(ctx context.Context, _ *vault.Identity, request *StandingRequest) (*Standing, error) {
+	if request.Unless != nil {
+		ctx, cancel := context.WithTimeout(ctx, standingWait)
+		defer cancel()
+		s.await(ctx, func(stage Stage) bool { return stage != *request.Unless })
+	}
+	if request.Quorum {
+		if err := s.Log.Barrier(ctx); err != nil {
+			return nil, vault.Rekind(vault.Unavailable, err)
+		}
+	}
+	_, term := s.Log.Leader()
+	heard := s.heardUpTo.Load() // before Applied, which then covers it
+	return &Standing{Stage: s.Stage(), Term: term, Heard: heard, Applied: s.Log.Applied(), Whole: s.Whole(), Complete: view(s, s.complete)}, nil
+}
+
+func (s *Service) servePull(ctx context.Context, _ *vault.Identity, request *Page) (*Nothing, error) {
+	id, err := vault.ID16[vault.PackID](request.Items)
+	if err == nil {
+		err = s.Log.Barrier(ctx) // a node of a history that the cell has given up may think that it has the pack
+	}
+	if err == nil {
+		err = s.packs.Pull(ctx, id)
+	}
+	if kind := vault.KindOf(err); kind == vault.NotFound || kind == vault.Damaged {
+		err = nil // the twin has no more of it; check names any backups that this hits
+	}
+	return &Nothing{}, err
+}
+
+func (s *Service) serveCycle(_ context.Context, state kv.Reader, request *CycleRequest) (*CycleReply, error) {
+	if request.Settled && s.Stage() < Stage_SETTLED {
+		return nil, vault.Errorf(vault.Unavailable, "cell %d has yet to hear from the site's other cells", s.Peers.Self().Cell)
+	}
+	return &CycleReply{Begun: uint64(cleanup.Begun(state))}, nil
+}
+
+func (s *Service) serveLack(ctx context.Context, _ kv.Reader, request *packdir.Lack) (*Nothing, error) {
+	_, err := (&packdir.Command{Lack: request}).Propose(ctx, s.Log)
+	return &Nothing{}, err
+}
+
+func (s *Service) serveOutline(ctx context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
+	s.twinCame.Ring()
+	for commands := range slices.Chunk(catalog.ToAskAgain(state), idsPerCopy) {
+		if err := s.adopt(ctx, commands); err != nil {
+			return nil, err
+		}
+	}
+	return outlineOf(ctx, state, nil)
+}
+
+func outlineOf(_ context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
+	outline := &Outline{Established: established(state)}
+	for u := range catalog.Uploads(state) {
+		outline.Uploads, outline.Checkpoints = append(outline.Uploads, u.Id), append(outline.Checkpoints, u.Checkpoints)
+	}
+	for origin := range vault.Site(vault.Sites) {
+		length, hash := catalog.TrailEnd(state, origin)
+		outline.TrailLengths, outline.TrailHashes = append(outline.TrailLengths, length), append(outline.TrailHashes, hash)
+	}
+	return outline, nil
+}
+
+func (s *Service) serveTrail(_ context.Context, state kv.Reader, request *TrailRequest) (*CopyReply, error) {
+	command, entries := catalog.ToRecoverTrail(state, vault.Site(request.Origin%vault.Sites), s.Peers.Self().SiteID().Other(), request.After)
+	return &CopyReply{Commands: []*catalog.Command{command}, Done: uint32(entries)}, nil
+}
+
+func (s *Service) serveAbandon(ctx context.Context, _ kv.Reader, request *Page) (*Nothing, error) {
+	ids, err := parseIDs(request.Items)
+	if err != nil {
+		return nil, err
+	}
+	var commands []*catalog.Command
+	for _, id := range ids {
+		commands = append(commands, catalog.ToAbandon(id))
+	}
+	return &Nothing{}, s.adopt(ctx, commands)
+}
+
+func serveSummaries(_ context.Context, state kv.Reader, after *Page) (*Page, error) {
+	return &Page{Items: catalog.Summaries(state, after.Items, itemsPerPage)}, nil
+}
+
+func serveCopy(_ context.Context, state kv.Reader, request *CopyRequest) (*CopyReply, error) {
+	reply, size := &CopyReply{Skip: request.Skip}, 0
+	ids, err := parseIDs(request.Ids)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		commands := catalog.ToAdopt(state, id)
+		// A backup that was removed since the last reply has only its tombstone's command.
+		for _, command := range commands[min(int(reply.Skip), max(len(commands)-1, 0)):] {
+			if size >= replyBytes {
+				return reply, nil
+			}
+			reply.Commands, reply.Skip, size = append(reply.Commands, command), reply.Skip+1, size+command.SizeVT()
+		}
+		reply.Done, reply.Skip = reply.Done+1, 0
+	}
+	return reply, nil
+}
+
+// serveRegistry counts its place. Records are never deleted, so a new one can cause a repeat but no gap.
+func serveRegistry(_ context.Context, state kv.Reader, request *RegistryRequest) (*RegistryReply, error) {
+	copies := registries[rsm.Machine(request.Machine)]
+	if copies == nil {
+		return nil, vault.Errorf(vault.Invalid, "machine %d keeps no registry", request.Machine)
+	}
+	reply, skip, size := new(RegistryReply), request.Skip, 0
+	for command := range copies(state) {
+		if skip > 0 {
+			skip--
+			continue
+		}
+		if reply.Commands, size = append(reply.Commands, command), size+len(command); size >= replyBytes {
+			break
+		}
+	}
+	return reply, nil
+}
+
+func servePacks(_ context.Context, state kv.Reader, after *Page) (*Page, error) {
+	page := new(Page)
+	for _, id := range packdir.IDs(state, after.Items, itemsPerPage) {
+		page.Items = append(page.Items, id[:]...)
+	}
+	return page, nil
+}

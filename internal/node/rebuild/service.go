@@ -1,0 +1,177 @@
+// Package rebuild keeps a cell that is empty, or has lost the end of its log, from giving
+// wrong answers, and brings it level with its twin (R8, R16).
+//
+// A cell cannot tell from its own disks that they are current. So unless one of its nodes
+// has run all along, it compares itself with its twin before it serves, exchanges nothing
+// else with the other site until then, and marks only once cleanup is in step again.
+package rebuild
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// callTimeout bounds one call to another node.
+const callTimeout = time.Minute
+
+// Config is what a Service needs.
+type Config struct {
+	Peers    site.Peers
+	Afresh   func(vault.NodeID) (to wire.Caller, done func()) // reaches a node even if it is known to be down
+	Server   wire.Registrar
+	Log      rsm.Log // with Apply as its rsm.Rebuild machine
+	Clock    *clock.Wall
+	Logger   *slog.Logger
+	Settings interface {
+		Refresh(ctx context.Context, from wire.Caller) error
+	}
+}
+
+// Keys is this node's part in keeping backup keys.
+type Keys interface {
+	Reconcile(ctx context.Context) error
+	Rewrite(ctx context.Context, b *catalog.Backup) error
+	Held() []vault.BackupID
+	Drop(ids []vault.BackupID) error
+}
+
+// Packs is this node's part in storing packs.
+type Packs interface {
+	Pull(ctx context.Context, id vault.PackID) error
+}
+
+// Service is one node's part in keeping its cell level with its twin.
+type Service struct {
+	Config
+	keys  Keys
+	packs Packs
+
+	stage     atomic.Int32
+	joined    atomic.Bool            // the node has caught up with its own cell
+	wasBehind atomic.Bool            // as leader, it found the twin ahead
+	progress  atomic.Pointer[string] // what the leader is doing or waiting for
+	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
+	twinCame  wake.Bell              // the twin has called
+	lacks     wake.Bell              // there may be keys or packs to fetch
+
+	looks   *batch.Batcher[struct{}, uint64]
+	changed wake.All // the stage has
+}
+
+// New registers the service's calls, which a node admits from its start.
+func New(config Config) *Service {
+	s := &Service{Config: config, twinCame: wake.NewBell(), lacks: wake.NewBell()}
+	s.looks = batch.New(lookLimits, s.look)
+	s.register()
+	s.Log.Watch(rsm.Packdir, func(event []byte) {
+		if len(event) == 0 || event[0] == packdir.LackChanged {
+			s.lacks.Ring()
+		}
+	})
+	s.logFrom(Stage_OPEN).Lead(s.backfill)
+	return s
+}
+
+// Use completes the service. Call it before Run.
+func (s *Service) Use(keys Keys, packs Packs) { s.keys, s.packs = keys, packs }
+
+// Stage returns how far this node may trust its cell's state.
+func (s *Service) Stage() Stage { return Stage(s.stage.Load()) }
+
+func (s *Service) setStage(stage Stage) {
+	if Stage(s.stage.Swap(int32(stage))) != stage {
+		s.changed.Raise()
+	}
+}
+
+// await reports whether the stage came to be a wanted one before ctx ended.
+func (s *Service) await(ctx context.Context, wanted func(Stage) bool) bool {
+	for {
+		changed := s.changed.Next()
+		if wanted(s.Stage()) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// Whole reports whether this cell is known to have every pack that its twin has.
+func (s *Service) Whole() bool {
+	return s.Stage() >= Stage_OPEN && view(s, s.complete)
+}
+
+func (s *Service) complete(r kv.Reader) bool {
+	return established(r) && !slices.Contains(packdir.Lacking(r), s.Peers.Self().CellID())
+}
+
+// Report follows the cell's own, and takes back what that cannot know.
+func (s *Service) Report(report *api.NodeReport) {
+	stage := s.Stage()
+	if doing := s.progress.Load(); report.Leader && doing != nil && (stage < Stage_SETTLED || !s.Whole()) {
+		report.Problems = append(report.Problems, *doing)
+	} else if report.Leader && s.joined.Load() && (stage < Stage_SETTLED || !view(s, packdir.SiteWhole)) {
+		report.Problems = append(report.Problems, "Its site is catching up with the other.")
+	}
+	if report.Cell != nil && !view(s, s.complete) {
+		report.Cell.WorstMissingShards = vault.TotalShards
+	}
+	switch {
+	case stage == Stage_CLOSED:
+		report.CaughtUp, report.Cell = false, nil
+	case stage == Stage_READING && !wire.Down(site.Twin(s.Peers)):
+		report.CaughtUp = false
+	}
+}
+
+func (s *Service) tell(format string, args ...any) {
+	s.progress.Store(new(fmt.Sprintf(format, args...)))
+}
+
+func (s *Service) twin() wire.Caller { return site.Twin(s.Peers) }
+
+func view[T any](s *Service, read func(kv.Reader) T) (result T) {
+	s.Log.View(func(r kv.Reader) { result = read(r) })
+	return result
+}
+
+func call[Request, Reply any](ctx context.Context, method wire.Method[Request, Reply], to wire.Caller, request *Request) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method.Call(ctx, to, request)
+}
+
+// formatVersion is the machine's only command, and the value of its only key.
+const formatVersion = 1
+
+var establishedKey = []byte{byte(rsm.Rebuild), 'e'}
+
+// Apply records that the cell has caught up with its twin once. Until then it is not known to hold anything.
+func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+	if len(command) != 1 || command[0] != formatVersion {
+		return nil, vault.Errorf(vault.Invalid, "the rebuild command's format is not known to this release")
+	}
+	store.Set(establishedKey, command)
+	return nil, nil
+}
+
+func established(r kv.Reader) bool { return r.Get(establishedKey) != nil }

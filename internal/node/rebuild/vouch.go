@@ -1,0 +1,63 @@
+package rebuild
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+const (
+	// vouchPatience is how long a call waits for the leader to adopt what the twin has to tell.
+	vouchPatience = 10 * time.Second
+	vouchPoll     = 20 * time.Millisecond
+)
+
+// A look at a silent twin lasts a second, so several overlap.
+var lookLimits = batch.Limits{InFlight: 8, BatchWeight: 1 << 20, QueueWeight: 1 << 20, Gap: 100 * time.Millisecond}
+
+// Vouch returns once this node has all that the twin's nodes within reach knew when it was called.
+// alone means that the cell has yet to compare itself with its twin, and so may still lack something.
+func (s *Service) Vouch(ctx context.Context) (alone bool, err error) {
+	if s.Stage() >= Stage_OPEN {
+		return false, nil
+	}
+	theirs, err := s.looks.Do(ctx, struct{}{}, 1)
+	if err != nil {
+		return true, vault.Rekind(vault.Unavailable, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	defer cancel()
+	for s.Stage() < Stage_OPEN {
+		if theirs <= s.heardUpTo.Load() || s.leaderHasHeard(ctx, theirs) {
+			return true, nil
+		}
+		if !retry.Sleep(ctx, vouchPoll) {
+			return true, vault.Errorf(vault.Unavailable, "%s is catching up with the other site", s.Peers.Self().Name)
+		}
+	}
+	return false, nil
+}
+
+// look tells all who wait how far the twin's furthest node is now.
+func (s *Service) look(waiting []struct{}) ([]uint64, error) {
+	var furthest uint64
+	if words := s.askTwinsNodes(context.Background(), s.Afresh); len(words) > 0 {
+		furthest = words[0].applied
+	}
+	return slices.Repeat([]uint64{furthest}, len(waiting)), nil
+}
+
+// leaderHasHeard reports whether the leader has adopted the twin's log up to an index, and this node has that too.
+func (s *Service) leaderHasHeard(ctx context.Context, index uint64) bool {
+	leader, _ := s.Log.Leader()
+	standing, err := call(ctx, standingCall, s.Peers.Node(leader), &StandingRequest{})
+	if err != nil || standing.Heard < index || s.levelWith(ctx, leader, standing) != nil {
+		return false
+	}
+	s.heardUpTo.Store(standing.Heard)
+	return true
+}

@@ -1,0 +1,109 @@
+package reshape
+
+import (
+	"errors"
+	"net"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+var errRepeat = errors.New("the change has been made already")
+
+func invalid(format string, args ...any) error { return vault.Errorf(vault.Invalid, format, args...) }
+
+// checkRequest refuses what apply and the guards could not work with.
+func checkRequest(m *site.Map, request *api.ReshapeRequest) error {
+	if len(request.Add)+len(request.Drain) == 0 || request.Lost && (len(request.Add) == 0 || len(request.Drain) > 0) || request.WholeSite && !request.Lost {
+		return invalid("the change names no nodes, or mixes kinds of change")
+	}
+	for _, n := range request.Add {
+		_, _, err := net.SplitHostPort(n.GetAddress())
+		switch {
+		case err != nil || n.Name == "" || n.Site >= vault.Sites || n.Leaving:
+			return invalid("a new node needs a name, a site, and an address with a port")
+		case int(n.Cell) > len(m.Cells) || request.Lost && int(n.Cell) == len(m.Cells):
+			return invalid("there is no cell %d: the cells are 0 to %d", n.Cell, len(m.Cells)-1)
+		case request.Lost && n.Site != request.Add[0].Site:
+			return invalid("lost nodes can be replaced at only one site at a time: the other has the only copy")
+		}
+	}
+	return nil
+}
+
+// made reports whether the map shows the change.
+func made(m *site.Map, request *api.ReshapeRequest) bool {
+	return !slices.ContainsFunc(request.Add, func(n *site.Node) bool { return m.Node(n.NodeID()).GetAddress() != n.Address }) &&
+		!slices.ContainsFunc(request.Drain, func(id uint32) bool {
+			n := m.Node(vault.NodeID(id))
+			return !n.GetLeaving() && (n != nil || vault.NodeID(id) >= m.NextNode())
+		})
+}
+
+// lostCells returns the cells whose nodes a request replaces.
+func lostCells(request *api.ReshapeRequest) (cells []vault.CellID) {
+	for _, n := range request.Add {
+		if request.Lost && !slices.Contains(cells, n.CellID()) {
+			cells = append(cells, n.CellID())
+		}
+	}
+	return cells
+}
+
+// apply edits the map. It does no I/O.
+func apply(m *site.Map, request *api.ReshapeRequest) error {
+	if made(m, request) {
+		return errRepeat
+	}
+	next, lost := m.NextNode(), lostCells(request)
+	if request.WholeSite && len(lost) != len(m.Cells) {
+		return invalid("the new site has nodes for %d cells, and needs them for all %d", len(lost), len(m.Cells))
+	}
+	drop(m, func(n *site.Node) bool { return slices.Contains(lost, n.CellID()) && n.Site == request.Add[0].Site })
+	for i, n := range request.Add {
+		if n.NodeID() != next+vault.NodeID(i) {
+			return vault.Errorf(vault.Failed, "the cluster's nodes have changed meanwhile: look at them, and try again")
+		}
+		if at := slices.IndexFunc(m.Nodes, func(o *site.Node) bool { return o.Address == n.Address || o.Name == n.Name }); at >= 0 {
+			return invalid("%s at %s clashes with %s at %s", n.Name, n.Address, m.Nodes[at].Name, m.Nodes[at].Address)
+		}
+		if m.Nodes = append(m.Nodes, n.CloneVT()); int(n.Cell) == len(m.Cells) {
+			m.Cells = append(m.Cells, &site.Cell{Joining: true})
+		}
+	}
+	for _, id := range request.Drain {
+		n := m.Node(vault.NodeID(id))
+		if n == nil {
+			return invalid("the cluster has no node %d", id)
+		}
+		n.Leaving = true
+	}
+	return checkSizes(m)
+}
+
+// drop takes nodes out of the map for good.
+func drop(m *site.Map, doomed func(*site.Node) bool) {
+	m.LastNode = uint32(m.NextNode() - 1)
+	m.Nodes = slices.DeleteFunc(m.Nodes, doomed)
+}
+
+func checkSizes(m *site.Map) error {
+	sizes := make([][vault.Sites]int, len(m.Cells))
+	for _, n := range m.Nodes {
+		if !n.Leaving {
+			sizes[n.Cell][n.Site]++
+		}
+	}
+	for cell, size := range sizes {
+		for at, count := range size {
+			if count < config.MinCellNodes || count > config.MaxCellNodes {
+				return invalid("cell %d at %s would have %d nodes: a cell has at most %d, and needs %d to keep every shard safe while two are down",
+					cell, m.Sites[at].Name, count, config.MaxCellNodes, config.MinCellNodes)
+			}
+		}
+	}
+	return nil
+}

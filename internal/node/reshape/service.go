@@ -1,0 +1,247 @@
+// Package reshape changes which nodes and cells the cluster has, while it runs.
+//
+// A node leaves the map only once no shard is its own, or when the twin of its whole
+// cell is complete. A cell takes uploads only after a cleanup cycle has listed it (R9).
+package reshape
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/settings"
+)
+
+const (
+	// lookEvery is how often a leader looks at the map for work.
+	lookEvery = 2 * time.Second
+	// restFactor keeps the scans of a long drain to a small share of one core.
+	restFactor = 30
+	// probeTimeout is how long a cell that is said to be lost gets to show otherwise.
+	probeTimeout = 3 * time.Second
+	maxNamed     = 4
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers    site.Peers
+	Server   wire.Registrar
+	Log      rsm.Log
+	Logger   *slog.Logger
+	Settings *settings.Service
+	Rebuild  interface {
+		// Complete returns nil if a cell serves, and is no unfinished copy.
+		Complete(ctx context.Context, at vault.Site, cell vault.CellID) error
+	}
+	// Enlist returns once cleanup lists the cell at both sites.
+	Enlist func(context.Context, vault.CellID) error
+	Audit  func(context.Context, *catalog.Event) error
+}
+
+// Service is one node's part in changing the cluster's shape.
+type Service struct{ Config }
+
+// New serves api.Reshape, and has each cell's leader finish what that begins.
+func New(config Config) *Service {
+	s := &Service{config}
+	api.Reshape.Handle(s.Server, s.serve)
+	s.Log.Lead(s.lead)
+	return s
+}
+
+func (s *Service) serve(ctx context.Context, from *vault.Identity, request *api.ReshapeRequest) (*api.GetMapReply, error) {
+	if err := checkRequest(s.Peers.Map(), request); err != nil {
+		return nil, err
+	}
+	update, lost := s.Settings.Update, lostCells(request)
+	switch {
+	case request.WholeSite:
+		update = s.Settings.Supersede
+	case slices.Contains(lost, 0):
+		update = s.Settings.UpdateAlone
+	}
+	var seen *site.Map
+	next, err := update(ctx, func(m *site.Map) error {
+		if err := apply(m, request); err != nil {
+			seen = m
+			return err
+		}
+		return s.checkLost(ctx, request, lost)
+	})
+	if errors.Is(err, errRepeat) {
+		if request.WholeSite {
+			seen.Sites[s.Peers.Self().SiteID().Other()].Incarnation-- // raised for a change that was not made
+		}
+		return &api.GetMapReply{Map: seen}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Audit(ctx, &catalog.Event{Action: "reshape", By: from.Name, Detail: describe(next, request)}); err != nil {
+		s.Logger.Warn("a change of shape is not in the audit trail", "error", err)
+	}
+	return &api.GetMapReply{Map: next}, nil
+}
+
+// checkLost refuses to shut out a cell that works, or one whose twin could not make it again.
+func (s *Service) checkLost(ctx context.Context, request *api.ReshapeRequest, lost []vault.CellID) error {
+	here := s.Peers.Self().SiteID()
+	if request.Lost && request.Add[0].SiteID() == here {
+		return invalid("what is lost is replaced through the other site")
+	}
+	var all errgroup.Group
+	works := make([]bool, len(lost))
+	for i, cell := range lost {
+		all.Go(func() error {
+			if err := s.Rebuild.Complete(ctx, here, cell); err != nil {
+				return vault.Errorf(vault.Failed, "nothing was replaced, since that could drop the last copies: %v", err.Error())
+			}
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			works[i] = s.Rebuild.Complete(ctx, here.Other(), cell) == nil
+			return nil
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	if i := slices.Index(works, true); i >= 0 {
+		return vault.Errorf(vault.Failed, "cell %d at %s is working, and replacing it would leave one copy: use node replace, or stop it first",
+			lost[i], s.Peers.Map().Sites[here.Other()].Name)
+	}
+	return nil
+}
+
+func describe(m *site.Map, request *api.ReshapeRequest) string {
+	var parts []string
+	if request.WholeSite {
+		parts = append(parts, "replaced site "+m.Sites[request.Add[0].Site].Name)
+	} else if request.Lost {
+		parts = append(parts, fmt.Sprintf("replaced cells %v at %s", lostCells(request), m.Sites[request.Add[0].Site].Name))
+	}
+	for _, n := range request.Add[:min(len(request.Add), maxNamed)] {
+		parts = append(parts, "added "+n.Name)
+	}
+	if more := len(request.Add) - maxNamed; more > 0 {
+		parts = append(parts, fmt.Sprintf("added %d more", more))
+	}
+	for _, id := range request.Drain {
+		parts = append(parts, "began to remove "+m.Node(vault.NodeID(id)).GetName())
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (s *Service) lead(ctx context.Context, _ uint64) {
+	for failing := false; ; {
+		began := time.Now()
+		drained := s.drained()
+		rest := max(lookEvery, restFactor*time.Since(began))
+		err := errors.Join(s.open(ctx), s.dismiss(ctx, drained))
+		if err != nil && !failing && ctx.Err() == nil {
+			s.Logger.Warn("a change of the cluster's shape is held up", "error", err)
+		}
+		if failing = err != nil; !retry.Sleep(ctx, rest/2+rand.N(rest/2)) {
+			return
+		}
+	}
+}
+
+func (s *Service) joining() bool { return s.Peers.Map().Cells[s.Peers.Self().Cell].Joining }
+
+// open lets a new cell take uploads. Its half at the first site sees to that.
+func (s *Service) open(ctx context.Context) error {
+	self := s.Peers.Self()
+	if !s.joining() || self.Site != 0 {
+		return nil
+	}
+	if err := s.Enlist(ctx, self.CellID()); err != nil {
+		return err
+	}
+	_, err := s.Settings.Update(ctx, func(m *site.Map) error {
+		m.Cells[self.Cell].Joining = false
+		return nil
+	})
+	return err
+}
+
+// shardsOnLeavers counts the shards, of packs and of keys, that each leaving member still has.
+func (s *Service) shardsOnLeavers() map[uint32]int {
+	left := map[uint32]int{}
+	for _, n := range s.Peers.Members() {
+		if n.Leaving {
+			left[n.Id] = 0
+		}
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	count := func(nodes []uint32) {
+		for _, node := range nodes {
+			if _, leaving := left[node]; leaving {
+				left[node]++
+			}
+		}
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	for p := range packdir.All(state) {
+		if !p.KeptSlots().Empty() {
+			count(p.Stripe.Nodes)
+		}
+	}
+	for b := range catalog.Backups(state) {
+		count(b.Wraps[s.Peers.Self().Site].GetNodes())
+	}
+	return left
+}
+
+// drained returns the leaving members that hold nothing. The cell's log unseats them when they have left the map.
+func (s *Service) drained() (ids []uint32) {
+	for id, shards := range s.shardsOnLeavers() {
+		if shards == 0 && !slices.Contains(s.Log.Voters(), vault.NodeID(id)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (s *Service) dismiss(ctx context.Context, ids []uint32) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	_, err := s.Settings.Update(ctx, func(m *site.Map) error {
+		drop(m, func(n *site.Node) bool { return slices.Contains(ids, n.Id) })
+		return nil
+	})
+	return err
+}
+
+// Report adds, on a leader, what is still under way in its cell.
+func (s *Service) Report(report *api.NodeReport) {
+	if report.Cell == nil {
+		return
+	}
+	if s.joining() {
+		report.Problems = append(report.Problems, "Its cell is new, and takes backups once a cleanup cycle has listed it at both sites.")
+	}
+	for _, n := range s.Peers.Members() {
+		if n.Leaving {
+			report.Problems = append(report.Problems, fmt.Sprintf("%s is leaving, and has %d shards still to move.", n.Name, s.shardsOnLeavers()[n.Id]))
+		}
+	}
+}

@@ -1,0 +1,148 @@
+// Package status gathers every node's report. It asks each cell through one of
+// its nodes, keeps no state, and leaves out whoever does not answer in time.
+package status
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A dead or paused node fails a call sooner; these bound one that is only slow.
+const (
+	nodePatience = 10 * time.Second
+	cellPatience = 15 * time.Second
+)
+
+// A node should admit these, and api.Status, before it has caught up: they tell nothing of the data.
+var (
+	askNode = wire.NewMethod[api.StatusRequest, api.NodeReport]("status.node", vault.RoleNode)
+	askCell = wire.NewMethod[api.StatusRequest, api.CellStatus]("status.cell", vault.RoleNode)
+	ping    = wire.NewMethod[api.Empty, api.Empty]("status.ping", vault.RoleNode)
+)
+
+// Config is what the service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Clock  *clock.Wall
+	FS     vfs.FS
+	Dir    string // the node's whole data folder
+	// Report lets the node's other services fill in their parts. On a leader it sets Cell.
+	Report func(*api.NodeReport)
+}
+
+// Service answers status calls.
+type Service struct {
+	config Config
+	disk   diskMeter
+}
+
+// New registers the service's calls.
+func New(config Config) (*Service, error) {
+	s := &Service{config: config, disk: diskMeter{fs: config.FS, dir: config.Dir}}
+	ping.Handle(config.Server, func(context.Context, *vault.Identity, *api.Empty) (*api.Empty, error) {
+		return new(api.Empty), nil
+	})
+	askNode.Handle(config.Server, func(ctx context.Context, _ *vault.Identity, r *api.StatusRequest) (*api.NodeReport, error) {
+		return s.Node(ctx, r), nil
+	})
+	askCell.Handle(config.Server, func(ctx context.Context, _ *vault.Identity, r *api.StatusRequest) (*api.CellStatus, error) {
+		return s.cell(ctx, r), nil
+	})
+	api.Status.Handle(config.Server, func(ctx context.Context, _ *vault.Identity, r *api.StatusRequest) (*api.StatusReply, error) {
+		return s.Cluster(ctx, r), nil
+	})
+	return s, nil
+}
+
+// Node returns this node's own report.
+func (s *Service) Node(ctx context.Context, request *api.StatusRequest) *api.NodeReport {
+	report := &api.NodeReport{Node: s.config.Peers.Self().Id, MapVersion: s.config.Peers.Map().Version}
+	if usage, err := s.config.FS.GetDiskUsage(s.config.Dir); err == nil {
+		report.FreeBytes = usage.AvailBytes
+	}
+	s.config.Report(report)
+	if !request.Quick {
+		s.disk.measure(ctx)
+	}
+	report.DiskBytes = s.disk.bytes.Load()
+	report.CpuNanos, report.MemoryBytes = int64(cpuTime()), memoryBytes()
+	report.Clock = s.config.Clock.Now().UnixMilli()
+	return report
+}
+
+func (s *Service) cell(ctx context.Context, request *api.StatusRequest) *api.CellStatus {
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
+	peers := s.config.Peers
+	members := peers.Members()
+	cell, began := unanswered(members), time.Now()
+	var asking sync.WaitGroup
+	for i, member := range members {
+		asking.Go(func() {
+			if report, err := askNode.Call(ctx, peers.Node(member.NodeID()), request); err == nil {
+				report.Clock -= time.Since(began).Milliseconds()
+				cell.Nodes[i].Report = report
+			}
+		})
+	}
+	cell.TwinAnswers = s.TwinAnswers(ctx)
+	asking.Wait()
+	for i, member := range members {
+		cell.Nodes[i].Slow = slices.ContainsFunc(cell.Nodes, func(n *api.NodeStatus) bool { return slices.Contains(n.Report.GetSlowNodes(), member.Id) })
+	}
+	cell.Age(began)
+	return cell
+}
+
+// TwinAnswers reports whether a call to this cell's twin is answered.
+func (s *Service) TwinAnswers(ctx context.Context) bool {
+	_, err := ping.Call(ctx, site.Twin(s.config.Peers), new(api.Empty))
+	return err == nil
+}
+
+// Cluster returns the reports of all the nodes that answer, at both sites.
+func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.StatusReply {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	m := s.config.Peers.Map()
+	reply := &api.StatusReply{MaxSkew: m.Settings.MaxSkew}
+	arrived := make([]time.Time, len(m.Sites)*len(m.Cells))
+	var asking sync.WaitGroup
+	for at, info := range m.Sites {
+		cells := make([]*api.CellStatus, len(m.Cells))
+		reply.Sites = append(reply.Sites, &api.SiteStatus{Name: info.Name, Cells: cells})
+		for id := range cells {
+			asking.Go(func() {
+				cell, err := askCell.Call(ctx, s.config.Peers.Cell(vault.Site(at), vault.CellID(id)), request)
+				if err != nil {
+					cell = unanswered(m.Members(vault.Site(at), vault.CellID(id)))
+				}
+				cells[id], arrived[at*len(cells)+id] = cell, time.Now()
+			})
+		}
+	}
+	asking.Wait()
+	for i, when := range arrived {
+		reply.Sites[i/len(m.Cells)].Cells[i%len(m.Cells)].Age(when)
+	}
+	return reply
+}
+
+func unanswered(members []*site.Node) *api.CellStatus {
+	cell := new(api.CellStatus)
+	for _, member := range members {
+		cell.Nodes = append(cell.Nodes, &api.NodeStatus{Name: member.Name})
+	}
+	return cell
+}

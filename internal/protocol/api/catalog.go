@@ -1,0 +1,26 @@
+package api
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// MaxListPage is the most backups in one ListReply.
+const MaxListPage = 2000
+
+// List shows a source only its own backups.
+var List = wire.NewMethod[ListRequest, ListReply]("backup.list", vault.AnyUser)
+
+// The calls that change a backup, at both sites.
+var (
+	Lock      = wire.NewMethod[ChangeRequest, ChangeReply]("backup.lock", vault.RoleCompliance)
+	PlaceHold = wire.NewMethod[ChangeRequest, ChangeReply]("backup.hold", vault.RoleCompliance)
+	Release   = wire.NewMethod[ChangeRequest, ChangeReply]("backup.release", vault.RoleCompliance)
+	Erase     = wire.NewMethod[ChangeRequest, ChangeReply]("backup.erase", vault.RoleCompliance)
+)
+
+// GetReceipt asks the backup's cell for the receipt of an earlier erasure.
+var GetReceipt = wire.NewMethod[ReceiptRequest, Receipt]("backup.receipt", vault.RoleCompliance|vault.RoleAuditor)
+
+// ReadTrail reads the audit trail.
+var ReadTrail = wire.NewMethod[TrailRequest, TrailReply]("audit.read", vault.RoleAuditor|vault.RoleCompliance)

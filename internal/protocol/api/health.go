@@ -1,0 +1,37 @@
+package api
+
+import (
+	"iter"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Status gathers every node's report. A source may not ask: one call wakes the whole cluster.
+var Status = wire.NewMethod[StatusRequest, StatusReply]("status.cluster", vault.AnyUser&^vault.RoleSource|vault.RoleNode)
+
+// Age moves the clocks in a cell's reports on by the time since they arrived.
+func (c *CellStatus) Age(arrived time.Time) {
+	waited := time.Since(arrived).Milliseconds()
+	for _, node := range c.Nodes {
+		if node.Report != nil {
+			node.Report.Clock += waited
+		}
+	}
+}
+
+// Reports yields the report of every node that answered.
+func (r *StatusReply) Reports() iter.Seq[*NodeReport] {
+	return func(yield func(*NodeReport) bool) {
+		for _, site := range r.GetSites() {
+			for _, cell := range site.Cells {
+				for _, node := range cell.Nodes {
+					if node.Report != nil && !yield(node.Report) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

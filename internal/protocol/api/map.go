@@ -1,0 +1,9 @@
+package api
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// GetMap asks any node for the cluster's shape and settings.
+var GetMap = wire.NewMethod[GetMapRequest, GetMapReply]("settings.map", vault.AnyUser|vault.RoleNode)

@@ -1,0 +1,12 @@
+package api
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// The calls about quotas. A source may ask only for its own usage.
+var (
+	SetQuota = wire.NewMethod[QuotaChange, Empty]("quota.set", vault.RoleAdmin)
+	GetUsage = wire.NewMethod[UsageRequest, Usage]("quota.usage", vault.RoleSource|vault.RoleAdmin|vault.RoleAuditor)
+)

@@ -1,0 +1,130 @@
+package config
+
+import (
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	clusterKind    = "cluster"
+	clusterIDBytes = 16
+
+	issuerPurpose = "client issuer"
+	dedupPurpose  = "dedup secret"
+)
+
+// Cluster is what an owner keeps safe: every node's and client's config can be made from it.
+type Cluster struct {
+	Trust        *pki.Trust `json:"authorities"`
+	RootKey      Secret     `json:"root_key"`
+	MasterSecret Secret     `json:"master_secret"`
+	Map          *site.Map  `json:"map"`
+	// Installed has, by node name, what the map does not say. Release 0.1.0 did not note it.
+	Installed map[string]Installation `json:"installed,omitempty"`
+}
+
+// Installation is what a node's config says of its host.
+type Installation struct {
+	DataDir     string `json:"data_dir"`
+	MetricsPort int    `json:"metrics_port,omitempty"`
+	Capacity    uint64 `json:"capacity,omitempty"`
+}
+
+// Note keeps what it takes to make a node's config again.
+func (c *Cluster) Note(node string, as Installation) {
+	if c.Installed == nil {
+		c.Installed = map[string]Installation{}
+	}
+	c.Installed[node] = as
+}
+
+// NewCluster draws the secrets of a cluster with the given shape. It takes over
+// the map, and fills in its date, and its cluster ID if that is empty.
+func NewCluster(m *site.Map) (*Cluster, error) {
+	if err := checkMap(m); err != nil {
+		return nil, vault.Errorf(vault.Invalid, "make a cluster: %v", err)
+	}
+	if len(m.ClusterId) == 0 {
+		m.ClusterId = make([]byte, clusterIDBytes)
+		rand.Read(m.ClusterId)
+	}
+	m.Credentials = &site.Credentials{Date: time.Now().Unix()}
+	c := &Cluster{RootKey: NewSecret(), MasterSecret: NewSecret(), Map: m}
+	var err error
+	c.Trust, err = pki.NewTrust(m.ClusterId, c.RootKey, c.MasterSecret.Derive(issuerPurpose))
+	return c, err
+}
+
+// LoadCluster reads a cluster's secrets.
+func LoadCluster(path string) (*Cluster, error) {
+	c := new(Cluster)
+	if err := load(path, clusterKind, c); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Save writes the secrets.
+func (c *Cluster) Save(path string) error {
+	return WriteJSON(path, struct {
+		header
+		*Cluster
+	}{header{clusterKind, formatVersion}, c})
+}
+
+// Node makes a config, with a new key, for a node of the map.
+func (c *Cluster) Node(id vault.NodeID, dataDir string) (*Node, error) {
+	self := c.Map.Node(id)
+	if self == nil {
+		return nil, vault.Errorf(vault.Invalid, "the cluster has no node %d", id)
+	}
+	root, err := c.Trust.Root(c.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	credential, err := root.Issue(vault.Identity{
+		Name: self.Name, Roles: vault.RoleNode, Node: id, Site: self.SiteID(), Incarnation: c.Map.Sites[self.Site].Incarnation,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Node{
+		ID: id, DataDir: dataDir, Trust: c.Trust, Credential: credential, Map: c.Map,
+		MasterSecret: c.MasterSecret, DedupSecret: c.MasterSecret.Derive(dedupPurpose),
+	}, nil
+}
+
+// Client makes a config, with a new key, for an identity. It shares the cluster's Trust and Map.
+func (c *Cluster) Client(id vault.Identity) (*Client, error) {
+	issuer, err := c.issuer()
+	if err != nil {
+		return nil, err
+	}
+	credential, err := issuer.Issue(id)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{Trust: c.Trust, Credential: credential, DedupSecret: c.MasterSecret.Derive(dedupPurpose), Map: c.Map}, nil
+}
+
+func (c *Cluster) issuer() (*pki.Authority, error) {
+	return c.Trust.Issuer(c.MasterSecret.Derive(issuerPurpose))
+}
+
+func (c *Cluster) check() error {
+	if c.Trust == nil {
+		return errors.New("it needs authorities")
+	}
+	if _, err := c.Trust.Root(c.RootKey); err != nil {
+		return err
+	}
+	if _, err := c.issuer(); err != nil {
+		return err
+	}
+	return checkMap(c.Map)
+}

@@ -1,0 +1,145 @@
+// Package config reads and writes the files that give a node or a client its
+// place in a cluster. What Load returns is whole and consistent; what Save leaves
+// on disk is the old file or the new one, and a new one is readable by its owner alone.
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	formatVersion = 1
+	maxFileBytes  = 16 << 20
+)
+
+// header opens every file.
+type header struct {
+	Kind    string `json:"lockvault"`
+	Version int    `json:"version"`
+}
+
+type checker interface{ check() error }
+
+func load(path, kind string, into checker) error {
+	raw, err := ReadFile(path)
+	var text string
+	if err == nil {
+		text, err = ReadText(bytes.NewReader(raw))
+	}
+	if err == nil {
+		err = parse([]byte(text), kind, into)
+	}
+	if err != nil {
+		return vault.Errorf(vault.Invalid, "read %s config %q: %v", kind, path, err)
+	}
+	return nil
+}
+
+func parse(raw []byte, kind string, into checker) error {
+	var head header
+	var syntax *json.SyntaxError
+	switch err := json.Unmarshal(raw, &head); {
+	case errors.As(err, &syntax):
+		return fmt.Errorf("it is damaged, or is not a Lockvault config: line %d: %w", LineAt(raw, int(syntax.Offset)), err)
+	case err != nil:
+		return fmt.Errorf("it is damaged, or is not a Lockvault config: %w", err)
+	case head.Kind == "":
+		return errors.New("it is not a Lockvault config")
+	case head.Kind != kind:
+		return fmt.Errorf("it is a %q config", head.Kind)
+	case head.Version != formatVersion:
+		return fmt.Errorf("it has format %d, and this program reads format %d", head.Version, formatVersion)
+	}
+	if err := checkKeys(raw, into); err != nil {
+		return err
+	}
+	err := json.Unmarshal(raw, into)
+	if err == nil {
+		err = into.check()
+	}
+	if err != nil {
+		return fmt.Errorf("it is damaged: %w", err)
+	}
+	return nil
+}
+
+// checkKeys refuses a mistyped setting in a node's config, the one that people edit. Keys
+// further in are left alone, since a newer release may add to the map.
+func checkKeys(raw []byte, into checker) error {
+	var fields map[string]json.RawMessage
+	if _, edited := into.(*Node); !edited || json.Unmarshal(raw, &fields) != nil {
+		return nil //nolint:nilerr // the caller reports it
+	}
+	fields["map"] = nil
+	outer, _ := json.Marshal(fields) // it was just parsed
+	decoder := json.NewDecoder(bytes.NewReader(outer))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&struct {
+		header
+		Node
+	}{})
+}
+
+// ReadFile reads a file of settings, whose size is bounded. Its errors leave out the path.
+func ReadFile(path string) (raw []byte, err error) {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		raw, err = io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return nil, pathErr.Err
+	}
+	if len(raw) > maxFileBytes {
+		return nil, fmt.Errorf("it is larger than %d MiB", maxFileBytes>>20)
+	}
+	return raw, err
+}
+
+// WriteJSON replaces a file, atomically and durably, by one that only its owner can read.
+func WriteJSON(path string, value any) error { return writeJSON(path, value, nil) }
+
+// writeJSON gives the file the owner and mode of like, if that is not nil.
+func writeJSON(path string, value any, like fs.FileInfo) error {
+	raw, err := json.MarshalIndent(value, "", " ")
+	if err == nil {
+		err = replace(path, append(raw, '\n'), like)
+	}
+	if err != nil {
+		return fmt.Errorf("write %q: %w", path, err)
+	}
+	return nil
+}
+
+func replace(path string, content []byte, like fs.FileInfo) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	if like != nil {
+		if err := ownLike(file, like); err != nil {
+			return errors.Join(err, file.Close(), os.Remove(file.Name()))
+		}
+	}
+	return folder.Replace(folder.OS{}, file, file.Name(), path, content)
+}
+
+// checkMap makes sure that nothing indexes past a map's lists.
+func checkMap(m *site.Map) error {
+	if err := m.Check(); err != nil {
+		return err
+	}
+	return chunk.CheckAverage(uint64(m.Settings.ChunkSize))
+}

@@ -1,0 +1,120 @@
+package config
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	nodeKind      = "node"
+	ticketPurpose = "session tickets"
+)
+
+// Node is all that a node needs besides its disk.
+type Node struct {
+	ID vault.NodeID `json:"id"`
+	// DataDir holds all that the node stores. In a file, it may be relative to that file.
+	DataDir string `json:"data_dir"`
+	// Listen is where to listen, if not at the node's address in the map.
+	Listen string `json:"listen,omitempty"`
+	// MetricsAddress is where to serve metrics; empty for nowhere.
+	MetricsAddress string `json:"metrics_address,omitempty"`
+	// Capacity is the most bytes to store; 0 for all that the disk holds.
+	Capacity uint64 `json:"capacity,omitempty"`
+	// Dev makes the node obey the faults of a development cluster.
+	Dev bool `json:"dev,omitempty"`
+
+	Trust        *pki.Trust      `json:"authorities"`
+	Credential   *pki.Credential `json:"credential"`
+	MasterSecret Secret          `json:"master_secret"`
+	DedupSecret  Secret          `json:"dedup_secret"`
+	// Map is the first map. The node keeps newer ones in DataDir.
+	Map *site.Map `json:"map"`
+
+	// ForceFromSurvivors is the operator's word for one start, and so is never in a file (R16).
+	ForceFromSurvivors bool `json:"-"`
+	// Dir is the folder that the config was loaded from, if any.
+	Dir string `json:"-"`
+}
+
+// LoadNode reads a node's config.
+func LoadNode(path string) (*Node, error) {
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("read node config %q: %w", path, err)
+	}
+	n := &Node{Dir: dir}
+	if err := load(path, nodeKind, n); err != nil {
+		return nil, err
+	}
+	if !filepath.IsAbs(n.DataDir) {
+		n.DataDir = filepath.Join(dir, n.DataDir)
+	}
+	return n, nil
+}
+
+// Save writes the config.
+func (n *Node) Save(path string) error {
+	return WriteJSON(path, struct {
+		header
+		*Node
+	}{header{nodeKind, formatVersion}, n})
+}
+
+// Self returns the node's entry in its first map.
+func (n *Node) Self() *site.Node { return n.Map.Node(n.ID) }
+
+// ListenAddress returns where the node listens.
+func (n *Node) ListenAddress() string { return cmp.Or(n.Listen, n.Self().Address) }
+
+// Derive returns the master secret's sub-key for a purpose. It is the same on every node.
+func (n *Node) Derive(purpose string) [32]byte { return n.MasterSecret.Derive(purpose) }
+
+// TLS returns the settings for accepting connections and for dialling other nodes.
+// They renew the node's working certificate as the cluster's date moves.
+func (n *Node) TLS(date func() int64) (server, client *tls.Config, err error) {
+	renewer, err := n.Trust.NewRenewer(n.Credential, date)
+	if err != nil {
+		return nil, nil, err
+	}
+	return pki.IssueTickets(renewer.ServerTLS(), n.Derive(ticketPurpose)), renewer.ClientTLS(), nil
+}
+
+// ServerTLS returns settings for a stand-in node, whose certificate is never renewed.
+func (n *Node) ServerTLS() *tls.Config {
+	return pki.IssueTickets(n.Trust.ServerTLS(n.Credential), n.Derive(ticketPurpose))
+}
+
+// Identity returns what the node's certificate says. It checks a signature: keep the result.
+func (n *Node) Identity() (*vault.Identity, error) { return n.Trust.Check(n.Credential) }
+
+// Issuer returns the authority that signs clients' certificates.
+func (n *Node) Issuer() (*pki.Authority, error) { return n.Trust.Issuer(n.Derive(issuerPurpose)) }
+
+func (n *Node) check() error {
+	if n.Trust == nil || n.Credential == nil || n.DataDir == "" {
+		return errors.New("it needs authorities, a credential and a data_dir")
+	}
+	if err := checkMap(n.Map); err != nil {
+		return err
+	}
+	id, err := n.Identity()
+	if err != nil {
+		return err
+	}
+	if self := n.Self(); self == nil || id.Node != n.ID || id.Site != self.SiteID() {
+		return fmt.Errorf("its certificate and its map do not both name node %d", n.ID)
+	}
+	if n.DedupSecret != n.Derive(dedupPurpose) {
+		return errors.New("its master secret and its dedup secret are of different clusters")
+	}
+	_, err = n.Issuer()
+	return err
+}

@@ -1,0 +1,108 @@
+// Package health turns nodes' reports into a verdict. It errs towards bad news:
+// whatever did not answer counts as down, and a cell with no leader as unreadable.
+package health
+
+import (
+	"time"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Cluster is the health and space of both sites.
+type Cluster struct {
+	// Healthy means that every node is up and caught up, the sites reach each
+	// other, and all data is at full redundancy.
+	Healthy bool `json:"healthy"`
+	// Writable means that every cell, at both sites, can commit backups.
+	Writable bool   `json:"writable"`
+	Sites    []Site `json:"sites"`
+	// Time is the median of the clocks that answered.
+	Time time.Time `json:"time"`
+	// Problems say why the cluster is not healthy, the gravest first.
+	Problems []string `json:"problems"`
+	// Warnings need attention, and endanger no data.
+	Warnings []string `json:"warnings"`
+}
+
+// Site sums up one site. Its figures leave out the nodes and cells that did not answer.
+type Site struct {
+	Name      string `json:"name"`
+	Reachable bool   `json:"reachable"`
+	Cells     int    `json:"cells"`
+	Nodes     int    `json:"nodes"`
+	NodesUp   int    `json:"nodes_up"`
+
+	NodesDown          []string     `json:"nodes_down"`
+	NodesCatchingUp    []string     `json:"nodes_catching_up"`
+	NodesSlow          []string     `json:"nodes_slow"`
+	Leaders            []string     `json:"leaders"`
+	CellsWithoutLeader []int        `json:"cells_without_leader"`
+	WrongClocks        []WrongClock `json:"wrong_clocks"`
+	// FailuresTolerated is how many more nodes the weakest cell can lose with all
+	// its data still readable at this site. It is -1 if some already is not.
+	FailuresTolerated int    `json:"failures_tolerated"`
+	DegradedPacks     uint64 `json:"degraded_packs"`
+	DegradedKeys      uint64 `json:"degraded_keys"`
+	LostPacks         uint64 `json:"lost_packs"`
+
+	Backups     uint64 `json:"backups"`
+	OpenUploads uint64 `json:"open_uploads"`
+	Packs       uint64 `json:"packs"`
+	// Chunks and ChunkBytes are stored and not reclaimed, before erasure coding.
+	Chunks          uint64 `json:"chunks"`
+	ChunkBytes      uint64 `json:"chunk_bytes"`
+	DuplicateChunks uint64 `json:"duplicate_chunks"`
+	DiskBytes       uint64 `json:"disk_bytes"`
+	FreeBytes       uint64 `json:"free_bytes"`
+	IndexEntries    uint64 `json:"index_entries"`
+	KeySlots        uint64 `json:"key_slots"`
+
+	// CleanupCycle is the last cycle that every cell has applied.
+	CleanupCycle      uint64  `json:"cleanup_cycle"`
+	CleanupAge        Seconds `json:"cleanup_age_seconds"`
+	OldestDeadByteAge Seconds `json:"oldest_dead_byte_age_seconds"`
+	// These three count from the making of the cluster.
+	ReclaimedChunks uint64 `json:"reclaimed_chunks"`
+	RescuedChunks   uint64 `json:"rescued_chunks"`
+	RemovedBackups  uint64 `json:"removed_backups"`
+
+	// These count from the start of each node.
+	IndexLookups     uint64  `json:"index_lookups"`
+	ShardReads       uint64  `json:"shard_reads"`
+	ShardBytesRead   uint64  `json:"shard_bytes_read"`
+	BytesToOtherSite uint64  `json:"bytes_to_other_site"`
+	CPU              Seconds `json:"cpu_seconds"`
+
+	MemoryBytes     uint64 `json:"memory_bytes"`
+	MostMemoryBytes uint64 `json:"most_memory_bytes"` // of one node
+}
+
+// WrongClock is a node whose wall clock disagrees with most.
+type WrongClock struct {
+	Node string `json:"node"`
+	// Ahead is negative for a slow clock.
+	Ahead Seconds `json:"ahead_seconds"`
+}
+
+// Seconds is a length of time as JSON shows it.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+func seconds(nanos int64) Seconds { return Seconds(time.Duration(nanos).Seconds()) }
+
+// Judge sums up a reply that arrived when this machine's clock said now.
+func Judge(reply *api.StatusReply, now time.Time) *Cluster {
+	j := &judge{
+		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}},
+		trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
+	}
+	for _, site := range reply.Sites {
+		j.Sites = append(j.Sites, j.site(site))
+	}
+	j.Time = time.UnixMilli(j.trueTime).UTC()
+	j.explain(now)
+	j.Healthy = len(j.Problems) == 0
+	return &j.Cluster
+}

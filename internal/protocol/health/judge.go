@@ -1,0 +1,232 @@
+package health
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+)
+
+const (
+	// A clock is named once it is off by the cluster's max-skew, within these bounds.
+	// Less than the first cannot be told from the delay of its report.
+	leastClockSlack = 2 * time.Second
+	mostClockSlack  = time.Minute
+	// maxNamed bounds the names in one sentence.
+	maxNamed = 8
+)
+
+type judge struct {
+	Cluster
+	trueTime     int64 // Unix milliseconds
+	clockSlack   time.Duration
+	cutOff       bool // some cell does not reach its twin
+	nodeProblems []string
+}
+
+func clockSlack(maxSkew time.Duration) time.Duration {
+	return min(max(maxSkew, leastClockSlack), mostClockSlack)
+}
+
+// medianClock counts this machine's clock too, which settles it when the sites disagree.
+func medianClock(reply *api.StatusReply, now time.Time) int64 {
+	clocks := []int64{now.UnixMilli()}
+	for report := range reply.Reports() {
+		clocks = append(clocks, report.Clock)
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2]
+}
+
+// ahead returns how far a clock is ahead, or 0 if it is near enough.
+func (j *judge) ahead(unixMilli int64) Seconds {
+	ahead := Seconds(math.Round(float64(unixMilli-j.trueTime) / 1000))
+	if math.Abs(float64(ahead)) <= j.clockSlack.Seconds() {
+		return 0
+	}
+	return ahead
+}
+
+func (j *judge) site(status *api.SiteStatus) Site {
+	s := Site{
+		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.ParityShards,
+		NodesDown: []string{}, NodesCatchingUp: []string{}, NodesSlow: []string{},
+		Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
+	}
+	var cycles []uint64
+	for id, cell := range status.Cells {
+		var lead *api.CellReport
+		var leader string
+		ready := 0
+		for _, node := range cell.Nodes {
+			j.node(&s, node)
+			if node.Report.GetCaughtUp() {
+				ready++
+			}
+			// A deposed leader may not know it yet, and hears from fewer voters.
+			if own := node.Report.GetCell(); own != nil && (lead == nil || own.LiveVoters > lead.LiveVoters) {
+				lead, leader = own, node.Name
+			}
+		}
+		j.cutOff = j.cutOff || !cell.TwinAnswers
+		j.Writable = j.Writable && lead != nil && ready >= vault.TotalShards && cell.TwinAnswers
+		if lead == nil {
+			s.CellsWithoutLeader, s.FailuresTolerated = append(s.CellsWithoutLeader, id), -1
+			continue
+		}
+		s.addCell(lead, len(cell.Nodes))
+		s.Leaders = append(s.Leaders, leader)
+		cycles = append(cycles, lead.Cycle)
+	}
+	if s.Reachable = s.NodesUp > 0; len(cycles) > 0 {
+		s.CleanupCycle = slices.Min(cycles)
+	}
+	return s
+}
+
+func (j *judge) node(s *Site, node *api.NodeStatus) {
+	s.Nodes++
+	if node.Slow {
+		s.NodesSlow = append(s.NodesSlow, node.Name)
+	}
+	r := node.Report
+	if r == nil {
+		s.NodesDown = append(s.NodesDown, node.Name)
+		return
+	}
+	s.NodesUp++
+	if !r.CaughtUp {
+		s.NodesCatchingUp = append(s.NodesCatchingUp, node.Name)
+	}
+	if ahead := j.ahead(r.Clock); ahead != 0 {
+		s.WrongClocks = append(s.WrongClocks, WrongClock{node.Name, ahead})
+	}
+	for _, problem := range r.Problems {
+		j.nodeProblems = append(j.nodeProblems, node.Name+": "+problem)
+	}
+	s.DiskBytes += r.DiskBytes
+	s.FreeBytes += r.FreeBytes
+	s.IndexLookups += r.IndexLookups
+	s.ShardReads += r.ShardReads
+	s.ShardBytesRead += r.ShardBytesRead
+	s.IndexEntries += r.IndexEntries
+	s.DuplicateChunks += r.DuplicateChunks
+	s.KeySlots += r.KeySlots
+	s.BytesToOtherSite += r.BytesToOtherSite
+	s.CPU += seconds(r.CpuNanos)
+	s.MemoryBytes += r.MemoryBytes
+	s.MostMemoryBytes = max(s.MostMemoryBytes, r.MemoryBytes)
+}
+
+func (s *Site) addCell(c *api.CellReport, nodes int) {
+	s.Backups += c.Backups
+	s.OpenUploads += c.OpenUploads
+	s.Packs += c.Packs
+	s.Chunks += c.Chunks
+	s.ChunkBytes += c.ChunkBytes
+	s.DegradedPacks += c.DegradedPacks
+	s.DegradedKeys += c.DegradedKeys
+	s.LostPacks += c.LostPacks
+	s.ReclaimedChunks += c.ReclaimedChunks
+	s.RescuedChunks += c.RescuedChunks
+	s.RemovedBackups += c.RemovedBackups
+	s.CleanupAge = max(s.CleanupAge, seconds(c.CycleAge))
+	s.OldestDeadByteAge = max(s.OldestDeadByteAge, seconds(c.OldestDeadByteAge))
+	quorum := min(nodes, vault.Voters)/2 + 1
+	tolerated := min(vault.ParityShards-int(c.WorstMissingShards), int(c.LiveVoters)-quorum)
+	if c.LostPacks > 0 {
+		tolerated = -1
+	}
+	s.FailuresTolerated = min(s.FailuresTolerated, max(tolerated, -1))
+}
+
+// explain puts into sentences what the sites' figures say.
+func (j *judge) explain(now time.Time) {
+	allAnswer := true
+	for _, s := range j.Sites {
+		if !s.Reachable {
+			allAnswer = false
+			j.problem("site %s is down or cut off: no backup can commit until it is back", s.Name)
+		}
+	}
+	if j.cutOff && allAnswer {
+		j.problem("the link between the sites is down, or a whole cell is: backups may be refused")
+	}
+	for _, s := range j.Sites {
+		if s.Reachable {
+			j.explainSite(&s)
+		}
+	}
+	j.Problems = append(j.Problems, j.nodeProblems...)
+	if ahead := j.ahead(now.UnixMilli()); ahead != 0 {
+		j.Warnings = append(j.Warnings, "this machine's clock is "+offset(ahead)+" by the cluster's")
+	}
+}
+
+func (j *judge) explainSite(s *Site) {
+	before := len(j.Problems)
+	if s.LostPacks > 0 {
+		j.problem("%s has %s with chunks that neither site can read: run lockvault check", s.Name, show.Count(s.LostPacks, "pack"))
+	}
+	if len(s.CellsWithoutLeader) > 0 {
+		j.problem("%s has %s without a leader: %s", s.Name, show.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))
+	}
+	if len(s.NodesDown) > 0 {
+		j.problem("%s has %s down: %s", s.Name, show.Count(len(s.NodesDown), "node"), list(s.NodesDown))
+	}
+	if len(s.NodesCatchingUp) > 0 {
+		j.problem("%s has %s catching up: %s", s.Name, show.Count(len(s.NodesCatchingUp), "node"), list(s.NodesCatchingUp))
+	}
+	if s.DegradedPacks > 0 || s.DegradedKeys > 0 {
+		j.problem("%s has %s and %s short of a shard, to be repaired",
+			s.Name, show.Count(s.DegradedPacks, "pack"), show.Count(s.DegradedKeys, "backup key"))
+	}
+	if len(j.Problems) == before && s.FailuresTolerated < vault.ParityShards {
+		j.problem("%s has a cell that is short of voters or shards", s.Name)
+	}
+	if len(s.NodesSlow) > 0 {
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s set aside for a slow disk or link: %s", s.Name, show.Count(len(s.NodesSlow), "node"), list(s.NodesSlow)))
+	}
+	if len(s.WrongClocks) > 0 {
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s: %s", s.Name, show.Count(len(s.WrongClocks), "wrong clock"), list(s.WrongClocks)))
+	}
+}
+
+func (j *judge) problem(format string, args ...any) {
+	j.Problems = append(j.Problems, fmt.Sprintf(format, args...))
+}
+
+func (w WrongClock) String() string { return w.Node + " is " + offset(w.Ahead) }
+
+func offset(ahead Seconds) string {
+	if ahead < 0 {
+		return (-ahead).String() + " slow"
+	}
+	return ahead.String() + " fast"
+}
+
+// String rounds to what a person cares about.
+func (s Seconds) String() string {
+	const day = 24 * 60 * 60
+	if s >= 2*day {
+		return show.Count(int(s/day), "day")
+	}
+	return s.Duration().Round(time.Second).String()
+}
+
+func list[T any](items []T) string {
+	var names []string
+	for _, item := range items[:min(len(items), maxNamed)] {
+		names = append(names, fmt.Sprint(item))
+	}
+	text := strings.Join(names, ", ")
+	if more := len(items) - maxNamed; more > 0 {
+		text += fmt.Sprintf(" and %d more", more)
+	}
+	return text
+}

@@ -1,0 +1,63 @@
+package pki
+
+import (
+	"cmp"
+	"crypto/x509"
+	"errors"
+	"net/url"
+	"strconv"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// A certificate carries its identity as a URI: lockvault:v1?name=...&roles=...
+const (
+	identityScheme  = "lockvault"
+	identityVersion = "v1"
+)
+
+func identityURL(id *vault.Identity) *url.URL {
+	fields := url.Values{"name": {id.Name}, "roles": {fmtUint(id.Roles)}}
+	if id.Source != "" {
+		fields.Set("source", id.Source)
+	}
+	if id.Has(vault.RoleNode) {
+		fields.Set("node", fmtUint(id.Node))
+		fields.Set("site", fmtUint(id.Site))
+		fields.Set("incarnation", fmtUint(id.Incarnation))
+	}
+	return &url.URL{Scheme: identityScheme, Opaque: identityVersion, RawQuery: fields.Encode()}
+}
+
+func fmtUint[T ~uint8 | ~uint32](n T) string { return strconv.FormatUint(uint64(n), 10) }
+
+// Identify reads the identity in a certificate that a handshake has verified.
+func Identify(cert *x509.Certificate) (*vault.Identity, error) {
+	if len(cert.URIs) != 1 || cert.URIs[0].Scheme != identityScheme {
+		return nil, vault.Errorf(vault.Denied, "the certificate holds no Lockvault identity")
+	}
+	if version := cert.URIs[0].Opaque; version != identityVersion {
+		return nil, vault.Errorf(vault.Denied, "the certificate's identity has format %q: this program reads %s", version, identityVersion)
+	}
+	fields, err := url.ParseQuery(cert.URIs[0].RawQuery)
+	number := func(name string, bits int) uint64 {
+		n, bad := strconv.ParseUint(cmp.Or(fields.Get(name), "0"), 10, bits)
+		err = errors.Join(err, bad)
+		return n
+	}
+	id := &vault.Identity{
+		Name: fields.Get("name"), Serial: cert.Subject.SerialNumber, Source: fields.Get("source"),
+		Roles: vault.Roles(number("roles", 8)),
+		Node:  vault.NodeID(number("node", 32)), Site: vault.Site(number("site", 1)), Incarnation: uint32(number("incarnation", 32)),
+	}
+	if err != nil {
+		return nil, vault.Errorf(vault.Denied, "the certificate's identity is malformed")
+	}
+	if (id.Has(vault.RoleNode) || id.Node != 0) && cert.Issuer.CommonName == issuerName {
+		return nil, vault.Errorf(vault.Denied, "the certificate names a node, and the root authority did not sign it")
+	}
+	if cert.NotAfter.Before(never) {
+		id.Expires = cert.NotAfter.Unix()
+	}
+	return id, nil
+}

@@ -1,0 +1,137 @@
+// Package site describes the cluster: its sites, cells, nodes and settings.
+// A Map is never changed once shared; a change makes a new one with a higher version.
+package site
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// Year is the mean length of a year, for limits. Locks themselves use calendar years.
+const Year = 8766 * time.Hour
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() *Settings {
+	return &Settings{
+		ChunkSize:          64 << 10,
+		MaxSkew:            int64(15 * time.Minute),
+		UploadTimeout:      int64(5 * time.Minute),
+		MaxLock:            int64(30 * Year),
+		MaxSourceLock:      int64(7 * Year),
+		PolicyDelay:        int64(72 * time.Hour),
+		CompactionDeadline: int64(7 * 24 * time.Hour),
+		CleanupInterval:    int64(10 * time.Minute),
+	}
+}
+
+// NodeID returns the node's ID.
+func (n *Node) NodeID() vault.NodeID { return vault.NodeID(n.Id) }
+
+// SiteID returns the node's site.
+func (n *Node) SiteID() vault.Site { return vault.Site(n.Site) }
+
+// CellID returns the node's cell.
+func (n *Node) CellID() vault.CellID { return vault.CellID(n.Cell) }
+
+// Node returns the node with the ID, or nil.
+func (m *Map) Node(id vault.NodeID) *Node {
+	for _, n := range m.Nodes {
+		if n.NodeID() == id {
+			return n
+		}
+	}
+	return nil
+}
+
+// Members returns a cell's nodes at one site. It walks the whole map: keep the result.
+// Duties go by place in this list, and cells are dealt over the hosts in the same order. So each
+// cell's list starts at another place, or one host would lead them all.
+func (m *Map) Members(s vault.Site, cell vault.CellID) (members []*Node) {
+	for _, n := range m.Nodes {
+		if n.SiteID() == s && n.CellID() == cell {
+			members = append(members, n)
+		}
+	}
+	first := int(cell) % max(len(members), 1)
+	return append(members[first:], members[:first]...)
+}
+
+// mostNarrowCells is the most cells at which each still gets enough traffic to fill its batches unaided.
+const mostNarrowCells = 8
+
+// Wide reports whether the cluster has so many cells that small requests must be brought together on purpose.
+func (m *Map) Wide() bool { return len(m.Cells) > mostNarrowCells }
+
+// Thinning returns how long a batch for one cell should wait for company under load, where gap suits
+// a site of one cell. Each gateway deals its requests over all cells, so each batch fills more slowly.
+// Past a few gaps, the wait would cost a backup more than the fuller batches save.
+func (m *Map) Thinning(gap time.Duration) time.Duration {
+	const mostGaps = 3
+	return gap * time.Duration(min(len(m.Cells)-1, mostGaps))
+}
+
+// SiteNamed finds a site by its name.
+func (m *Map) SiteNamed(name string) (vault.Site, error) {
+	for s, info := range m.Sites {
+		if info.Name == name {
+			return vault.Site(s), nil
+		}
+	}
+	return 0, vault.Errorf(vault.Invalid, "no site is named %q: the sites are %s and %s", name, m.Sites[0].Name, m.Sites[1].Name)
+}
+
+// CellFor returns the cell that a source prefers. Adding a cell moves only the
+// sources that then prefer it.
+func (m *Map) CellFor(source string) (best vault.CellID) {
+	digest := sha256.Sum256([]byte(source))
+	key, top := binary.BigEndian.Uint64(digest[:]), uint64(0)
+	for id, cell := range m.Cells {
+		if score := Rendezvous(key, uint64(id)); !cell.Joining && score >= top {
+			best, top = vault.CellID(id), score
+		}
+	}
+	return best
+}
+
+// Rendezvous scores a candidate for a key; the highest score wins. Placements
+// depend on it, so it never changes.
+func Rendezvous(key, candidate uint64) uint64 { return mix(key ^ mix(candidate+1)) }
+
+// mix is the SplitMix64 finalizer.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// NextNode returns the lowest ID that no node has ever had.
+func (m *Map) NextNode() vault.NodeID {
+	last := m.LastNode
+	for _, n := range m.Nodes {
+		last = max(last, n.Id)
+	}
+	return vault.NodeID(last + 1)
+}
+
+// NodeNamed finds a node by its name.
+func (m *Map) NodeNamed(name string) (*Node, error) {
+	for _, n := range m.Nodes {
+		if n.Name == name {
+			return n, nil
+		}
+	}
+	return nil, vault.Errorf(vault.Invalid, "the cluster has no node named %q", name)
+}
+
+// OpenCells returns the cells that may hold backups.
+func (m *Map) OpenCells() (open []vault.CellID) {
+	for id, cell := range m.Cells {
+		if !cell.Joining {
+			open = append(open, vault.CellID(id))
+		}
+	}
+	return open
+}

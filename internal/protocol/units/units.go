@@ -1,0 +1,165 @@
+// Package units reads durations and sizes as people write them. Its types are
+// command-line flag values. Nothing that it accepts has overflowed.
+package units
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+const (
+	day      = 24 * time.Hour
+	maxYears = 200 // with room to spare in a time.Duration
+)
+
+var errDuration = errors.New("a duration reads like 90s, 10m, 36h, 30d or 7y, and is at most 200y")
+
+// Span is a length of time that is not negative: calendar years, then a duration.
+// The zero Span means none.
+type Span struct {
+	Years    uint32
+	Duration time.Duration
+}
+
+// ParseSpan reads years, weeks, days and then Go's units, each optional: "1y6w", "2d12h", "90s".
+func ParseSpan(text string) (Span, error) {
+	years, rest := cutCount(text, "y")
+	weeks, rest := cutCount(rest, "w")
+	days, rest := cutCount(rest, "d")
+	var small time.Duration
+	if rest != "" || text == "" {
+		var err error
+		if small, err = time.ParseDuration(rest); err != nil || small < 0 {
+			return Span{}, errDuration
+		}
+	}
+	days += 7 * weeks
+	if 365*years+days+uint64(small/day) > 365*maxYears {
+		return Span{}, errDuration
+	}
+	return Span{Years: uint32(years), Duration: time.Duration(days)*day + small}, nil
+}
+
+// cutCount takes a leading whole number and its unit off text, if it starts with them.
+func cutCount(text, unit string) (uint64, string) {
+	number, rest, found := strings.Cut(text, unit)
+	if n, err := strconv.ParseUint(number, 10, 32); found && err == nil {
+		return n, rest
+	}
+	return 0, text
+}
+
+// API returns the span as a message, or nil for the zero Span.
+func (s Span) API() *api.Span {
+	if s == (Span{}) {
+		return nil
+	}
+	return &api.Span{Years: s.Years, Nanos: int64(s.Duration)}
+}
+
+// String prints what ParseSpan reads, and nothing for the zero Span.
+func (s Span) String() (text string) {
+	if s.Years > 0 {
+		text = fmt.Sprintf("%dy", s.Years)
+	}
+	if s.Duration >= day {
+		text += fmt.Sprintf("%dd", s.Duration/day)
+	}
+	if rest := s.Duration % day; rest != 0 {
+		text += rest.String()
+	}
+	return text
+}
+
+// SpanText prints a span that is given in its parts.
+func SpanText(years uint32, rest time.Duration) string { return Span{years, rest}.String() }
+
+// Set implements pflag.Value. It refuses zero, which a caller could not tell from none.
+func (s *Span) Set(text string) (err error) {
+	if *s, err = ParseSpan(text); err == nil && *s == (Span{}) {
+		return errors.New("the duration must be more than zero")
+	}
+	return err
+}
+
+// Type implements pflag.Value.
+func (*Span) Type() string { return "DUR" }
+
+// ParseDuration reads what ParseSpan does, with an optional minus sign. Years count from today.
+func ParseDuration(text string) (time.Duration, error) {
+	text, negative := strings.CutPrefix(text, "-")
+	span, err := ParseSpan(text)
+	now := time.Now().UTC()
+	d := now.AddDate(int(span.Years), 0, 0).Sub(now) + span.Duration
+	if negative {
+		d = -d
+	}
+	return d, err
+}
+
+// Duration is a flag value for a time.Duration that is not negative.
+type Duration time.Duration
+
+// Set implements pflag.Value.
+func (d *Duration) Set(text string) error {
+	parsed, err := ParseDuration(text)
+	if err != nil || parsed < 0 {
+		return errDuration
+	}
+	*d = Duration(parsed)
+	return nil
+}
+
+func (d *Duration) String() string { return Span{Duration: time.Duration(*d)}.String() }
+
+// Type implements pflag.Value.
+func (*Duration) Type() string { return "DUR" }
+
+// Size is a flag value for a number of bytes.
+type Size int64
+
+// Set implements pflag.Value.
+func (s *Size) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n > math.MaxInt64 || strings.Contains(text, ",") { // it would take 1,5 for 15
+		return errors.New("a size reads like 4096, 64KiB, 1MiB or 2GiB")
+	}
+	*s = Size(n)
+	return nil
+}
+
+func (s *Size) String() string {
+	if *s == 0 {
+		return ""
+	}
+	return strings.ReplaceAll(humanize.IBytes(uint64(*s)), " ", "")
+}
+
+// Type implements pflag.Value.
+func (*Size) Type() string { return "SIZE" }
+
+// Count is a flag value for a whole number. The flag package's own would read 030 as 24.
+type Count uint32
+
+// Set implements pflag.Value.
+func (c *Count) Set(text string) error {
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return errors.New("give a whole number")
+	}
+	*c = Count(n)
+	return nil
+}
+
+func (c *Count) String() string { return strconv.FormatUint(uint64(*c), 10) }
+
+// Type implements pflag.Value.
+func (*Count) Type() string { return "NUMBER" }

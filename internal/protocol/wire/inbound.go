@@ -1,0 +1,271 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+const (
+	// A peer must speak within helloTimeout. The rest of its handshake may take longer: in a
+	// flood either end waits for a processor, and to drop it would waste the work done so far.
+	helloTimeout     = 10 * time.Second
+	handshakeTimeout = 30 * time.Second
+	// silenceTimeout ends a connection that sends nothing. A caller that waits keeps pinging.
+	silenceTimeout = 2 * time.Minute
+	// lingerTime lets a peer read why it is being turned away before a reset can overtake that.
+	lingerTime = time.Second
+)
+
+// inbound is the server's end of a connection.
+type inbound struct {
+	stream
+	server *Server
+	from   *vault.Identity
+	own    budget
+	line   *Line
+	calls  context.Context // carries line
+	// receiving runs from the last sign of life while a request is incomplete.
+	receiving stopwatch
+
+	// The reader's.
+	spoke    bool
+	inBody   bool
+	lastSign time.Time // when the deadline last moved
+	method   [maxMethodBytes]byte
+
+	running map[uint32]context.CancelFunc // guarded by mu
+}
+
+func (s *Server) serveConn(conn net.Conn) {
+	c := &inbound{server: s, running: map[uint32]context.CancelFunc{}}
+	c.line = new(Line)
+	c.calls = context.WithValue(context.Background(), lineKey{}, c.line)
+	c.socket.Conn, c.socket.onRead = conn, c.heard
+	c.tls = tls.Server(&c.socket, s.config.TLS)
+	defer c.end()
+
+	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
+	err := c.handshake()
+	s.handshakes.Add(-1)
+	if err != nil { // otherwise the session ticket leaves with the first answer
+		_ = c.socket.flush()
+		s.config.Logger.Debug("a handshake failed", "peer", conn.RemoteAddr(), "error", err)
+		c.linger()
+		return
+	}
+	var resumed bool
+	if c.from, resumed, err = identify(c.tls, s.config.Identify); err == nil && resumed && c.from.Has(vault.RoleNode) {
+		err = errors.New("a node may not resume a session") // any node could have made the ticket
+	}
+	if err != nil {
+		c.goodbye(vault.Errorf(vault.Denied, "the certificate is refused: %s", err.Error()))
+		return
+	}
+	if c.from.Has(vault.RoleNode) {
+		c.own.limit, c.socket.sent = nodeConnectionLimits, &s.sent[c.from.Site%vault.Sites]
+	} else {
+		c.own.limit = clientConnectionLimits
+		s.admitClient(conn, c)
+		defer s.clientConnections.Add(-1)
+		if s.clientConnections.Add(1) > maxClientConnections {
+			c.goodbye(vault.Errorf(vault.Busy, "the node has too many clients"))
+			return
+		}
+	}
+	c.heard()
+	for err == nil {
+		err = c.receive()
+	}
+	c.line.hungUp.Store(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.goodbye(vault.Errorf(vault.Unavailable, "the node closed an idle connection"))
+	} else if errors.Is(err, vault.Invalid) {
+		c.goodbye(err)
+	}
+}
+
+func identify(conn *tls.Conn, who Identify) (peer *vault.Identity, resumed bool, err error) {
+	state := conn.ConnectionState()
+	if len(state.PeerCertificates) == 0 {
+		return nil, false, errors.New("none was presented")
+	}
+	peer, err = who(state.PeerCertificates[0])
+	return peer, state.DidResume, err
+}
+
+// heard runs whenever bytes arrive.
+func (c *inbound) heard() {
+	if c.from == nil && !c.spoke {
+		c.spoke = true
+		_ = c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	}
+	if c.from == nil || time.Since(c.lastSign) < tickInterval {
+		return
+	}
+	c.lastSign = time.Now()
+	c.line.lastSign.start()
+	_ = c.socket.SetReadDeadline(c.lastSign.Add(silenceTimeout))
+	if c.inBody { // the caller's pings are stuck behind this request
+		c.receiving.start()
+		c.send(newFrame(header{typ: framePong}, ""), false)
+	}
+}
+
+func (c *inbound) receive() error {
+	h, err := c.readHeader()
+	if err != nil {
+		return err
+	}
+	switch h.typ {
+	case frameCall:
+		c.inBody = true
+		c.receiving.start()
+		defer func() {
+			c.inBody = false
+			c.receiving.stop()
+		}()
+		return c.receiveCall(h)
+	case framePing:
+		c.send(newFrame(header{typ: framePong}, ""), false)
+	case frameCancel:
+		c.mu.Lock()
+		cancel := c.running[h.call]
+		c.mu.Unlock()
+		if cancel != nil {
+			cancel()
+		}
+	default:
+		return vault.Errorf(vault.Invalid, "a caller may not send a frame of type %d", h.typ)
+	}
+	return nil
+}
+
+func (c *inbound) receiveCall(h header) error {
+	method := c.method[:h.detail]
+	if _, err := io.ReadFull(c.tls, method); err != nil {
+		return err
+	}
+	route, err := c.server.route(c.from, string(method))
+	var shared *budget
+	if err == nil {
+		if shared = c.server.budgetFor(c.from, route.Name); !shared.fits(h.size) {
+			c.server.evictStalled()
+			err = errOverloaded
+		} else if !c.own.fits(h.size) {
+			err = errOverloaded
+		}
+	}
+	if err != nil {
+		c.server.noteDenial(c.from, string(method), err)
+		c.send(errorFrame(frameRefusal, h.call, err), false)
+		return c.skipBody(h.size)
+	}
+	c.charge(shared, 1, h.size)
+	body := route.newBody(h.size)
+	err = c.fillBody(body.bytes)
+	var ctx context.Context
+	if err == nil {
+		ctx, err = c.begin(h.call)
+	}
+	if err != nil {
+		c.charge(shared, -1, -h.size)
+		return err
+	}
+	c.server.workers.run(func() { c.answer(ctx, route, shared, h, body) })
+	return nil
+}
+
+func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[call] != nil {
+		return nil, vault.Errorf(vault.Invalid, "call %d is already running", call)
+	}
+	ctx, c.running[call] = context.WithCancel(c.calls)
+	return ctx, nil
+}
+
+func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h header, body body) {
+	reply, err := c.server.invoke(body.mark(ctx), route, c.from, body.bytes)
+	c.server.noteDenial(c.from, route.Name, err)
+	charged := h.size
+	if err == nil && shared == &c.server.reads {
+		// A small request may have a large reply, and many were let in before the first was answered.
+		// Each takes its room before it is encoded, or all that are encoded at once would find the same room.
+		if size := reply.SizeVT(); size >= sheddableBytes {
+			charged += size
+			if own, all := c.own.overdraws(size), shared.overdraws(size); own || all {
+				err = errOverloaded
+			}
+		}
+	}
+	var f *frame
+	if err == nil {
+		if f, err = messageFrame(frameReply, h.call, "", reply); err != nil {
+			err = unsendable(route.Name, err)
+		}
+		spend(reply)
+		body.served()
+	} else if ctx.Err() != nil && vault.KindOf(err) == vault.Failed {
+		err = vault.Rekind(vault.Unknown, err) // cut short, at who knows what point
+	}
+	if err != nil {
+		f = errorFrame(frameError, h.call, err)
+	}
+	// A reply counts until it has left, so a caller that does not read meets Busy.
+	size := len(f.bytes)
+	c.charge(shared, 0, size-charged)
+	f.gone = func() { c.charge(shared, -1, -size) }
+	c.mu.Lock()
+	delete(c.running, h.call)
+	c.push(f, true)
+}
+
+func (c *inbound) charge(shared *budget, calls, bytes int) {
+	c.own.add(calls, bytes)
+	shared.add(calls, bytes)
+}
+
+// send queues a frame that no budget covers, and drops a caller that lets those pile up.
+func (c *inbound) send(f *frame, mayWait bool) {
+	c.mu.Lock()
+	if len(c.queue) >= maxQueuedFrames {
+		defer func() { _ = c.socket.Close() }()
+	}
+	c.push(f, mayWait)
+}
+
+// goodbye tells the caller that no unanswered call has run, if that is so.
+func (c *inbound) goodbye(reason error) {
+	if c.own.calls.Load() == 0 {
+		c.send(errorFrame(frameGoodbye, 0, reason), true)
+		c.linger()
+	}
+}
+
+func (c *inbound) linger() {
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
+	_, _ = io.Copy(io.Discard, c.socket.Conn)
+}
+
+func (c *inbound) end() {
+	c.mu.Lock()
+	conn, dropped := c.shut()
+	for _, cancel := range c.running {
+		cancel()
+	}
+	c.mu.Unlock()
+	_ = conn.Close()
+	for _, f := range dropped {
+		f.release()
+	}
+	c.server.forget(conn)
+}

@@ -1,0 +1,48 @@
+package wire_test
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+func TestLentBytesArriveAndAreFreeWhenTheCallReturns(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
+		received := make(chan *api.PutRequest, 1)
+		api.Put.Handle(a, func(_ context.Context, _ *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
+			received <- request.CloneVT()
+			return &api.PutReply{}, nil
+		})
+		// Lend names the fields one by one, so it must learn of a new one.
+		require.Equal(t, 6, new(api.PutRequest).ProtoReflect().Descriptor().Fields().Len())
+		pool := c.pool(source)
+		request := &api.PutRequest{Upload: []byte("id"), Keys: []byte("keys"), Lengths: []uint32{1, 2}, Ahead: true, Unasked: true}
+		for _, size := range []int{10, 1 << 20, 8 << 20} {
+			request.Sealed = bytes.Repeat([]byte{byte(size), 2}, size/2)
+			_, err := api.Put.Call(t.Context(), pool.At("a", 1), request)
+			require.NoError(t, err)
+			require.True(t, proto.Equal(request, <-received))
+			clear(request.Sealed)
+		}
+
+		_, err := api.Put.Call(t.Context(), pool.At("nowhere", 1), request)
+		requireKind(t, vault.Unavailable, err)
+		_, err = api.Put.Call(t.Context(), pool.At("a", 1), &api.PutRequest{Sealed: make([]byte, wire.MaxMessageBytes)})
+		requireKind(t, vault.Invalid, err)
+		defer network.Pause("a")()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		_, err = api.Put.Call(ctx, pool.At("a", 1), request)
+		requireKind(t, vault.Unknown, err)
+		require.NoError(t, ctx.Err(), "a paused node gives the bytes back")
+		clear(request.Sealed)
+	})
+}

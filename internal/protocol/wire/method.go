@@ -1,0 +1,105 @@
+// Package wire carries calls between processes over mutual TLS.
+//
+// An error's vault.Kind survives the trip. A call that certainly never reached
+// its handler fails as Unavailable; one whose fate is not known, as Unknown.
+package wire
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// MaxMessageBytes bounds a request or a reply.
+const MaxMessageBytes = 16 << 20
+
+// Message is a protocol buffer with generated codecs. A received message's byte
+// fields borrow a buffer that is its alone and, except under Borrow and CallOnLoan, never reused.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(dst []byte) (int, error)
+	// UnmarshalVTUnsafe adds to what the message holds.
+	UnmarshalVTUnsafe(raw []byte) error
+	Reset()
+}
+
+type messagePointer[T any] interface {
+	*T
+	Message
+}
+
+// Caller sends calls to one node, or to any node of a group. A call that fails leaves
+// reply empty, so that the next try can use it.
+type Caller interface {
+	Call(ctx context.Context, method string, request, reply Message) error
+}
+
+// Route is one method as a server sees it.
+type Route struct {
+	Name        string
+	Roles       vault.Roles // the caller needs one of these
+	BorrowsFrom int         // the least size of a request that Serve only borrows, or 0; see Method.Borrow
+	NewRequest  func() Message
+	Serve       func(ctx context.Context, from *vault.Identity, request Message) (Message, error)
+}
+
+// Registrar takes routes. A server is one.
+type Registrar interface{ Register(Route) }
+
+// Method ties a call's name and roles to its message types.
+type Method[Request, Reply any] struct {
+	Name  string
+	Roles vault.Roles
+}
+
+// NewMethod declares a method. The name is part of the protocol and never changes.
+func NewMethod[Request, Reply any, _ messagePointer[Request], _ messagePointer[Reply]](
+	name string, roles vault.Roles,
+) Method[Request, Reply] {
+	return Method[Request, Reply]{Name: name, Roles: roles}
+}
+
+// Call makes the call and waits for its reply.
+func (m Method[Request, Reply]) Call(ctx context.Context, to Caller, request *Request) (*Reply, error) {
+	reply := new(Reply)
+	if err := to.Call(ctx, m.Name, any(request).(Message), any(reply).(Message)); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// Handle makes serve answer the method. Calls run concurrently, and ctx ends
+// when the caller's connection does.
+func (m Method[Request, Reply]) Handle(
+	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
+) {
+	on.Register(m.route(serve, 0))
+}
+
+// Borrow is Handle for a serve that, once it has succeeded, keeps none of the request's
+// bytes. The memory of large requests is then used again. A serve that fails may keep them.
+func (m Method[Request, Reply]) Borrow(
+	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
+) {
+	m.BorrowFrom(borrowBytes, on, serve)
+}
+
+// BorrowFrom is Borrow for a serve that may keep the bytes of requests below a size.
+func (m Method[Request, Reply]) BorrowFrom(
+	size int, on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
+) {
+	on.Register(m.route(serve, size))
+}
+
+func (m Method[Request, Reply]) route(serve func(context.Context, *vault.Identity, *Request) (*Reply, error), borrowsFrom int) Route {
+	return Route{
+		BorrowsFrom: borrowsFrom,
+		Name:        m.Name,
+		Roles:       m.Roles,
+		NewRequest:  func() Message { return any(new(Request)).(Message) },
+		Serve: func(ctx context.Context, from *vault.Identity, request Message) (Message, error) {
+			reply, err := serve(ctx, from, any(request).(*Request))
+			return any(reply).(Message), err
+		},
+	}
+}

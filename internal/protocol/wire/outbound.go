@@ -1,0 +1,357 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// outbound is the caller's end of a connection. It queues calls from the moment
+// that it is made, and writes them once the handshake is over.
+type outbound struct {
+	stream
+	remote   *Remote
+	lane     int
+	stopDial context.CancelFunc
+	dialled  chan struct{} // closed once dialErr is set
+	dialErr  error
+	load     atomic.Int32 // len(waiting)
+	ended    atomic.Bool
+	heard    atomic.Bool // since the last tick
+	queuing  atomic.Bool // see Pool.Queue
+
+	// Guarded by mu.
+	waiting     map[uint32]*pending
+	lastCall    uint32
+	established bool
+	watch       watch
+}
+
+// pending is a call that waits for its answer.
+type pending struct {
+	frame   *frame // ours only while round is the stream's
+	round   uint64
+	done    chan struct{}
+	body    body
+	borrows bool // see CallOnLoan
+	err     error
+}
+
+// errStale says that a connection had been closed in good order, so another will do.
+var errStale = unanswered{vault.Errorf(vault.Unavailable, "the connection was closed")}
+
+func dial(remote *Remote, lane int) *outbound {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &outbound{remote: remote, lane: lane, stopDial: cancel, dialled: make(chan struct{}), waiting: map[uint32]*pending{}}
+	c.writing = true
+	c.socket.sent = &remote.pool.sent
+	c.socket.onRead = func() {
+		c.heard.Store(true)
+		remote.reads.Add(1)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.startWatch()
+	go c.run(ctx)
+	return c
+}
+
+func (c *outbound) run(ctx context.Context) {
+	growStack()
+	if err := c.connect(ctx); err != nil {
+		end := ending{cause: err, state: refusing, nothingRan: true}
+		if errors.Is(err, vault.Busy) {
+			end.state = healthy
+		}
+		c.fail(end)
+		return
+	}
+	c.remote.heard()
+	if c.queuedBytes() >= bulkBytes || c.writeQueue() {
+		go c.drain()
+	}
+	c.fail(c.receive())
+}
+
+func (c *outbound) queuedBytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queued
+}
+
+func (c *outbound) connect(ctx context.Context) error {
+	config := &c.remote.pool.config
+	conn, err := config.Network.Dial(ctx, c.remote.address)
+	if errors.Is(err, syscall.EMFILE) { // that passes, and is no fault of the node's
+		return vault.Rekind(vault.Busy, c.unreachable(err))
+	} else if err != nil {
+		return c.unreachable(err)
+	}
+	c.mu.Lock()
+	c.socket.Conn = conn
+	closed := c.closed
+	c.mu.Unlock()
+	if closed {
+		_ = conn.Close()
+		return errStale
+	}
+	c.tls = tls.Client(&c.socket, config.TLS)
+	if err := c.handshake(); err != nil {
+		_ = c.socket.flush() // the alert is a courtesy
+		if isLinkError(err) || errors.Is(err, vault.Unavailable) {
+			return c.unreachable(err)
+		}
+		return vault.Errorf(vault.Denied, "%s is not a node of the cluster that this configuration is for: %s", c.remote.address, err.Error())
+	}
+	peer, resumed, err := identify(c.tls, config.Identify)
+	switch {
+	case err != nil:
+		return vault.Errorf(vault.Denied, "the certificate of %s is refused: %s", c.remote.address, err.Error())
+	case !peer.Has(vault.RoleNode):
+		return vault.Errorf(vault.Denied, "the certificate of %s is not a node's", c.remote.address)
+	case resumed: // the certificate is that of whichever node began the session
+	case c.remote.node != 0 && peer.Node != c.remote.node:
+		return c.unreachable(fmt.Errorf("node %d answers there, not node %d", peer.Node, c.remote.node))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return errStale
+	}
+	c.established = true
+	close(c.dialled)
+	return nil
+}
+
+// isLinkError tells a broken connection, or one to something else, from a bad certificate.
+func isLinkError(err error) bool {
+	_, network := errors.AsType[net.Error](err)
+	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
+	return network || notTLS || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.ErrClosedPipe)
+}
+
+// isCertificateAlert goes by the text, since crypto/tls does not export the alerts that it receives.
+func isCertificateAlert(alert error) bool { return strings.Contains(alert.Error(), "certificate") }
+
+func (c *outbound) unreachable(cause error) error {
+	if op, ok := errors.AsType[*net.OpError](cause); ok {
+		cause = op.Err
+	}
+	return vault.Errorf(vault.Unavailable, "cannot reach %s: %s", c.remote.address, cause.Error())
+}
+
+// receive hands out answers until the connection ends.
+func (c *outbound) receive() ending {
+	for first := true; ; first = false {
+		h, err := c.readHeader()
+		var got body
+		if err == nil {
+			got = c.replyBody(h)
+			err = c.fillBody(got.bytes)
+		}
+		if err != nil {
+			return c.broken(err, first)
+		}
+		switch h.typ {
+		case frameReply:
+			c.settle(h.call, got, nil)
+		case frameError:
+			c.settle(h.call, body{}, parseError(h, got.bytes))
+		case frameRefusal:
+			c.settle(h.call, body{}, unanswered{parseError(h, got.bytes)})
+		case frameGoodbye:
+			if vault.Kind(h.detail) == vault.Unavailable {
+				return ending{cause: errStale, nothingRan: true}
+			}
+			return ending{cause: parseError(h, got.bytes), nothingRan: true}
+		case framePong:
+			c.remote.heard()
+		default:
+			return c.broken(fmt.Errorf("a server may not send a frame of type %d", h.typ), first)
+		}
+	}
+}
+
+func (c *outbound) broken(err error, first bool) ending {
+	// In TLS 1.3 a server judges our certificate after we have finished, so its alert is the first thing read.
+	if op, ok := errors.AsType[*net.OpError](err); ok && first && op.Op == "remote error" && isCertificateAlert(op.Err) {
+		return ending{nothingRan: true, cause: vault.Errorf(vault.Denied,
+			"%s refused this credential: it has expired or belongs to another cluster (%s)", c.remote.address, op.Err.Error())}
+	}
+	return ending{cause: c.unreachable(err), state: refusing}
+}
+
+func (c *outbound) settle(call uint32, got body, err error) {
+	c.remote.heard()
+	c.mu.Lock()
+	p := c.waiting[call]
+	delete(c.waiting, call)
+	c.load.Store(int32(len(c.waiting)))
+	c.mu.Unlock()
+	if p != nil {
+		p.body, p.err = got, err
+		close(p.done)
+	}
+}
+
+// call sends f, which it takes over, and waits for the answer.
+func (c *outbound) call(ctx context.Context, f *frame, borrows bool) (body, error) {
+	c.mu.Lock()
+	if c.closed || !c.hasRoom() {
+		closed := c.closed
+		c.mu.Unlock()
+		f.release()
+		if closed {
+			return body{}, errStale
+		}
+		return body{}, unanswered{vault.Errorf(vault.Busy, "too much is waiting to be sent to %s", c.remote.address)}
+	}
+	for c.lastCall++; c.waiting[c.lastCall] != nil; {
+		c.lastCall++
+	}
+	call, p := c.lastCall, &pending{frame: f, round: c.round, done: make(chan struct{}), borrows: borrows}
+	c.waiting[call] = p
+	c.load.Store(int32(len(c.waiting)))
+	f.setCall(call)
+	c.startWatch()
+	c.push(f, true)
+	select {
+	case <-p.done:
+		return p.body, p.err
+	case <-ctx.Done():
+		return c.abandon(call, p, context.Cause(ctx))
+	}
+}
+
+func (c *outbound) abandon(call uint32, p *pending, cause error) (body, error) {
+	c.mu.Lock()
+	if c.waiting[call] != p {
+		c.mu.Unlock()
+		<-p.done
+		return p.body, p.err
+	}
+	delete(c.waiting, call)
+	c.load.Store(int32(len(c.waiting)))
+	if p.round == c.round {
+		c.withdraw(p.frame)
+		c.mu.Unlock()
+		return body{}, gaveUp(vault.Unavailable, c.remote.address, cause)
+	}
+	c.watch.doubt = true
+	c.push(newFrame(header{typ: frameCancel, call: call}, ""), false)
+	return body{}, gaveUp(vault.Unknown, c.remote.address, cause)
+}
+
+// dropDial gives up a connection that is not made yet, unless a call waits for it.
+func (c *outbound) dropDial() {
+	if c.mu.Lock(); c.established || len(c.waiting) > 0 {
+		c.mu.Unlock()
+		return
+	}
+	c.failLocked(ending{cause: errStale, nothingRan: true})
+}
+
+// ping makes the remote prove that it is there. A handshake does as much.
+func (c *outbound) ping() {
+	c.mu.Lock()
+	if c.closed || !c.established {
+		c.mu.Unlock()
+		return
+	}
+	c.watch.doubt = true
+	c.startWatch()
+	c.push(newFrame(header{typ: framePing}, ""), false)
+}
+
+func gaveUp(kind vault.Kind, address string, cause error) error {
+	if errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded) {
+		return vault.Errorf(kind, "gave up waiting for %s: %w", address, cause)
+	}
+	return vault.Errorf(kind, "gave up waiting for %s: %s", address, cause.Error())
+}
+
+// ending is why a connection ends.
+type ending struct {
+	cause      error  // for the calls that certainly did not run
+	state      health // what it says about the remote; healthy says nothing
+	nothingRan bool   // even the calls that were written did not run
+}
+
+// fail ends the connection and all that waits on it. Only the first ending counts.
+func (c *outbound) fail(end ending) {
+	c.mu.Lock()
+	c.failLocked(end)
+}
+
+// failLocked releases mu.
+func (c *outbound) failLocked(end ending) {
+	if c.closed {
+		c.mu.Unlock()
+		return
+	}
+	conn, dropped := c.shut()
+	waiting, round := c.waiting, c.round
+	c.waiting = nil
+	c.ended.Store(true)
+	c.watch.timer.Stop()
+	established := c.established
+	c.mu.Unlock()
+
+	c.stopDial()
+	if conn != nil {
+		_ = conn.Close()
+	}
+	for _, f := range dropped {
+		f.release()
+	}
+	c.remote.lost(c, end)
+	if !established {
+		c.dialErr = end.cause
+		close(c.dialled)
+	}
+	end.tell(waiting, round)
+}
+
+// failCalls ends what waits on the connection, and leaves it open. It releases mu.
+func (c *outbound) failCalls(end ending) {
+	waiting, round := c.waiting, c.round
+	c.waiting = map[uint32]*pending{}
+	c.load.Store(0)
+	var sent []uint32
+	for call, p := range waiting {
+		if p.round == round {
+			c.withdraw(p.frame)
+		} else {
+			sent = append(sent, call)
+		}
+	}
+	c.mu.Unlock()
+	c.remote.failed(end)
+	end.tell(waiting, round)
+	for _, call := range sent {
+		c.mu.Lock()
+		c.push(newFrame(header{typ: frameCancel, call: call}, ""), false)
+	}
+}
+
+// tell fails the calls. Those queued in the given round were never written.
+func (end ending) tell(waiting map[uint32]*pending, round uint64) {
+	for _, p := range waiting {
+		if p.err = (unanswered{end.cause}); !end.nothingRan && p.round != round {
+			doubt := vault.Rekind(vault.Unknown, end.cause)
+			if Mute(end.cause) {
+				doubt = muteError{doubt}
+			}
+			p.err = unanswered{doubt}
+		}
+		close(p.done)
+	}
+}

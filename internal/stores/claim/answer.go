@@ -1,0 +1,80 @@
+package claim
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+)
+
+// packsPerView keeps each View short.
+const packsPerView = 256
+
+// Verdict is what one replica's state says of some refs.
+type Verdict struct {
+	Missed, Condemned refset.Set
+	// The replica may lag: it lacks a pack, or has not applied the epoch's cycle.
+	Unsure, Behind bool
+}
+
+func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Request) (*Reply, error) {
+	refs, epoch := refset.Set{}, vault.Cycle(request.Epoch)
+	for _, encoded := range request.Refs {
+		if err := refs.MergeEncoded(encoded); err != nil {
+			return nil, err
+		}
+	}
+	v := Judge(s.log.View, refs, epoch)
+	if v.Unsure || v.Behind {
+		if err := s.log.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		if s.complete != nil {
+			if err := s.complete(ctx, maps.Keys(refs)); err != nil {
+				return nil, err
+			}
+		}
+		v = Judge(s.log.View, refs, epoch)
+	}
+	if v.Behind {
+		return nil, vault.Errorf(vault.Unavailable, "the cell has not applied cleanup cycle %d", epoch)
+	}
+	// Only the log can order a rescue against the sweep.
+	for _, encoded := range v.Condemned.EncodeParts(partBytes) {
+		result, err := (&packdir.Command{Rescue: &packdir.Rescue{Refs: encoded}}).Propose(ctx, s.log)
+		if err != nil {
+			return nil, err
+		}
+		if err := v.Missed.MergeEncoded(result.Missed); err != nil {
+			return nil, err
+		}
+	}
+	return &Reply{Missed: v.Missed.Encode()}, nil
+}
+
+// Judge sorts out the refs that an upload wants under an epoch, by a replica's state as view shows it.
+func Judge(view func(func(kv.Reader)), refs refset.Set, epoch vault.Cycle) Verdict {
+	v := Verdict{Missed: refset.Set{}, Condemned: refset.Set{}}
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(refs)), packsPerView) {
+		view(func(r kv.Reader) {
+			// R10: a slot that is live before the epoch's cycle may be reclaimed under the upload.
+			v.Behind = v.Behind || packdir.Cycle(r) < epoch
+			for _, id := range ids {
+				p := packdir.Get(r, id)
+				v.Unsure = v.Unsure || p == nil
+				missed, condemned := p.Classify(refs[id])
+				if !missed.Empty() {
+					v.Missed[id] = missed
+				}
+				if !condemned.Empty() {
+					v.Condemned[id] = condemned
+				}
+			}
+		})
+	}
+	return v
+}

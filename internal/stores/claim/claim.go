@@ -1,0 +1,182 @@
+// Package claim lets an upload use chunks that are already stored (R10).
+//
+// A ref that is claimed under an upload's epochs is not reclaimed, at either
+// site, while the upload holds those epochs. Claiming a live slot writes nothing.
+package claim
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// partBytes is about the most that one upload adds to a request, and that one rescue logs.
+	partBytes = 128 << 10
+	// callTimeout bounds one request, through a change of leader at the far end.
+	callTimeout = 20 * time.Second
+)
+
+// Weights are bytes of encoded refs. Enough batches overlap to fill a link of some tens of milliseconds.
+var limits = batch.Limits{InFlight: 16, BatchWeight: 2 * partBytes, QueueWeight: 128 << 20, Gap: 8 * time.Millisecond}
+
+var method = wire.NewMethod[Request, Reply]("claim.claim", vault.RoleNode)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	// Complete, if set, first copies from the twin those of the packs that a rebuild has yet to (R8).
+	Complete func(context.Context, iter.Seq[vault.PackID]) error
+}
+
+// Service makes claims for this node's uploads, and answers those on its cell's packs.
+type Service struct {
+	peers    site.Peers
+	log      rsm.Log
+	complete func(context.Context, iter.Seq[vault.PackID]) error
+
+	mu       sync.Mutex
+	batchers map[target]*batch.Batcher[part, refset.Set]
+	routes   map[way]*batch.Batcher[part, routed]
+}
+
+// target is one cell at one site.
+type target struct {
+	site vault.Site
+	cell vault.CellID
+}
+
+// part is some of one upload's refs in one cell.
+type part struct {
+	epoch vault.Cycle
+	refs  []byte
+}
+
+// New starts answering claims.
+func New(config Config) (*Service, error) {
+	s := &Service{peers: config.Peers, log: config.Log, complete: config.Complete, batchers: map[target]*batch.Batcher[part, refset.Set]{}}
+	s.routes = map[way]*batch.Batcher[part, routed]{}
+	method.Handle(config.Server, s.answer)
+	routeMethod.Handle(config.Server, s.serveRoute)
+	return s, nil
+}
+
+// Claim claims the refs at both sites, and returns those that either site lacks:
+// their chunks must be sent again. An error is Unavailable or Busy if trying again may help.
+func (s *Service) Claim(ctx context.Context, refs refset.Set, epochs vault.Cycles) (refset.Set, error) {
+	missed, near, far := refset.Set{}, refset.Set{}, refset.Set{}
+	m := s.peers.Map()
+	for id, slots := range refs {
+		switch cell := id.Cell(); {
+		case int(cell) >= len(m.Cells):
+			missed[id] = slices.Clone(slots)
+		case m.Wide() && cell != s.peers.Self().CellID():
+			far[id] = slots
+		default:
+			near[id] = slots
+		}
+	}
+	var asked []question
+	var viaRouter []func(context.Context) routed // by site
+	for at := range vault.Site(vault.Sites) {
+		if asked = append(asked, s.askCells(at, near, epochs[at])...); len(far) > 0 {
+			viaRouter = append(viaRouter, s.route(way{at, site.Ordinal(s.peers) != 0}, far, epochs[at]))
+		}
+	}
+	for at, wait := range viaRouter {
+		got := wait(ctx)
+		missed.Merge(got.missed)
+		asked = append(asked, s.askCells(vault.Site(at), got.unanswered, epochs[at])...)
+	}
+	for _, q := range asked {
+		if err := q.wait(ctx, missed); err != nil {
+			return nil, err
+		}
+	}
+	return missed, nil
+}
+
+// question is a claim that one cell has yet to answer.
+type question struct {
+	refs    refset.Set
+	tickets []batch.Ticket[part, refset.Set]
+}
+
+func (s *Service) askCells(at vault.Site, refs refset.Set, epoch vault.Cycle) (asked []question) {
+	for cell, share := range refs.ByCell() {
+		q := question{refs: share}
+		for _, encoded := range share.EncodeParts(partBytes) {
+			q.tickets = append(q.tickets, s.batcher(target{at, cell}).Add(part{epoch, encoded}, len(encoded)))
+		}
+		asked = append(asked, q)
+	}
+	return asked
+}
+
+// wait adds the question's misses to missed.
+func (q question) wait(ctx context.Context, missed refset.Set) error {
+	for _, ticket := range q.tickets {
+		batchMissed, err := ticket.Wait(ctx)
+		if vault.KindOf(err) == vault.Unknown {
+			err = vault.Rekind(vault.Unavailable, err) // a claim that landed anyway does no harm
+		}
+		if err != nil {
+			return err
+		}
+		addCommon(missed, batchMissed, q.refs)
+	}
+	return nil
+}
+
+// addCommon adds to a set the refs that are in both a and b.
+func addCommon(to, a, b refset.Set) {
+	for pack, slots := range a {
+		if both := slices.Clone(slots).And(b[pack]); !both.Empty() {
+			to[pack] = to[pack].Or(both)
+		}
+	}
+}
+
+func (s *Service) batcher(to target) *batch.Batcher[part, refset.Set] {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.batchers[to]
+	if b == nil {
+		limits := limits
+		limits.Linger = s.peers.Map().Thinning(limits.Gap)
+		b = batch.New(limits, func(parts []part) ([]refset.Set, error) { return s.send(to, parts) })
+		s.batchers[to] = b
+	}
+	return b
+}
+
+func joined(parts []part) *Request {
+	request := &Request{Refs: make([][]byte, len(parts))}
+	for i, p := range parts {
+		request.Epoch, request.Refs[i] = max(request.Epoch, uint64(p.epoch)), p.refs
+	}
+	return request
+}
+
+// send gives every part the misses of the whole batch.
+func (s *Service) send(to target, parts []part) ([]refset.Set, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	reply, err := method.Call(ctx, s.peers.Cell(to.site, to.cell), joined(parts))
+	if err != nil {
+		return nil, vault.Errorf(vault.KindOf(err), "claim chunks in cell %d at %s: %v", to.cell, s.peers.Map().Sites[to.site].Name, err)
+	}
+	missed, err := refset.Decode(reply.Missed)
+	return slices.Repeat([]refset.Set{missed}, len(parts)), err
+}

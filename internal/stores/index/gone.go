@@ -1,0 +1,139 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	gonePartBytes = 1 << 20
+	goneCells     = 8 // asked at once
+)
+
+// Weights are bytes of encoded refs. Nothing waits for these checks, so a router gathers many.
+var goneLimits = batch.Limits{InFlight: 1, BatchWeight: 2 * gonePartBytes, QueueWeight: 64 << 20, Gap: 5 * time.Second}
+
+var goneMethod = wire.NewMethod[GoneRequest, GoneReply]("index.gone", vault.RoleNode)
+
+// fate is what the pack directories say of some refs.
+type fate struct {
+	reclaimed, unregistered refset.Set
+	failure                 error // some cell did not say
+}
+
+func newFate() *fate { return &fate{reclaimed: refset.Set{}, unregistered: refset.Set{}} }
+
+func (f *fate) add(reply *GoneReply, err error) {
+	if reply.GetFailure() != "" {
+		err = vault.Errorf(vault.Unavailable, "%s", reply.Failure)
+	}
+	f.failure = cmp.Or(err, f.reclaimed.MergeEncoded(reply.GetReclaimed()), f.unregistered.MergeEncoded(reply.GetUnregistered()), f.failure)
+}
+
+// reply tells the fate of those refs only.
+func (f *fate) reply(refs refset.Set) *GoneReply {
+	among := func(all refset.Set) []byte {
+		common := refset.Set{}
+		for id, slots := range refs {
+			if both := slices.Clone(all[id]).And(slots); !both.Empty() {
+				common[id] = both
+			}
+		}
+		return common.Encode()
+	}
+	reply := &GoneReply{Reclaimed: among(f.reclaimed), Unregistered: among(f.unregistered)}
+	if f.failure != nil {
+		reply.Failure = f.failure.Error()
+	}
+	return reply
+}
+
+// gone returns those of the refs that this site does not store and will not. With
+// an error, it still returns what the other cells said.
+func (s *Service) gone(ctx context.Context, refs refset.Set) (refset.Set, error) {
+	found := newFate()
+	if !s.peers.Map().Wide() {
+		found = s.askCells(ctx, refs)
+	} else {
+		// Every node asks, so those of each ordinal have a router of their own.
+		router := s.caller(hop{stage: atRouter, site: s.peers.Self().SiteID(), cell: vault.CellID(max(site.Ordinal(s.peers), 0))})
+		for _, part := range refs.EncodeParts(gonePartBytes) {
+			found.add(goneMethod.Call(ctx, router, &GoneRequest{Refs: part, Stage: uint32(atRouter)}))
+		}
+	}
+	s.recent.spare(found.unregistered)
+	found.reclaimed.Merge(found.unregistered)
+	return found.reclaimed, found.failure
+}
+
+func (s *Service) askCells(ctx context.Context, refs refset.Set) *fate {
+	var (
+		found = newFate()
+		mu    sync.Mutex
+		all   errgroup.Group
+	)
+	all.SetLimit(goneCells)
+	for cell, share := range refs.ByCell() {
+		hub := s.caller(hop{stage: atHub, site: s.peers.Self().SiteID(), cell: cell})
+		for _, part := range share.EncodeParts(gonePartBytes) {
+			all.Go(func() error {
+				reply, err := goneMethod.Call(ctx, hub, &GoneRequest{Refs: part, Stage: uint32(atHub)})
+				mu.Lock()
+				defer mu.Unlock()
+				found.add(reply, err)
+				return nil
+			})
+		}
+	}
+	_ = all.Wait() // failures are in found
+	return found
+}
+
+// askCellsOnce answers many owners at a router.
+func (s *Service) askCellsOnce(asked []refset.Set) ([]*fate, error) {
+	union := refset.Set{}
+	for _, refs := range asked {
+		union.Merge(refs)
+	}
+	return slices.Repeat([]*fate{s.askCells(s.life, union)}, len(asked)), nil
+}
+
+func (s *Service) serveGone(ctx context.Context, _ *vault.Identity, request *GoneRequest) (*GoneReply, error) {
+	refs, err := refset.Decode(request.Refs)
+	if err != nil {
+		return nil, err
+	}
+	if stage(request.Stage) == atRouter {
+		found, err := s.goneChecks.Do(ctx, refs, len(request.Refs))
+		if err != nil {
+			return nil, err
+		}
+		return found.reply(refs), nil
+	}
+	if err := s.log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	found := newFate()
+	for id := range refs {
+		var pack *packdir.Pack
+		if s.log.View(func(r kv.Reader) { pack = packdir.Get(r, id) }); pack == nil {
+			found.unregistered[id] = refs[id]
+		} else {
+			found.reclaimed[id] = pack.ReclaimedSlots()
+		}
+	}
+	return found.reply(refs), nil
+}

@@ -1,0 +1,179 @@
+// Package index maps chunk IDs to refs, with one copy at each site.
+//
+// It is a hint: a missing or stale entry costs space, never a right answer, so
+// no request fails for want of it. Left alone, each site's copy comes to hold
+// exactly the slots that the site stores and has not reclaimed.
+package index
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/base/yield"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log // for the pack directory
+	FS     vfs.FS
+	Dir    string // the index's own folder
+	Clock  *clock.Wall
+	Logger *slog.Logger
+	// Clients is the node's meter. Without one, the service never gives way.
+	Clients *yield.Meter
+}
+
+// Service asks the index on behalf of this node, and keeps this node's partitions.
+type Service struct {
+	peers   site.Peers
+	log     rsm.Log
+	clock   *clock.Wall
+	logger  *slog.Logger
+	clients *yield.Meter
+	store   *store
+	isNew   bool // the folder did not exist
+
+	current   atomic.Pointer[layout]
+	remapping sync.Mutex // orders changes of current
+	lookups   atomic.Uint64
+	tables    atomic.Pointer[Tables]
+
+	lanes                    sync.Map // of *lane, by hop
+	goneChecks               *batch.Batcher[refset.Set, *fate]
+	rebuildSite, rebuildCell *batch.Batcher[int64, struct{}]
+
+	gaps    gaps
+	debts   debts
+	recent  recent
+	popular popular
+
+	dirty, brimming wake.Bell // the store has changes; it has many
+	life            context.Context
+	end             context.CancelFunc
+}
+
+// New opens this node's part of the index, and starts answering for it.
+func New(config Config) (*Service, error) {
+	s := &Service{
+		peers: config.Peers, log: config.Log, clock: config.Clock, logger: config.Logger,
+		clients: cmp.Or(config.Clients, yield.NewMeter()),
+		dirty:   wake.NewBell(), brimming: wake.NewBell(),
+	}
+	_, err := config.FS.Stat(config.Dir)
+	s.isNew = err != nil
+	if err := config.FS.MkdirAll(config.Dir, 0o700); err != nil {
+		return nil, fmt.Errorf("open the index: %w", err)
+	}
+	var wholeUntil int64
+	if s.store, wholeUntil, err = openStore(config.FS, config.FS.PathJoin(config.Dir, "entries"), s.logger); err != nil {
+		return nil, err
+	}
+	s.life, s.end = context.WithCancel(context.Background())
+	s.gaps.init(gap{since: wholeUntil, kept: s.store.wasClosed})
+	s.debts.wake, s.recent.wake = wake.NewBell(), wake.NewBell()
+	s.goneChecks = batch.New(goneLimits, s.askCellsOnce)
+	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
+	rowsMethod.Handle(config.Server, s.serveRows)
+	pullMethod.Handle(config.Server, s.servePull)
+	goneMethod.Handle(config.Server, s.serveGone)
+	rebuildMethod.Handle(config.Server, s.serveRebuild)
+	return s, nil
+}
+
+// Run flushes, refills and purges this node's partitions until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer s.end()
+	var all sync.WaitGroup
+	for _, loop := range []func(context.Context){s.keepFlushed, s.keepWhole, s.payDebts, s.checkRecent} {
+		all.Go(func() { loop(ctx) })
+	}
+	all.Wait()
+}
+
+// Close writes out what is still in memory.
+func (s *Service) Close() error {
+	s.end()
+	if err := s.store.close(s.flush() == nil && s.gaps.all().kept); err != nil {
+		return fmt.Errorf("close the index: %w", err)
+	}
+	return nil
+}
+
+// MapChanged makes the node take up the partitions of the newest map.
+func (s *Service) MapChanged() { s.layout() }
+
+func (s *Service) layout() *layout {
+	if l := s.current.Load(); l != nil && l.siteMap == s.peers.Map() {
+		return l
+	}
+	s.remapping.Lock()
+	defer s.remapping.Unlock()
+	old, m := s.current.Load(), s.peers.Map()
+	if old != nil && old.siteMap == m {
+		return old
+	}
+	l := newLayout(m, s.peers.Self())
+	if old != nil && l.gains(old) {
+		s.gaps.open(gap{since: 0})
+	}
+	s.current.Store(l)
+	if old != nil && old.gains(l) {
+		s.gaps.open(noGap) // nothing is missing, but there is something to purge
+	}
+	return l
+}
+
+// Report fills in the index's counts.
+func (s *Service) Report(report *api.NodeReport) {
+	report.IndexLookups = s.lookups.Load()
+	report.IndexEntries = uint64(s.store.entries.Load())
+	report.DuplicateChunks = uint64(s.store.duplicates.Load())
+	if s.gaps.wholeUntil() != whole {
+		report.Problems = append(report.Problems, "It is refilling its part of the index.")
+	}
+}
+
+// Lookup returns each chunk's ref, or the zero Ref if it is absent or no copy of the index answers.
+func (s *Service) Lookup(ctx context.Context, ids []vault.ChunkID) []vault.Ref {
+	s.lookups.Add(uint64(len(ids)))
+	return ask(ctx, s.find, opLookup, encodeRows(ids), make([]vault.Ref, len(ids)))
+}
+
+// Publish offers a ref for each chunk, and returns the refs that won. If no copy
+// of the index answers, the caller's own win.
+func (s *Service) Publish(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) []vault.Ref {
+	return ask(ctx, s.settle, opAdd, encodeRows(ids, refs), slices.Clone(refs))
+}
+
+// Replace is Publish, but a fresh ref also wins if the stale one has won so far.
+func (s *Service) Replace(ctx context.Context, ids []vault.ChunkID, stale, fresh []vault.Ref) []vault.Ref {
+	return ask(ctx, s.settle, opReplace, encodeRows(ids, fresh, stale), slices.Clone(fresh))
+}
+
+// Drop forgets refs at this site. It fails only if ctx ends: an owner that is down purges them when it is back.
+func (s *Service) Drop(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error {
+	return s.tell(ctx, opDrop, encodeRows(ids, refs))
+}
+
+// Restore adds refs at this site. It fails only if ctx ends: an owner that is down rebuilds them when it is back.
+func (s *Service) Restore(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error {
+	return s.tell(ctx, opAdd, encodeRows(ids, refs))
+}

@@ -1,0 +1,147 @@
+package index
+
+import (
+	"encoding/binary"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+)
+
+// op is what a row asks of its owner. No value may change.
+type op uint32
+
+const (
+	opLookup  op = 1 // ID
+	opAdd     op = 2 // ID, ref: put if absent, else remember as a loser
+	opReplace op = 3 // ID, ref, stale ref: as opAdd, but beats the stale ref
+	opPrefer  op = 4 // ID, ref: wins if the entry has it
+	opDrop    op = 5 // ID, ref
+	opNudge   op = 6 // ID, time (8), sole (1): the owner of ID has missed changes since then
+)
+
+const (
+	idBytes     = len(vault.ChunkID{})
+	pairBytes   = idBytes + vault.RefSize
+	answerBytes = 1 + vault.RefSize
+	// maxRows bounds one request.
+	maxRows = 32 << 10
+)
+
+// rowBytes returns 0 for an unknown op.
+func (o op) rowBytes() int {
+	switch o {
+	case opLookup:
+		return idBytes
+	case opAdd, opPrefer, opDrop:
+		return pairBytes
+	case opReplace:
+		return pairBytes + vault.RefSize
+	case opNudge:
+		return idBytes + 9
+	}
+	return 0
+}
+
+// status is the first byte of an answer.
+type status = byte
+
+const (
+	unreached status = iota
+	unsure           // the owner is still refilling
+	sure
+)
+
+// answers holds a status and a ref for each row.
+type answers []byte
+
+func newAnswers(rows int) answers { return make(answers, rows*answerBytes) }
+
+func (a answers) at(row int) answers    { return a[row*answerBytes:][:answerBytes] }
+func (a answers) status(row int) status { return a[row*answerBytes] }
+func (a answers) ref(row int) vault.Ref { return refAt(a[row*answerBytes+1:]) }
+
+func (a answers) set(row int, s status, ref vault.Ref) { ref.Append(append(a.at(row)[:0], s)) }
+
+// refAt reads the ref that raw starts with. A malformed one reads as none.
+func refAt(raw []byte) vault.Ref {
+	ref, _ := vault.ParseRef(raw[:vault.RefSize])
+	return ref
+}
+
+func encodeRows(ids []vault.ChunkID, columns ...[]vault.Ref) []byte {
+	rows := make([]byte, 0, len(ids)*(idBytes+len(columns)*vault.RefSize))
+	for i := range ids {
+		rows = append(rows, ids[i][:]...)
+		for _, refs := range columns {
+			rows = refs[i].Append(rows)
+		}
+	}
+	return rows
+}
+
+// apply runs rows on this node's store. Rows that it does not own stay unreached.
+func (s *Service) apply(o op, rows []byte) answers {
+	size, l := o.rowBytes(), s.layout()
+	out, certainty := newAnswers(len(rows)/size), sure
+	if s.gaps.wholeUntil() != whole {
+		certainty = unsure
+	}
+	touched := refset.Set{}
+	run := func() error {
+		for i := range len(rows) / size {
+			row := rows[i*size:][:size]
+			if !l.owned[partitionOf(row)] {
+				continue
+			}
+			id := (*vault.ChunkID)(row)
+			old, err := s.store.get(id)
+			if err != nil {
+				return err
+			}
+			e := old
+			if o == opNudge {
+				since := int64(binary.BigEndian.Uint64(row[idBytes:]))
+				s.gaps.open(gap{since: since, sole: row[size-1] != 0, kept: since == whole})
+			} else if o != opLookup {
+				e = o.change(old, row[idBytes:], touched)
+				s.store.set(id, old, e)
+			}
+			out.set(i, certainty, e.winner)
+		}
+		return nil
+	}
+	// After an error the rest of the rows stay unreached, which is all that a caller can use.
+	if o == opLookup || o == opNudge {
+		if s.store.view(run) != nil {
+			s.dirty.Ring()
+		}
+		return out
+	}
+	buffered, _ := s.store.update(run)
+	s.recent.note(touched, o != opDrop)
+	s.dirty.Ring()
+	if buffered >= flushEntries {
+		s.brimming.Ring()
+	}
+	return out
+}
+
+// change returns what a row makes of an entry, and adds a ref that comes or goes to touched.
+func (o op) change(e entry, columns []byte, touched refset.Set) entry {
+	ref := refAt(columns)
+	had := e.has(ref)
+	switch {
+	case ref.IsZero():
+		return e
+	case o == opDrop:
+		e = e.without(ref)
+	case o == opPrefer && had, o == opReplace && e.winner == refAt(columns[vault.RefSize:]):
+		e = e.ledBy(ref)
+	case o != opPrefer:
+		e = e.with(ref)
+	}
+	if had != e.has(ref) {
+		touched.Add(ref)
+	}
+	return e
+}

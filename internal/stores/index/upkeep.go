@@ -1,0 +1,128 @@
+package index
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+)
+
+const (
+	// Changes go to disk once none has come for quietTime, or the first is maxFlushAge old.
+	quietTime = 500 * time.Millisecond
+	// wideQuietTime outlasts the pauses between a wide cluster's bursts.
+	wideQuietTime = 5 * time.Second
+	maxFlushAge   = 30 * time.Second
+
+	// Mending pauses between rounds, and for longer while it fails.
+	firstMendPause   = 100 * time.Millisecond
+	longestMendPause = 5 * time.Second
+	restPause        = time.Second
+	// pullPatience is how long the other site's copy is waited for before rebuilding instead.
+	pullPatience = 5 * time.Second
+	// checkupInterval bounds the life of a gap that nobody reported, as when its only witness died.
+	checkupInterval = 24 * time.Hour
+)
+
+func (s *Service) flush() error {
+	return s.store.flush(min(s.clock.Now().UnixMilli(), s.gaps.wholeUntil()))
+}
+
+func (s *Service) keepFlushed(ctx context.Context) {
+	for ok := true; ok; ok = s.dirty.Wait(ctx) && s.awaitLull(ctx) {
+		var err error
+		if damage := s.store.damage.Load(); damage != nil {
+			s.logger.Warn("this node's part of the index is damaged, and will be refilled", "error", *damage)
+			s.gaps.open(gap{since: 0})
+			err = s.store.wipe()
+			s.gaps.open(gap{since: 0}) // a refill may have begun before the wipe
+		} else {
+			err = s.flush()
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot write the index", "error", err)
+			retry.Sleep(ctx, longestMendPause)
+			s.dirty.Ring()
+		}
+	}
+}
+
+func (s *Service) awaitLull(ctx context.Context) bool {
+	lull := quietTime
+	if s.peers.Map().Wide() {
+		lull = wideQuietTime
+	}
+	for began := time.Now(); time.Since(began) < maxFlushAge && s.store.damage.Load() == nil; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-s.brimming:
+			return true
+		case <-time.After(lull):
+		}
+		select {
+		case <-s.dirty:
+		default:
+			return true
+		}
+	}
+	return true
+}
+
+// keepWhole mends each gap, and then purges what is stale.
+func (s *Service) keepWhole(ctx context.Context) {
+	s.layout()
+	s.persist(ctx, "read the pack directory", func() error { return s.log.Barrier(ctx) })
+	if s.isNew && s.clusterIsNew() {
+		s.gaps.mended()
+	} else {
+		s.gaps.wake.Ring()
+	}
+	checkup := time.NewTicker(checkupInterval)
+	defer checkup.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-checkup.C:
+			s.gaps.open(gap{since: s.clock.Now().Add(-checkupInterval).UnixMilli()})
+			continue
+		case <-s.gaps.wake:
+		}
+		if !s.persist(ctx, "refill the index", func() error { return s.refill(ctx, s.gaps.take()) }) {
+			return
+		}
+		s.gaps.mended()
+		// A purge reads every entry, and a stale one only costs a claim that misses.
+		s.clients.AwaitLull(ctx, 1, func() bool { return len(s.gaps.wake) == 0 })
+		if err := s.purge(ctx); err != nil { // tried again, but not ahead of the next refill
+			s.logger.Debug("cannot purge the index yet", "error", err)
+			s.gaps.open(noGap)
+		}
+		retry.Sleep(ctx, restPause)
+	}
+}
+
+// clusterIsNew spares the nodes of a new cluster from all asking each other for nothing.
+func (s *Service) clusterIsNew() (isNew bool) {
+	s.log.View(func(r kv.Reader) {
+		isNew = packdir.Cycle(r) == 0 && packdir.Sum(r).RegisteredPacks == 0 && packdir.SiteWhole(r)
+	})
+	return isNew
+}
+
+// persist repeats try until it succeeds, and reports whether it did before ctx ended.
+func (s *Service) persist(ctx context.Context, what string, try func() error) bool {
+	for pause := firstMendPause; ; pause = min(2*pause, longestMendPause) {
+		err := try()
+		if err == nil {
+			return true
+		}
+		s.logger.Debug("cannot "+what+" yet", "error", err)
+		if !retry.Sleep(ctx, pause) {
+			return false
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package keys
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+const (
+	// From pruneBarred removals on, a node looks which of them its replica has applied.
+	pruneBarred = 1 << 13
+	// maxBarred bounds those that it knows of ahead of its replica.
+	maxBarred = 1 << 16
+)
+
+// bar keeps out the shards of removed backups. A repeat of a commit may still be sending
+// some when the erasure is acknowledged (R15).
+//
+// The replica knows the removals, and after a restart has caught up before any shard
+// arrives (R16). So only those that it may have yet to apply are kept here.
+type bar struct {
+	log   rsm.Log
+	ahead map[vault.BackupID]struct{}
+}
+
+// add fails if the replica is so far behind that the node cannot vouch for these backups.
+func (b *bar) add(names []secretName) error {
+	if len(b.ahead) >= pruneBarred {
+		state, release := b.log.Snapshot()
+		maps.DeleteFunc(b.ahead, func(id vault.BackupID, _ struct{}) bool { return catalog.GetTombstone(state, id) != nil })
+		release()
+	}
+	if len(b.ahead) >= maxBarred {
+		return vault.Errorf(vault.Unavailable, "this node's log is %d erasures behind", len(b.ahead))
+	}
+	for _, name := range names {
+		b.ahead[name.backup] = struct{}{}
+	}
+	return nil
+}
+
+// sift drops the barred shards.
+func (b *bar) sift(slots []Slot) []Slot {
+	b.log.View(func(state kv.Reader) {
+		slots = slices.DeleteFunc(slots, func(slot Slot) bool {
+			_, ahead := b.ahead[slot.Backup]
+			return ahead || catalog.WasRemoved(state, slot.Backup)
+		})
+	})
+	return slots
+}

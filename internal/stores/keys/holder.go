@@ -1,0 +1,139 @@
+package keys
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// What a node does with its own slots when another asks.
+var (
+	storeCall   = wire.NewMethod[Blob, Blob]("keys.store", vault.RoleNode)
+	fetchCall   = wire.NewMethod[Blob, Blob]("keys.fetch", vault.RoleNode)
+	destroyCall = wire.NewMethod[Blob, Blob]("keys.destroy", vault.RoleNode)
+)
+
+// What a node does for the twin cell.
+var (
+	wrapCall   = wire.NewMethod[Blob, WrapReply]("keys.wrap", vault.RoleNode)
+	revealCall = wire.NewMethod[Blob, Blob]("keys.reveal", vault.RoleNode)
+)
+
+const (
+	idSize       = len(vault.BackupID{})
+	nameSize     = idSize + 8
+	namedKeySize = idSize + len(vault.BackupKey{})
+)
+
+func (s *Service) register() {
+	storeCall.Handle(s.Server, s.serveStore)
+	fetchCall.Handle(s.Server, s.serveFetch)
+	destroyCall.Handle(s.Server, s.serveDestroy)
+	wrapCall.Handle(s.Server, s.serveWrap)
+	revealCall.Handle(s.Server, s.serveReveal)
+}
+
+// parseItems reads a Blob of items that are size bytes each.
+func parseItems[T any](blob *Blob, size int, parse func([]byte) (T, error)) ([]T, error) {
+	if len(blob.Items)%size != 0 {
+		return nil, vault.Errorf(vault.Invalid, "key request: %d bytes are not whole items of %d", len(blob.Items), size)
+	}
+	items := make([]T, 0, len(blob.Items)/size)
+	for raw := range slices.Chunk(blob.Items, size) {
+		item, err := parse(raw)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, item)
+	}
+	return items, nil
+}
+
+func (n secretName) append(dst []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, n.backup[:]...), n.secret)
+}
+
+func parseName(raw []byte) (secretName, error) {
+	return secretName{vault.BackupID(raw), binary.BigEndian.Uint64(raw[idSize:])}, nil
+}
+
+func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *Blob) (*Blob, error) {
+	slots, err := parseItems(request, SlotSize, ParseSlot)
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.diskWrites.Do(ctx, slots, len(slots))
+	return &Blob{}, err
+}
+
+func (s *Service) storeSlots(requests [][]Slot) ([]struct{}, error) {
+	gained, err := s.slots.store(slices.Concat(requests...))
+	s.noticeStored(gained)
+	if err != nil {
+		return nil, vault.Errorf(vault.Unavailable, "store key shards on %s: %v", s.Peers.Self().Name, err)
+	}
+	return make([]struct{}, len(requests)), nil
+}
+
+func (s *Service) serveFetch(_ context.Context, _ *vault.Identity, request *Blob) (*Blob, error) {
+	names, err := parseItems(request, nameSize, parseName)
+	reply := &Blob{Items: make([]byte, 0, len(names)*SlotSize)}
+	for _, name := range names {
+		var found bool
+		if reply.Items, found = s.slots.read(reply.Items, name); !found {
+			reply.Items = append(reply.Items, freeSlot[:]...)
+			if s.slots.holds(name) {
+				s.examineAll.Ring() // the slot has rotted
+			}
+		}
+	}
+	return reply, err
+}
+
+func (s *Service) serveDestroy(ctx context.Context, _ *vault.Identity, request *Blob) (*Blob, error) {
+	names, err := parseItems(request, nameSize, parseName)
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.diskWipes.Do(ctx, names, len(names))
+	return &Blob{}, err
+}
+
+func (s *Service) wipeSlots(requests [][]secretName) ([]struct{}, error) {
+	names := slices.Concat(requests...)
+	return make([]struct{}, len(requests)), errors.Join(s.slots.bar(names), s.slots.destroy(names))
+}
+
+func (s *Service) serveWrap(ctx context.Context, _ *vault.Identity, request *Blob) (*WrapReply, error) {
+	keys, err := parseItems(request, namedKeySize, func(raw []byte) (namedKey, error) {
+		s.clients.Served()
+		return namedKey{id: vault.BackupID(raw), key: vault.BackupKey(raw[idSize:])}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	wraps, err := s.wrapHere(ctx, keys)
+	return &WrapReply{Wraps: wraps}, err
+}
+
+// serveReveal hands one live backup's key to a twin that has lost its own shards.
+func (s *Service) serveReveal(ctx context.Context, _ *vault.Identity, request *Blob) (*Blob, error) {
+	id, err := vault.ID16[vault.BackupID](request.Items)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	b := s.backup(id)
+	if b == nil {
+		return nil, catalog.NoSuchBackup(id)
+	}
+	key, err := s.StartRead(b).Key(ctx)
+	return &Blob{Items: key[:]}, err
+}

@@ -1,0 +1,208 @@
+package keys
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	// repairsAtOnce paces repair, and lets it share batches.
+	repairsAtOnce = 256
+	// repairStep is how many are begun between rests, on a node that is busy with backups.
+	repairStep = 2 * repairsAtOnce
+	// leastStepTime is what a step counts for, however quick: its work falls on the whole cell.
+	leastStepTime = 100 * time.Millisecond
+	repairPause   = time.Second
+	// memberCheck is how often a leader looks for dead and leaving nodes.
+	memberCheck = 2 * time.Second
+	// deadGrace spares a node that is only restarting the rewrite of all its keys.
+	deadGrace = 20 * time.Second
+)
+
+// repairOwn rewrites the keys of which this node has lost its shard.
+func (s *Service) repairOwn(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.lacking.wake:
+		}
+		s.ownRepairs.Store(int64(s.lacking.add()))
+		failed := s.repairAll(ctx, s.lacking.take(), s.lacks)
+		s.lacking.add(failed...)
+		s.ownRepairs.Store(0)
+		if len(failed) > 0 {
+			// At random, since another node may be repairing the same keys.
+			retry.Sleep(ctx, rand.N(repairPause))
+		}
+	}
+}
+
+// watchMembers, on the leader, rewrites the keys that have shards on nodes that
+// are dead, leaving or gone.
+func (s *Service) watchMembers(ctx context.Context, _ uint64) {
+	defer s.strandedKeys.Store(0)
+	var usable, clean map[uint32]bool // clean: the usable nodes when no key was stranded
+	var since time.Time
+	for retry.Sleep(ctx, memberCheck) {
+		now, anyDead := s.usableNodes()
+		if !maps.Equal(now, usable) {
+			usable, since = now, time.Now()
+		} else if maps.Equal(now, clean) {
+			continue
+		}
+		isStranded := func(b *catalog.Backup) bool { return missingFrom(s.wrapIn(b), usable) > 0 }
+		stranded := s.survey(usable)
+		if clean = nil; len(stranded) == 0 && time.Since(since) > callTimeout { // by then no write can name another node
+			clean = usable
+		}
+		if len(stranded) > 0 && len(usable) >= vault.TotalShards && (!anyDead || time.Since(since) > deadGrace) {
+			s.strandedKeys.Store(int64(len(s.repairAll(ctx, stranded, isStranded))))
+		} else if len(stranded) > 0 {
+			s.awaitChange(ctx, usable)
+		}
+	}
+}
+
+// awaitChange saves surveying again and again while nothing can be done.
+func (s *Service) awaitChange(ctx context.Context, usable map[uint32]bool) {
+	for began := time.Now(); time.Since(began) < deadGrace && retry.Sleep(ctx, memberCheck/8); {
+		if now, _ := s.usableNodes(); !maps.Equal(now, usable) {
+			s.survey(now)
+			return
+		}
+	}
+}
+
+func (s *Service) usableNodes() (usable map[uint32]bool, anyDead bool) {
+	usable = map[uint32]bool{}
+	for _, node := range s.Peers.Members() {
+		switch {
+		case node.Leaving:
+		case s.Peers.Alive(node.NodeID()):
+			usable[node.Id] = true
+		default:
+			anyDead = true
+		}
+	}
+	return usable, anyDead
+}
+
+// survey finds the keys with shards outside the usable nodes, and notes them for Report.
+func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	worst := 0
+	for id, wrap := range catalog.Wraps(state, s.Peers.Self().SiteID()) {
+		if missing := missingFrom(wrap, usable); missing > 0 && len(wrap.Nodes) > 0 { // a key with none is a rebuild's to fetch
+			stranded, worst = append(stranded, id), max(worst, missing)
+		}
+	}
+	s.worstMissing.Store(int64(worst))
+	s.strandedKeys.Store(int64(len(stranded)))
+	return stranded
+}
+
+func missingFrom(wrap *catalog.Wrap, usable map[uint32]bool) int {
+	missing := vault.TotalShards
+	for _, node := range wrap.GetNodes() {
+		if usable[node] {
+			missing--
+		}
+	}
+	return missing
+}
+
+// repairAll rewrites the keys that still need it, and returns those that failed.
+func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed func(*catalog.Backup) bool) (failed []vault.BackupID) {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(repairsAtOnce)
+	began := time.Now()
+	for i, id := range ids {
+		// A rewrite costs about as much as a small backup, and a node holds shards of most keys.
+		if i > 0 && i%repairStep == 0 && !s.urgent() {
+			s.clients.Rest(ctx, max(time.Since(began), leastStepTime))
+			began = time.Now()
+		}
+		group.Go(func() (err error) {
+			if b := s.backup(id); b != nil && needed(b) {
+				err = s.Rewrite(ctx, b)
+			}
+			if err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failed = append(failed, id)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
+		s.Logger.Warn("some keys could not be repaired yet", "keys", len(failed), "error", err)
+	}
+	return failed
+}
+
+// urgent reports whether some keys may have no shard to spare at this site.
+func (s *Service) urgent() bool {
+	_, anyDead := s.usableNodes()
+	return anyDead && s.ownRepairs.Load() > 0 || s.strandedKeys.Load() > 0 && s.worstMissing.Load() >= vault.ParityShards
+}
+
+// Rewrite wraps a backup's key under a fresh secret at this site, and closes the
+// old one (R14). If this site cannot rebuild the key, it asks the twin.
+func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
+	defer cancel()
+	key, err := s.StartRead(b).Key(ctx)
+	if err != nil {
+		reply, err := revealCall.Call(ctx, site.Twin(s.Peers), &Blob{Items: b.Id})
+		if err != nil {
+			return fmt.Errorf("fetch the key of backup %s from the twin: %w", b.ID(), err)
+		}
+		copy(key[:], reply.Items)
+	}
+	if _, err := Unseal(&key, b.ID(), b.SealedManifest); err != nil {
+		return err
+	}
+	secret := newSecretName()
+	if _, err := s.Log.Propose(ctx, rsm.Catalog, catalog.OpenSecretCommand(b, secret)); err != nil {
+		return err
+	}
+	wrap, err := s.rewrites.Do(ctx, namedKey{b.ID(), key, secret}, 1)
+	if err != nil {
+		return err
+	}
+	// An erasure that came before these shards has not destroyed them. They are useless unless the wrap is logged.
+	if err := s.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	if s.backup(b.ID()) == nil {
+		return catalog.NoSuchBackup(b.ID())
+	}
+	_, err = s.Log.Propose(ctx, rsm.Catalog, catalog.SwitchSecretCommand(b.ID(), wrap))
+	return err
+}
+
+func (s *Service) reportRepairs(report *api.NodeReport) {
+	if own := max(s.ownRepairs.Load(), int64(s.lacking.add())); own > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf("it has lost its shards of %d backup keys, which are being rewritten", own))
+	}
+	if stranded := s.strandedKeys.Load(); stranded > 0 && report.Cell != nil {
+		report.Cell.DegradedKeys = uint64(stranded)
+		report.Cell.WorstMissingShards = max(report.Cell.WorstMissingShards, uint32(s.worstMissing.Load()))
+	}
+}

@@ -1,0 +1,15 @@
+package keys
+
+import "github.com/lockvault/lockvault/internal/base/vault"
+
+// Held returns the backups of which this node holds key shards.
+func (s *Service) Held() []vault.BackupID { return s.slots.backups() }
+
+// Drop destroys this node's shards of backups, on the word of another log than its own (R8).
+func (s *Service) Drop(ids []vault.BackupID) error {
+	names := make([]secretName, len(ids))
+	for i, id := range ids {
+		names[i].backup = id
+	}
+	return s.slots.destroy(names)
+}

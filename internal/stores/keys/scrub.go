@@ -1,0 +1,71 @@
+package keys
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+)
+
+const (
+	// firstScrub finds shards that this node lost between their writing and their backup's commit.
+	firstScrub = 30 * time.Second
+	scrubEvery = time.Hour
+	// A scrub gives way to backups after each scrubStep of them, which count as leastStepTime.
+	scrubStep = 1 << 14
+)
+
+// Reconcile reads every slot anew, destroys those whose secret has closed (R16), and
+// queues for repair each key of which this node should hold a shard and does not.
+func (s *Service) Reconcile(ctx context.Context) error {
+	if err := s.slots.load(); err != nil {
+		return err
+	}
+	held, _ := s.slots.inspect()
+	return s.examine(ctx, s.mismatches(held, func() {}))
+}
+
+// keepScrubbed does Reconcile's work now and then, without holding up any write.
+func (s *Service) keepScrubbed(ctx context.Context) {
+	for pause := firstScrub; retry.Sleep(ctx, pause); pause = scrubEvery {
+		held, whole := s.slots.inspect()
+		if s.noticed.add(s.mismatches(held, func() { s.clients.Rest(ctx, leastStepTime) })...); !whole {
+			s.examineAll.Ring()
+		}
+	}
+}
+
+// mismatches walks the catalog beside the shards that this node holds, and calls rest after each
+// step. It returns the backups of which the node holds anything but the one shard that it should.
+func (s *Service) mismatches(held []secretName, rest func()) (ids []vault.BackupID) {
+	self, count := s.Peers.Self(), 0
+	slices.SortFunc(held, func(a, b secretName) int { return compareIDs(a.backup, b.backup) })
+	state, release := s.Log.Snapshot()
+	defer release()
+	for id, wrap := range catalog.Wraps(state, self.SiteID()) {
+		lacks := slices.Contains(wrap.Nodes, self.Id)
+		for ; len(held) > 0 && compareIDs(held[0].backup, id) <= 0; held = held[1:] {
+			if lacks && held[0] == (secretName{id, wrap.Secret}) {
+				lacks = false
+			} else {
+				ids = append(ids, held[0].backup)
+			}
+		}
+		if lacks {
+			ids = append(ids, id)
+		}
+		if count++; count%scrubStep == 0 {
+			rest()
+		}
+	}
+	for _, name := range held {
+		ids = append(ids, name.backup)
+	}
+	return ids
+}
+
+func compareIDs(a, b vault.BackupID) int { return bytes.Compare(a[:], b[:]) }

@@ -1,0 +1,189 @@
+// Package keys keeps backup keys out of every log (R14).
+//
+// Each site wraps a backup's key under a secret of its own, whose six shards lie
+// in fixed slots on six nodes of the backup's cell. Four rebuild it and three
+// reveal nothing. A shard is destroyed exactly when the cell's log says that its
+// secret is closed.
+package keys
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/base/yield"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// callTimeout bounds one batch, however its peers behave.
+const callTimeout = 10 * time.Second
+
+// Writes and reads start early and run beside other steps, so their gaps cost a backup no time.
+var (
+	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 50 * time.Millisecond, Enough: 64}
+	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 15 * time.Millisecond, Enough: 24}
+	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 25 * time.Millisecond}
+	diskLimits    = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18}
+	// Wipes dirty scattered pages, and new shards wait for their syncs.
+	wipeLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18, Gap: 25 * time.Millisecond}
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
+	Master [32]byte
+	// Clients is the node's meter. Without one, the service has its own.
+	Clients *yield.Meter
+}
+
+// Service is one node's part in keeping its cell's keys.
+type Service struct {
+	Config
+	slots   *slotFile
+	clients *yield.Meter
+
+	diskWrites  *batch.Batcher[[]Slot, struct{}]
+	diskWipes   *batch.Batcher[[]secretName, struct{}]
+	writes      *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
+	earlyWrites *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
+	rewrites    *batch.Batcher[namedKey, *catalog.Wrap]
+	reads       *batch.Batcher[wrapOf, Shards]
+	destroys    *batch.Batcher[wrapOf, error]
+
+	noticed    *idSet // their slots may not match the log
+	lacking    *idSet // this node has lost its shard
+	examineAll wake.Bell
+
+	ownRepairs, strandedKeys, worstMissing atomic.Int64 // for Report
+}
+
+type namedKey struct {
+	id     vault.BackupID
+	key    vault.BackupKey
+	secret uint64 // the name that the log has opened, or 0 for any
+}
+
+type wrapOf struct {
+	id   vault.BackupID
+	wrap *catalog.Wrap
+}
+
+// New opens the node's slots. Call Reconcile before the node answers anything.
+func New(config Config) (*Service, error) {
+	slots, err := openSlotFile(config.FS, config.Dir, &bar{config.Log, map[vault.BackupID]struct{}{}})
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{Config: config, slots: slots, clients: cmp.Or(config.Clients, yield.NewMeter()), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
+	s.diskWrites = batch.New(diskLimits, s.storeSlots)
+	s.diskWipes = batch.New(wipeLimits, s.wipeSlots)
+	s.writes = s.newWriter(wrapCall)
+	s.earlyWrites = s.newWriter(wrapEarlyCall)
+	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))
+	s.reads = batch.New(readLimits, bounded(s.collect))
+	s.destroys = batch.New(destroyLimits, bounded(s.destroyEverywhere))
+	s.register()
+	wrapEarlyCall.Handle(s.Server, s.serveWrapEarly)
+	s.Log.Watch(rsm.Catalog, s.notice)
+	s.Log.Lead(s.watchMembers)
+	return s, nil
+}
+
+func (s *Service) newWriter(atTwin wire.Method[Blob, WrapReply]) *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap] {
+	return batch.New(writeLimits, bounded(func(ctx context.Context, keys []namedKey) ([][vault.Sites]*catalog.Wrap, error) {
+		return s.wrapAtBothSites(ctx, atTwin, keys)
+	}))
+}
+
+func bounded[In, Out any](run func(context.Context, []In) ([]Out, error)) func([]In) ([]Out, error) {
+	return func(ins []In) ([]Out, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		return run(ctx, ins)
+	}
+}
+
+// Close releases the slot file.
+func (s *Service) Close() error { return s.slots.close() }
+
+// Writing is a key on its way to both sites.
+type Writing = batch.Ticket[namedKey, [vault.Sites]*catalog.Wrap]
+
+// Write starts to wrap the key under a fresh secret at each site. The upload must
+// be open at both.
+func (s *Service) Write(id vault.BackupID, key *vault.BackupKey) Writing {
+	s.clients.Served()
+	return s.writes.Add(namedKey{id: id, key: *key}, 1)
+}
+
+// Reading is a backup's key on its way from this site's shards.
+type Reading struct {
+	service *Service
+	backup  *catalog.Backup
+	shards  batch.Ticket[wrapOf, Shards]
+}
+
+// StartRead starts to fetch the shards of a backup's key.
+func (s *Service) StartRead(b *catalog.Backup) Reading {
+	return Reading{s, b, s.reads.Add(wrapOf{b.ID(), s.wrapIn(b)}, 1)}
+}
+
+// Key waits for the key.
+func (r Reading) Key(ctx context.Context) (vault.BackupKey, error) {
+	shards, err := r.shards.Wait(ctx)
+	if err != nil {
+		return vault.BackupKey{}, vault.Rekind(vault.Unavailable, err)
+	}
+	if found := shards.count(); found < vault.DataShards {
+		return vault.BackupKey{}, vault.Errorf(vault.Unavailable,
+			"key of backup %s: only %d of its %d shards can be read at this site", r.backup.ID(), found, vault.TotalShards)
+	}
+	return Unwrap(&r.service.Master, r.backup.ID(), shards, r.service.wrapIn(r.backup).GetWrapped())
+}
+
+// Manifest waits for the key, and opens the backup's manifest with it.
+func (r Reading) Manifest(ctx context.Context) (*api.Manifest, error) {
+	key, err := r.Key(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := Unseal(&key, r.backup.ID(), r.backup.SealedManifest)
+	if err != nil {
+		return nil, err
+	}
+	manifest := &api.Manifest{}
+	return manifest, manifest.UnmarshalVTUnsafe(plain)
+}
+
+// Destroy wipes the backup's shards on every node of this cell that answers, and
+// fails unless that leaves at most two of any of its secrets (R15). The log must
+// already hold the erasure.
+func (s *Service) Destroy(ctx context.Context, id vault.BackupID, wrap *catalog.Wrap) error {
+	outcome, err := s.destroys.Do(ctx, wrapOf{id, wrap}, 1)
+	if err != nil {
+		return err
+	}
+	return outcome
+}
+
+// Report adds the slots in use, and what awaits repair.
+func (s *Service) Report(report *api.NodeReport) {
+	report.KeySlots = uint64(s.slots.used())
+	s.reportRepairs(report)
+}

@@ -1,0 +1,190 @@
+package keys
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+const (
+	// examinePause lets notices gather, so that a backup is mostly examined once.
+	examinePause = 500 * time.Millisecond
+	// wideLag outlasts the time by which a wide cluster's log may lag here. A new shard would
+	// look closed before that, and each node would take a Barrier to find that it is not.
+	wideLag = time.Second
+	// examineShare is how many backups one View examines.
+	examineShare = 128
+	// maxNoticed bounds the notices; past it, everything is examined.
+	maxNoticed = 1 << 18
+)
+
+// idSet is a set of backups that wakes one worker when it gains a member.
+type idSet struct {
+	mu   sync.Mutex
+	ids  map[vault.BackupID]uint64 // to the only secret of which this node holds a shard, where that is known
+	wake wake.Bell
+}
+
+func newIDSet() *idSet {
+	return &idSet{ids: map[vault.BackupID]uint64{}, wake: wake.NewBell()}
+}
+
+// add returns the new size.
+func (s *idSet) add(ids ...vault.BackupID) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		s.ids[id] = 0
+	}
+	if len(ids) > 0 {
+		s.wake.Ring()
+	}
+	return len(s.ids)
+}
+
+func (s *idSet) take() []vault.BackupID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ids := slices.Collect(maps.Keys(s.ids))
+	s.ids = map[vault.BackupID]uint64{}
+	return ids
+}
+
+// notice takes a catalog event: the ID of a backup whose slots may no longer match the log.
+func (s *Service) notice(event []byte) {
+	if _, isNew := catalog.NewBackupIn(event); isNew {
+		if kept, _ := parseName(event); s.excuse(kept) {
+			return
+		}
+		event = event[:idSize]
+	}
+	if event == nil || len(event) == idSize && s.noticed.add(vault.BackupID(event)) > maxNoticed {
+		s.noticeAll()
+	}
+}
+
+func (s *Service) noticeAll() {
+	s.noticed.take()
+	s.examineAll.Ring()
+}
+
+// noticeStored sees to shards whose secrets the log may have closed before they arrived.
+func (s *Service) noticeStored(gained []secretName) {
+	s.noticed.mu.Lock()
+	for _, name := range gained {
+		s.noticed.ids[name.backup] = name.secret
+	}
+	size := len(s.noticed.ids)
+	s.noticed.mu.Unlock()
+	if s.noticed.wake.Ring(); size > maxNoticed {
+		s.noticeAll()
+	}
+}
+
+// excuse saves examining a new backup of which this node holds nothing but the open secret.
+// A shard that is stored meanwhile is noticed after it can be seen, so the lock orders the two.
+func (s *Service) excuse(kept secretName) bool {
+	s.noticed.mu.Lock()
+	defer s.noticed.mu.Unlock()
+	if only := s.noticed.ids[kept.backup]; (only == 0 || only != kept.secret) && s.slots.holdsOther(kept) {
+		return false
+	}
+	delete(s.noticed.ids, kept.backup)
+	return true
+}
+
+// Run keeps this node's slots in step with the log until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
+	repairs.Go(func() { s.repairOwn(ctx) })
+	repairs.Go(func() { s.keepScrubbed(ctx) })
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.noticed.wake:
+			retry.Sleep(ctx, examinePause)
+			ids := s.noticed.take()
+			if s.Peers.Map().Wide() {
+				retry.Sleep(ctx, wideLag)
+			}
+			if err = s.examine(ctx, ids); err != nil {
+				s.noticed.add(ids...)
+			}
+		case <-s.examineAll:
+			if err = s.Reconcile(ctx); err != nil {
+				s.examineAll.Ring()
+			}
+		}
+		if err != nil && retry.Sleep(ctx, time.Second) {
+			s.Logger.Warn("key slots could not be checked", "error", err)
+		}
+	}
+}
+
+// examine compares the backups' slots with the log. This replica may lag behind
+// the opening of a secret, so one that looks closed is judged after a Barrier.
+func (s *Service) examine(ctx context.Context, ids []vault.BackupID) error {
+	var suspects []secretName
+	var lacking []vault.BackupID
+	slices.SortFunc(ids, compareIDs)
+	for some := range slices.Chunk(ids, examineShare) {
+		s.Log.View(func(state kv.Reader) {
+			for _, id := range some {
+				b := catalog.GetBackup(state, id)
+				if b != nil && s.lacks(b) {
+					lacking = append(lacking, id)
+				}
+				for _, secret := range s.slots.secrets(id) {
+					if name := (secretName{id, secret}); secret != s.wrapIn(b).GetSecret() && !s.isOpen(state, name) {
+						suspects = append(suspects, name)
+					}
+				}
+			}
+		})
+	}
+	s.lacking.add(lacking...)
+	if len(suspects) == 0 {
+		return nil
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	state, release := s.Log.Snapshot()
+	closed := slices.DeleteFunc(suspects, func(name secretName) bool { return s.isOpen(state, name) })
+	release()
+	return s.slots.destroy(closed)
+}
+
+func (s *Service) isOpen(state kv.Reader, name secretName) bool {
+	return catalog.SecretOpen(state, s.Peers.Self().SiteID(), name.backup, name.secret)
+}
+
+// wrapIn returns this site's wrap of a backup, which may be nil.
+func (s *Service) wrapIn(b *catalog.Backup) *catalog.Wrap {
+	if at := int(s.Peers.Self().SiteID()); at < len(b.GetWraps()) {
+		return b.Wraps[at]
+	}
+	return nil
+}
+
+// lacks reports whether this node should hold a shard of the backup's key, and does not.
+func (s *Service) lacks(b *catalog.Backup) bool {
+	wrap := s.wrapIn(b)
+	return slices.Contains(wrap.GetNodes(), s.Peers.Self().Id) && !s.slots.holds(secretName{b.ID(), wrap.Secret})
+}
+
+func (s *Service) backup(id vault.BackupID) (b *catalog.Backup) {
+	s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) })
+	return b
+}

@@ -1,0 +1,224 @@
+package packs
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+)
+
+const (
+	// packBytes is where a pack takes no further chunk.
+	packBytes = 4 << 20
+	// An append this large gets packs of its own.
+	ownPackBytes = 512 << 10
+	// maxFlushBytes bounds the chunks that a node is sending, and again those that it is receiving.
+	maxFlushBytes = 192 << 20
+	// chunkOverhead is about what a chunk takes in memory beside its bytes.
+	chunkOverhead = 192
+	// sharedGap is how long a shared pack stays open, from the start of the last, while others are being flushed.
+	sharedGap = 35 * time.Millisecond
+	// A shared pack of enoughBytes does not wait for the gap.
+	enoughBytes = 384 << 10
+)
+
+// Pending is an append under way.
+type Pending struct {
+	// Refs holds each chunk's address, in order.
+	Refs  []vault.Ref
+	packs []*newPack
+}
+
+// Wait returns once every chunk is durable and registered at both sites, with the least cycle
+// that each site had applied at registration. After an error the refs must not be used.
+func (p *Pending) Wait(ctx context.Context) (vault.Cycles, error) {
+	cycles := vault.Cycles{math.MaxUint64, math.MaxUint64}
+	for _, one := range p.packs {
+		select {
+		case <-ctx.Done():
+			return vault.Cycles{}, vault.Errorf(vault.Unavailable, "storing pack %s: %v", one.id, context.Cause(ctx))
+		case <-one.done:
+		}
+		if one.err != nil {
+			return vault.Cycles{}, one.err
+		}
+		cycles = cycles.Min(one.cycles)
+	}
+	return cycles, nil
+}
+
+// newPack is a pack being filled or flushed.
+type newPack struct {
+	id     vault.PackID
+	chunks []pack.Chunk
+	bytes  int
+	sum    uint32
+	slots  map[vault.ChunkID]uint16 // of the chunks that came with a hold
+
+	done   chan struct{}
+	cycles vault.Cycles
+	err    error
+}
+
+func (s *Service) newPack(cell vault.CellID) *newPack {
+	return &newPack{id: vault.NewPackID(cell, s.config.Clock.Now().UnixMilli(), rand.Uint64()), done: make(chan struct{})}
+}
+
+func (p *newPack) add(chunks []pack.Chunk, to *Pending) {
+	for i := range chunks {
+		to.Refs = append(to.Refs, vault.Ref{Pack: p.id, Slot: uint16(len(p.chunks) + i)})
+		p.bytes += len(chunks[i].Sealed)
+	}
+	p.sum = pack.Sum(p.sum, chunks)
+	p.chunks, to.packs = append(p.chunks, chunks...), append(to.packs, p)
+}
+
+// addOnce is add, but gives a chunk that the pack has already the slot that it has. It returns the weight that this spares.
+func (p *newPack) addOnce(chunks []pack.Chunk, to *Pending) (spared int64) {
+	if p.slots == nil {
+		p.slots = make(map[vault.ChunkID]uint16, len(chunks))
+	}
+	first := len(p.chunks)
+	for _, chunk := range chunks {
+		slot, had := p.slots[chunk.ID]
+		if had {
+			spared += weight(len(chunk.Sealed), 1)
+		} else {
+			slot = uint16(len(p.chunks))
+			p.slots[chunk.ID], p.chunks, p.bytes = slot, append(p.chunks, chunk), p.bytes+len(chunk.Sealed)
+		}
+		to.Refs = append(to.Refs, vault.Ref{Pack: p.id, Slot: slot})
+	}
+	p.sum, to.packs = pack.Sum(p.sum, p.chunks[first:]), append(to.packs, p)
+	return spared
+}
+
+func weight(bytes, chunks int) int64 { return int64(bytes + chunks*chunkOverhead) }
+
+// sharing holds the pack that small appends share, however long their backups are kept: each further
+// pack costs twelve shard writes and two log entries, and compaction drops dead chunks one by one.
+type sharing struct {
+	mu        sync.Mutex
+	flushing  int
+	open      *newPack
+	timer     *time.Timer // flushes open
+	held      bool        // open waits for an append that has no hold
+	lastStart time.Time
+}
+
+// hurry flushes the open pack now, unless it is held. The caller holds mu.
+func (g *sharing) hurry() {
+	if g.open != nil && !g.held && g.timer.Stop() {
+		g.timer.Reset(0)
+	}
+}
+
+// Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
+// It gives Busy while too much is under way.
+func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) {
+	return s.AppendWithin(chunks, 0)
+}
+
+// AppendWithin is Append for a caller that expects another soon. A shared pack that
+// it opens waits for that one, but no longer than hold. Such callers come in crowds, so those
+// that bring the same chunk to one pack get the same ref, and do not race for it.
+func (s *Service) AppendWithin(chunks []pack.Chunk, hold time.Duration) (*Pending, error) {
+	s.clients.Served()
+	total := 0
+	for i := range chunks {
+		if len(chunks[i].Sealed) > pack.MaxChunkBytes {
+			return nil, vault.Errorf(vault.Invalid, "a chunk of %d bytes is too large to store", len(chunks[i].Sealed))
+		}
+		total += len(chunks[i].Sealed)
+	}
+	if weight(total, len(chunks)) > maxFlushBytes {
+		return nil, vault.Errorf(vault.Invalid, "cannot store %d bytes at once", total)
+	}
+	if !s.sending.TryAcquire(weight(total, len(chunks))) {
+		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
+	}
+	pending := &Pending{Refs: make([]vault.Ref, 0, len(chunks))}
+	switch {
+	case total >= ownPackBytes || len(chunks) > vault.MaxSlots/4:
+		s.appendOwn(chunks, total, pending)
+	case len(chunks) > 0:
+		s.appendShared(chunks, hold, pending)
+	}
+	return pending, nil
+}
+
+// appendOwn cuts the chunks into packs of even size.
+func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
+	target := total / max(1, (total+packBytes/2)/packBytes)
+	for len(chunks) > 0 {
+		count, size := 0, 0
+		for ; count < min(len(chunks), vault.MaxSlots) && size <= target; count++ {
+			size += len(chunks[count].Sealed)
+		}
+		p := s.newPack(s.chooseCell())
+		p.add(chunks[:count], pending)
+		chunks = chunks[count:]
+		go s.flush(p)
+	}
+}
+
+// appendShared adds to the open pack. It leaves as soon as nothing is being flushed, or after the gap.
+func (s *Service) appendShared(chunks []pack.Chunk, hold time.Duration, pending *Pending) {
+	g := &s.shared
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open == nil || g.open.bytes >= packBytes || len(g.open.chunks)+len(chunks) > vault.MaxSlots {
+		p, wait := s.newPack(s.self.CellID()), time.Duration(0)
+		if g.flushing > 0 {
+			wait = sharedGap - time.Since(g.lastStart)
+		}
+		g.open, g.timer = p, time.AfterFunc(max(wait, hold), func() { s.flushShared(p) })
+		g.held = hold > 0
+	} else if g.held && hold == 0 {
+		g.held = false
+		g.hurry()
+	}
+	if hold > 0 {
+		s.sending.Release(g.open.addOnce(chunks, pending))
+	} else {
+		g.open.add(chunks, pending)
+	}
+	if g.open.bytes >= enoughBytes {
+		g.hurry()
+	}
+}
+
+func (s *Service) flushShared(p *newPack) {
+	runtime.Gosched() // appends that are ready to run get to join
+	g := &s.shared
+	g.mu.Lock()
+	if g.open == p {
+		g.open = nil
+	}
+	g.flushing++
+	g.lastStart = time.Now()
+	g.mu.Unlock()
+	p.cycles, p.err = s.storeTwice(p)
+	g.mu.Lock()
+	if g.flushing--; g.flushing == 0 {
+		g.hurry()
+	}
+	g.mu.Unlock()
+	s.finish(p)
+}
+
+func (s *Service) flush(p *newPack) {
+	p.cycles, p.err = s.storeTwice(p)
+	s.finish(p)
+}
+
+func (s *Service) finish(p *newPack) {
+	s.sending.Release(weight(p.bytes, len(p.chunks)))
+	p.chunks, p.slots = nil, nil
+	close(p.done)
+}

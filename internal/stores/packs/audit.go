@@ -1,0 +1,177 @@
+package packs
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+const (
+	// auditTick is how often a node looks at who is alive, and tries failed repairs again.
+	auditTick = 2 * time.Second
+	// auditIdle is the longest time between audits. Lost packs are tried again only this often.
+	auditIdle = 10 * time.Minute
+	// deadGrace is how long a node may be silent before its shards are rebuilt elsewhere.
+	deadGrace = 10 * time.Second
+	// stallGrace is how long others wait for a pack's chosen heir, which may be full, before they step in.
+	stallGrace = 30 * time.Second
+	// maxJobs bounds the repairs that one audit lists.
+	maxJobs = 1 << 16
+)
+
+// roster is a node's view of who in its cell can keep shards.
+type roster struct {
+	silentSince map[uint32]time.Time
+	// keeping holds the members whose shards stay where they are; true if they may take more.
+	keeping map[uint32]bool
+}
+
+// refresh reports whether anything changed.
+func (r *roster) refresh(peers site.Peers) bool {
+	keeping, silentSince := map[uint32]bool{}, map[uint32]time.Time{}
+	for _, node := range peers.Members() {
+		alive := peers.Alive(node.NodeID())
+		if !alive {
+			silentSince[node.Id] = cmp.Or(r.silentSince[node.Id], time.Now())
+		}
+		if !node.Leaving && (alive || time.Since(silentSince[node.Id]) < deadGrace) {
+			keeping[node.Id] = alive
+		}
+	}
+	changed := !maps.Equal(keeping, r.keeping)
+	r.keeping, r.silentSince = keeping, silentSince
+	return changed
+}
+
+// heirs orders the nodes that could take one of the pack's shards. Every node finds the same order.
+func (r *roster) heirs(p *packdir.Pack) (heirs []uint32) {
+	for node, alive := range r.keeping {
+		if alive && !slices.Contains(p.Stripe.Nodes, node) {
+			heirs = append(heirs, node)
+		}
+	}
+	key := binary.BigEndian.Uint64(p.Id[8:])
+	slices.SortFunc(heirs, func(a, b uint32) int {
+		return cmp.Compare(site.Rendezvous(key, uint64(a)), site.Rendezvous(key, uint64(b)))
+	})
+	return heirs
+}
+
+// job is a shard that this node should rebuild: its own, or one that it takes over.
+type job struct {
+	pack  *packdir.Pack
+	index int
+	gone  int // the pack's shards known to need repair
+}
+
+// findings is what an audit found.
+type findings struct {
+	jobs    []job
+	missing map[vault.PackID]struct{} // this node's own shards
+	// stranded counts the shards on nodes that are dead, leaving or no longer members.
+	stranded int
+}
+
+// audit compares the directory with this disk and with the roster.
+func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	// Listed after the snapshot, so a shard that is being written is never taken for missing.
+	held, found := s.store.List(), findings{missing: map[vault.PackID]struct{}{}}
+	s.waived.prune(state, s.self.Id)
+	for p, shards := range pair(state, held) {
+		if p == nil || p.KeptSlots().Empty() {
+			continue
+		}
+		var stranded []int
+		own := slices.Index(p.Stripe.Nodes, s.self.Id)
+		for index, node := range p.Stripe.Nodes {
+			if _, ok := r.keeping[node]; !ok {
+				stranded = append(stranded, index)
+			}
+		}
+		found.stranded += len(stranded)
+		todo := job{pack: p, index: -1, gone: len(stranded)}
+		needed, review := s.waived.needed(p)
+		if needed.Empty() && !review {
+			continue
+		}
+		if own >= 0 {
+			sound := func(h shard.Held) bool { return s.isMine(p, h) && !h.Damaged && h.Slots >= needed.Len() }
+			if !needed.Empty() && !slices.ContainsFunc(shards, sound) {
+				found.missing[p.PackID()] = struct{}{}
+				todo.index, todo.gone = own, todo.gone+1
+			} else if review || p.Lost && own < vault.DataShards-1 {
+				todo.index = own // to see whether it is still lost; one of any three nodes is alive
+			}
+		} else if len(stranded) > 0 {
+			if rank := slices.Index(r.heirs(p), s.self.Id); rank >= 0 && (rank < len(stranded) || stepIn) {
+				todo.index = stranded[rank%len(stranded)]
+			}
+		}
+		if todo.index >= 0 && len(found.jobs) < maxJobs && (retryLost || !p.Lost) {
+			found.jobs = append(found.jobs, todo)
+		}
+	}
+	slices.SortStableFunc(found.jobs, func(a, b job) int { return cmp.Compare(b.gone, a.gone) })
+	return found
+}
+
+// keepRepaired audits whenever something may have changed, and repairs what it finds.
+func (s *Service) keepRepaired(ctx context.Context) {
+	for s.config.Log.Barrier(ctx) != nil {
+		if !retry.Sleep(ctx, trimPause) {
+			return
+		}
+	}
+	var (
+		members               roster
+		last                  findings
+		lastFull, lastHeadway time.Time
+	)
+	for live := true; live; live = s.doubted.WaitFor(ctx, auditTick) {
+		doubts, version := s.health.doubts.Load(), s.config.Peers.Map().Version
+		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= auditIdle || s.lostMayBeTrimmed()
+		anyGone := len(members.keeping) < len(s.config.Peers.Members())
+		if placed := s.placed.Swap(false); !changed && !full && !s.waived.anyDue() && s.health.current(doubts, version) &&
+			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone) {
+			continue
+		}
+		start := time.Now()
+		found := s.audit(&members, !changed && last.stranded > 0 && time.Since(lastHeadway) > stallGrace, full)
+		scan := time.Since(start)
+		s.health.set(found, doubts, version)
+		if changed || found.stranded != last.stranded {
+			lastHeadway = start
+		}
+		if last = found; full {
+			lastFull = start
+		}
+		if len(found.jobs) > 0 {
+			err := s.repair(ctx, found.jobs)
+			if s.warn(ctx, "repairing shards failed", err); err == nil {
+				s.doubted.Ring()
+				continue
+			}
+		}
+		retry.Sleep(ctx, restFactor*scan+time.Millisecond)
+	}
+}
+
+// lostMayBeTrimmed reports whether the chunks that made a pack lost may have gone since the last call.
+func (s *Service) lostMayBeTrimmed() (may bool) {
+	if s.shrunk.Swap(false) {
+		s.config.Log.View(func(r kv.Reader) { may = packdir.Sum(r).LostPacks > 0 })
+	}
+	return may
+}

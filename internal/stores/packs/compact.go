@@ -1,0 +1,200 @@
+package packs
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+const (
+	// compactPause parts routine rounds, and compactIdle is the longest wait between two.
+	compactPause = 10 * time.Second
+	compactIdle  = 10 * time.Minute
+	// restFactor keeps a routine scan of the directory to a small share of one core.
+	restFactor = 30
+	// orphanAge is how long a shard may wait for its place before its writer is made to start again.
+	orphanAge = 3 * time.Second
+	strayPoll = 20 * time.Millisecond
+)
+
+var compactMethod = wire.NewMethod[CompactRequest, CompactReply]("packs.compact", vault.RoleNode)
+
+// Compact returns once this cell, at this site, has dropped the index entries and the bytes of
+// all slots reclaimed so far. A node that is down drops its part when it returns.
+func (s *Service) Compact(ctx context.Context) error {
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	// Space comes back even while some packs cannot be trimmed.
+	trimErr := s.trim(ctx)
+	request := &CompactRequest{Applied: s.config.Log.Applied()}
+	var all errgroup.Group
+	for _, node := range s.config.Peers.Members() {
+		all.Go(func() error {
+			return retry.For(ctx, 2*readPatience, func() error {
+				if !s.config.Peers.Alive(node.NodeID()) {
+					return nil
+				}
+				_, err := compactMethod.Call(ctx, s.config.Peers.Node(node.NodeID()), request)
+				if err != nil && s.config.Peers.Alive(node.NodeID()) {
+					return vault.Errorf(vault.Unavailable, "compacting on %s: %v", node.Name, err)
+				}
+				return nil
+			})
+		})
+	}
+	return errors.Join(trimErr, all.Wait())
+}
+
+func (s *Service) serveCompact(ctx context.Context, _ *vault.Identity, request *CompactRequest) (*CompactReply, error) {
+	if err := s.config.Log.WaitApplied(ctx, request.Applied); err != nil {
+		return nil, err
+	}
+	_, err := s.compactDisk(ctx, true)
+	return &CompactReply{}, err
+}
+
+// keepCompact is thorough at the start, for what was erased while the node was away, when the
+// disk is full, and well before the deadline.
+func (s *Service) keepCompact(ctx context.Context) {
+	for first := true; ; first = false {
+		// Cleanup's cycles may have used half of the deadline already.
+		due := time.Duration(s.config.Peers.Map().Settings.GetCompactionDeadline()) / 4
+		age := s.dead.age()
+		scan, err := s.compactDisk(ctx, first && age == 0 || age > due || s.store.Space().Free <= 0)
+		s.warn(ctx, "compaction failed", err)
+		if !s.trimmed.WaitFor(ctx, min(compactIdle, due/4)) || !retry.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
+			return
+		}
+	}
+}
+
+// compactDisk drops from this node what the log says is dead, and tells how long finding it took.
+func (s *Service) compactDisk(ctx context.Context, thorough bool) (scan time.Duration, err error) {
+	start := time.Now()
+	found := s.findDead(s.store.List())
+	scan = time.Since(start)
+	if thorough {
+		found.strays = s.outwait(ctx, found.strays)
+	}
+	fence := &packdir.Fence{}
+	for _, h := range found.strays {
+		if h.Age+time.Since(start) >= orphanAge {
+			fence.Before = max(fence.Before, h.Begun+1)
+		}
+	}
+	if fence.Before > 0 {
+		if _, err = (&packdir.Command{Fence: fence}).Propose(ctx, s.config.Log); err == nil {
+			// This log has not got as far as these began, so they are from one that the cell has given up.
+			applied := s.config.Log.Applied()
+			s.store.Remove(slices.DeleteFunc(found.strays, func(h shard.Held) bool { return h.Begun <= applied }))
+			found = s.findDead(s.store.List()) // a stray may have got its place just before
+		}
+	}
+	s.store.Remove(found.orphans)
+	keep, lagErr := s.confirm(ctx, found.keep)
+	clean, rewriteErr := s.store.Rewrite(ctx, keep, thorough)
+	return scan, errors.Join(err, lagErr, rewriteErr, s.dead.note(clean && lagErr == nil))
+}
+
+// confirm works the cuts out again from a state that is later than their shards. A pack can be
+// stored again after its removal, and a replica that lags would cut it down as if it were the old one.
+func (s *Service) confirm(ctx context.Context, cuts shard.Cuts) (shard.Cuts, error) {
+	if len(cuts) == 0 {
+		return nil, nil
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	confirmed := make(shard.Cuts, len(cuts))
+	for _, cut := range cuts {
+		s.addCut(confirmed, s.record(cut.Of.Pack), cut.Of)
+	}
+	return confirmed, nil
+}
+
+func (s *Service) addCut(cuts shard.Cuts, p *packdir.Pack, h shard.Held) {
+	if len(p.GetTrimmed()) == 0 {
+		return
+	}
+	if slots := p.AllSlots().AndNot(p.TrimmedSlots()); slots.Len() < h.Slots {
+		cuts[h.Key] = shard.Cut{Of: h, Slots: slots}
+	}
+}
+
+// outwait returns the strays that have no place by the time they are all old enough to be given up.
+func (s *Service) outwait(ctx context.Context, strays []shard.Held) []shard.Held {
+	start := time.Now()
+	young := func(h shard.Held) bool { return h.Age+time.Since(start) < orphanAge }
+	for slices.ContainsFunc(strays, young) && retry.Sleep(ctx, strayPoll) {
+		strays = slices.DeleteFunc(strays, func(h shard.Held) bool { return s.isMine(s.record(h.Pack), h) })
+	}
+	return strays
+}
+
+func (s *Service) isMine(p *packdir.Pack, h shard.Held) bool {
+	return slices.Index(p.GetStripe().GetNodes(), s.self.Id) == int(h.Index)
+}
+
+// deadShards sorts out the shards that hold bytes which nothing uses.
+type deadShards struct {
+	keep    shard.Cuts   // what stays of those with trimmed slots
+	orphans []shard.Held // can never have a place
+	strays  []shard.Held // have none yet
+}
+
+func (s *Service) findDead(held []shard.Held) deadShards {
+	found := deadShards{keep: shard.Cuts{}}
+	if len(held) == 0 {
+		return found
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	fence := packdir.FencedBefore(state)
+	for p, shards := range pair(state, held) {
+		for _, h := range shards {
+			switch {
+			case s.isMine(p, h):
+				s.addCut(found.keep, p, h)
+			case h.Begun < max(fence, p.GetStripe().GetBegun()):
+				found.orphans = append(found.orphans, h)
+			default:
+				found.strays = append(found.strays, h)
+			}
+		}
+	}
+	return found
+}
+
+// pair yields each pack of the directory with those of the sorted shards that are its own, and
+// the other shards with a nil pack.
+func pair(state kv.Reader, held []shard.Held) iter.Seq2[*packdir.Pack, []shard.Held] {
+	return func(yield func(*packdir.Pack, []shard.Held) bool) {
+		for p := range packdir.All(state) {
+			id, from := p.PackID(), 0
+			for from < len(held) && held[from].Pack.Compare(id) < 0 {
+				from++
+			}
+			to := from
+			for to < len(held) && held[to].Pack == id {
+				to++
+			}
+			if from > 0 && !yield(nil, held[:from]) || !yield(p, held[from:to]) {
+				return
+			}
+			held = held[to:]
+		}
+		yield(nil, held)
+	}
+}

@@ -1,0 +1,137 @@
+package packs
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+var mendMethod = wire.NewMethod[MendRequest, Notice]("packs.mend", vault.RoleNode)
+
+// Mend gives all six shards at this site the bytes of whichever site's copy of each chunk opens. A
+// chunk that it cannot put right is logged as spoilt, which keeps backups from claiming it. No
+// bytes are given up except for ones that open. It returns the chunks that this site still cannot give,
+// and apart from them the misnamed: slots that hold another chunk than the pointer's key names.
+func (s *Service) Mend(ctx context.Context, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool) (bad, misnamed refset.Set, err error) {
+	byPack := map[vault.PackID][]vault.Pointer{}
+	bad, misnamed = refset.Set{}, refset.Set{}
+	for _, p := range pointers {
+		if int(p.Ref.Pack.Cell()) >= len(s.config.Peers.Map().Cells) {
+			bad.Add(p.Ref)
+			continue
+		}
+		byPack[p.Ref.Pack] = append(byPack[p.Ref.Pack], p)
+	}
+	for id, own := range byPack {
+		slices.SortFunc(own, func(a, b vault.Pointer) int { return a.Ref.Compare(b.Ref) })
+		own = slices.CompactFunc(own, func(a, b vault.Pointer) bool { return a.Ref == b.Ref })
+		left, err := s.mendPack(ctx, id, own, opens, misnamed)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !left.Empty() {
+			bad[id] = left
+		}
+	}
+	return bad, misnamed, nil
+}
+
+func (s *Service) mendPack(
+	ctx context.Context, id vault.PackID, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool, misnamed refset.Set,
+) (bad refset.Slots, err error) {
+	refs, here := make([]vault.Ref, len(pointers)), s.self.SiteID()
+	for i := range pointers {
+		refs[i] = pointers[i].Ref
+	}
+	ours, err := s.readCell(ctx, here, id.Cell(), refs, Background)
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := s.readCell(ctx, here.Other(), id.Cell(), refs, Background)
+	if err != nil {
+		theirs = make([]pack.Chunk, len(refs)) // the next check asks again
+	}
+	var (
+		mended, wrong refset.Slots
+		chunks        []pack.Chunk
+	)
+	for i := range pointers {
+		p, right := &pointers[i], ours[i]
+		sound := opens(p, right.Sealed)
+		if !sound {
+			right = theirs[i]
+		}
+		if sound || opens(p, right.Sealed) {
+			mended, chunks = mended.With(p.Ref.Slot), append(chunks, right)
+		}
+		switch name := ours[i].ID; {
+		case sound:
+		case ours[i].Sealed == nil:
+			bad = bad.With(p.Ref.Slot)
+		case name == p.Key.ID() || name == vault.ChunkID{} || mended.Has(p.Ref.Slot):
+			bad, wrong = bad.With(p.Ref.Slot), wrong.With(p.Ref.Slot)
+		default: // a tree that names another chunk's slot must not spoil it for those that share it
+			misnamed.Add(p.Ref)
+		}
+	}
+	cell := s.config.Peers.Cell(here, id.Cell())
+	if len(chunks) > 0 {
+		request := &MendRequest{Pack: id[:], Slots: mended.Append(nil), Sum: pack.Sum(0, chunks)}
+		request.Ids, request.Sealed = flatten(chunks)
+		_, err := mendMethod.Call(ctx, cell, request)
+		if s.warn(ctx, "replacing wrong bytes failed", err); err == nil {
+			bad, wrong = bad.AndNot(mended), wrong.AndNot(mended)
+		}
+	}
+	if !wrong.Empty() {
+		if _, err := mendMethod.Call(ctx, cell, &MendRequest{Pack: id[:], Slots: wrong.Append(nil)}); err != nil {
+			return nil, vault.Errorf(vault.Unavailable, "recording wrong bytes in pack %s: %v", id, err)
+		}
+	}
+	return bad, nil
+}
+
+func (s *Service) serveMend(ctx context.Context, _ *vault.Identity, request *MendRequest) (*Notice, error) {
+	id, err := vault.ID16[vault.PackID](request.Pack)
+	if err != nil {
+		return nil, err
+	}
+	slots, _, err := refset.Slots(nil).Read(request.Slots)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Sealed) > 0 {
+		if err := s.patch(ctx, id, slots, request); err != nil {
+			return nil, err
+		}
+	}
+	mark := &packdir.MarkSpoilt{Pack: id[:], Slots: request.Slots, Mended: len(request.Sealed) > 0}
+	s.config.Logger.Warn("a pack had wrong bytes under good checksums", "pack", id.String(), "chunks", slots.Len(), "mended", mark.Mended)
+	_, err = (&packdir.Command{MarkSpoilt: mark}).Propose(ctx, s.config.Log)
+	return &Notice{}, err
+}
+
+func (s *Service) patch(ctx context.Context, id vault.PackID, slots refset.Slots, request *MendRequest) error {
+	chunks, _, err := unflatten(request.Ids, request.Sealed)
+	if err != nil || len(chunks) != slots.Len() {
+		return vault.Errorf(vault.Invalid, "mending pack %s: malformed request", id)
+	}
+	patches := pack.Split(nil, id, slots, chunks)
+	if pack.Sum(0, chunks) != request.Sum {
+		return vault.Errorf(vault.Failed, "mending pack %s: the chunks changed in memory after they were checked", id)
+	}
+	// An entry that changes nothing makes the patched shards begin after the wrong ones, so a restart prefers them.
+	if _, err := (&packdir.Command{MarkSpoilt: &packdir.MarkSpoilt{Pack: id[:]}}).Propose(ctx, s.config.Log); err != nil {
+		return err
+	}
+	begun, p := s.config.Log.Applied(), s.record(id)
+	if p == nil {
+		return vault.Errorf(vault.NotFound, "pack %s is not at this site", id)
+	}
+	return s.cell.Patch(ctx, p.Stripe.Nodes, patches, begun)
+}

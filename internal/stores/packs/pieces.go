@@ -1,0 +1,61 @@
+package packs
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+var piecesMethod = wire.NewMethod[PiecesRequest, PiecesReply]("packs.pieces", vault.RoleNode)
+
+// poolPieces is the last resort for a chunk that neither site can read: both code alike, so
+// four different pieces between them are enough. It leaves Sealed nil if there are fewer.
+func (s *Service) poolPieces(ctx context.Context, w *shard.Want, ref vault.Ref) (chunk pack.Chunk, err error) {
+	if w.Shards.Holding(ref.Slot) == 0 {
+		return chunk, nil
+	}
+	reply, err := piecesMethod.Call(ctx, site.Twin(s.config.Peers), &PiecesRequest{Ref: ref.Append(nil)})
+	if err != nil {
+		return chunk, err
+	}
+	var pooled pack.Shards
+	for _, raw := range append(reply.Shards, bytesOf(&w.Shards)...) {
+		part, _, _ := pack.Select(nil, io.NewSectionReader(bytes.NewReader(raw), 0, int64(len(raw))), refset.Slots(nil).With(ref.Slot), false)
+		if piece, err := pack.Parse(part); err == nil && piece.Pack == ref.Pack && piece.Slots.Has(ref.Slot) {
+			pooled[piece.Index] = piece
+		}
+	}
+	pooled.Join(func(_ uint16, joined pack.Chunk) { chunk = joined })
+	return chunk, nil
+}
+
+func (s *Service) servePieces(ctx context.Context, _ *vault.Identity, request *PiecesRequest) (*PiecesReply, error) {
+	ref, err := vault.ParseRef(request.Ref)
+	if err != nil {
+		return nil, err
+	}
+	w := &shard.Want{Pack: ref.Pack, Slots: refset.Slots(nil).With(ref.Slot)}
+	if err := s.gather(ctx, []*shard.Want{w}, shard.Enough); err != nil {
+		return nil, err
+	}
+	if !w.Complete() && w.Silent > 0 {
+		return nil, vault.Errorf(vault.Unavailable, "reading pack %s: some of its nodes do not answer", ref.Pack)
+	}
+	return &PiecesReply{Shards: bytesOf(&w.Shards)}, nil
+}
+
+func bytesOf(shards *pack.Shards) (raws [][]byte) {
+	for _, one := range shards {
+		if one != nil {
+			raws = append(raws, one.Bytes())
+		}
+	}
+	return raws
+}

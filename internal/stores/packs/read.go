@@ -1,0 +1,298 @@
+package packs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+const (
+	// readPatience is how long a read waits out an outage.
+	readPatience = time.Second
+	// replyBytes is where a reply to another cell takes no further chunk.
+	replyBytes = 5 << 20
+	// maxRemoteRefs bounds a request to another cell.
+	maxRemoteRefs = 4096
+	// packsPerView bounds how long a lookup holds up the log.
+	packsPerView = 128
+)
+
+// Priority orders reads under load. The lowest value goes first.
+type Priority uint8
+
+// The priorities.
+const (
+	Critical Priority = iota
+	Restore
+	Backup
+	Background
+	priorities
+)
+
+var readMethod = wire.NewMethod[ReadRequest, ReadReply]("packs.read", vault.RoleNode)
+
+// Read returns the sealed chunks in order, from this site alone. The caller must not change them.
+// A chunk that is lost or long reclaimed is nil; one that is only out of reach, or awaits repair, makes the read Unavailable.
+func (s *Service) Read(ctx context.Context, refs []vault.Ref, priority Priority) ([][]byte, error) {
+	return s.ReadInto(ctx, nil, refs, priority)
+}
+
+// ReadInto is Read with chunks that may lie in the buffer.
+func (s *Service) ReadInto(ctx context.Context, into *pack.Buffer, refs []vault.Ref, priority Priority) ([][]byte, error) {
+	chunks, err := s.readSite(ctx, into, refs, min(priority, Background))
+	if err != nil {
+		return nil, err
+	}
+	sealed := make([][]byte, len(chunks))
+	for i := range chunks {
+		sealed[i] = chunks[i].Sealed
+	}
+	return sealed, nil
+}
+
+func (s *Service) readSite(ctx context.Context, into *pack.Buffer, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+	own := s.self.CellID()
+	if !slices.ContainsFunc(refs, func(ref vault.Ref) bool { return ref.Pack.Cell() != own }) {
+		return s.readHere(ctx, into, refs, priority)
+	}
+	byCell := map[vault.CellID][]int{}
+	for i, ref := range refs {
+		if cell := ref.Pack.Cell(); int(cell) < len(s.config.Peers.Map().Cells) {
+			byCell[cell] = append(byCell[cell], i)
+		}
+	}
+	chunks := make([]pack.Chunk, len(refs))
+	all, ctx := errgroup.WithContext(ctx)
+	for cell, places := range byCell {
+		all.Go(func() error {
+			part := make([]vault.Ref, len(places))
+			for i, at := range places {
+				part[i] = refs[at]
+			}
+			found, err := s.readCell(ctx, s.self.SiteID(), cell, part, priority)
+			for i := range found {
+				chunks[places[i]] = found[i]
+			}
+			return err
+		})
+	}
+	return chunks, all.Wait()
+}
+
+// readCell reads refs of one cell at one site.
+func (s *Service) readCell(ctx context.Context, at vault.Site, cell vault.CellID, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+	if at == s.self.SiteID() && cell == s.self.CellID() {
+		return s.readHere(ctx, nil, refs, priority)
+	}
+	chunks := make([]pack.Chunk, 0, len(refs))
+	for step := maxRemoteRefs; len(chunks) < len(refs); {
+		part := refs[len(chunks):min(len(refs), len(chunks)+step)]
+		request := &ReadRequest{Refs: vault.AppendRefs(nil, part), Priority: uint32(priority)}
+		reply, err := readMethod.Call(ctx, s.config.Peers.Cell(at, cell), request)
+		if err != nil {
+			return nil, vault.Errorf(vault.Unavailable, "reading from cell %d: %v", cell, err)
+		}
+		found, _, err := unflatten(reply.Ids, reply.Sealed)
+		if err != nil || len(found) > len(part) || len(reply.Lost) > 0 && int(slices.Max(reply.Lost)) >= len(found) {
+			return nil, vault.Errorf(vault.Failed, "reading from cell %d: malformed reply", cell)
+		}
+		for _, i := range reply.Lost {
+			found[i].Sealed = nil
+		}
+		chunks, step = append(chunks, found...), len(found)
+	}
+	return chunks, nil
+}
+
+func (s *Service) serveRead(ctx context.Context, _ *vault.Identity, request *ReadRequest) (*ReadReply, error) {
+	refs, err := vault.ParseRefs(request.Refs)
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := s.readHere(ctx, nil, refs[:min(len(refs), maxRemoteRefs)], Priority(min(request.Priority, uint32(Background))))
+	if err != nil {
+		return nil, err
+	}
+	reply, count := &ReadReply{}, 0
+	for size := 0; count < len(chunks) && size < replyBytes; count++ {
+		if size += len(chunks[count].Sealed); chunks[count].Sealed == nil {
+			reply.Lost = append(reply.Lost, uint32(count))
+		}
+	}
+	reply.Ids, reply.Sealed = flatten(chunks[:count])
+	return reply, nil
+}
+
+// readHere reads refs of this node's cell. Restores go through the cache, and may get no IDs.
+func (s *Service) readHere(ctx context.Context, into *pack.Buffer, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+	chunks, places, cached := make([]pack.Chunk, len(refs)), make([]int32, len(refs)), priority <= Restore
+	for i := range places {
+		places[i] = int32(i)
+	}
+	if err := s.Complete(ctx, packsOf(refs)); err != nil {
+		return nil, err
+	}
+	if priority < Background {
+		s.clients.Served()
+	}
+	if priority == Critical {
+		s.ExpectCritical()
+		defer s.ExpectCritical()
+	}
+	leave, err := s.gate.enter(ctx, priority, len(refs))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	if cached {
+		places = s.cache.take(refs, places, chunks)
+	}
+	// Sorted, the refs come in the order in which packs yield their slots.
+	slices.SortFunc(places, func(a, b int32) int { return refs[a].Compare(refs[b]) })
+	wants := wantsAt(refs, places)
+	worthKeeping := make([]bool, len(wants))
+	if cached {
+		for i, w := range wants {
+			worthKeeping[i] = s.widen(w)
+		}
+	}
+	if err := s.gather(ctx, wants, shard.Enough); err != nil {
+		return nil, err
+	}
+	if priority < Background {
+		if err := s.awaitsRepair(ctx, wants); err != nil {
+			return nil, err
+		}
+	}
+	defer shard.Release(wants)
+	for i, w := range wants {
+		var kept map[uint16][]byte
+		room := into
+		if worthKeeping[i] {
+			kept, room = make(map[uint16][]byte, w.Slots.Len()), nil
+		}
+		w.Shards.JoinInto(room, func(slot uint16, chunk pack.Chunk) {
+			if kept != nil {
+				kept[slot] = chunk.Sealed
+			}
+			for ref := (vault.Ref{Pack: w.Pack, Slot: slot}); len(places) > 0 && refs[places[0]].Compare(ref) <= 0; places = places[1:] {
+				if refs[places[0]] == ref {
+					chunks[places[0]] = chunk
+				}
+			}
+		})
+		if kept != nil {
+			s.cache.keep(w.Pack, kept)
+		}
+	}
+	return chunks, nil
+}
+
+// wantsAt groups by pack the refs at the places, which are in order.
+func wantsAt(refs []vault.Ref, places []int32) (wants []*shard.Want) {
+	for _, i := range places {
+		if len(wants) == 0 || wants[len(wants)-1].Pack != refs[i].Pack {
+			wants = append(wants, &shard.Want{Pack: refs[i].Pack})
+		}
+		w := wants[len(wants)-1]
+		w.Slots = w.Slots.With(refs[i].Slot % vault.MaxSlots)
+	}
+	return wants
+}
+
+// widen makes the second read of a small pack take all of it, and reports whether the cache should keep the result.
+func (s *Service) widen(w *shard.Want) bool {
+	second, repeat := s.cache.note(w.Pack, w.Slots)
+	if second {
+		if p := s.record(w.Pack); p != nil && p.Bytes <= smallPackBytes && !p.Lost {
+			w.Slots = p.AllSlots()
+			return true
+		}
+	}
+	return repeat
+}
+
+// gather fetches the wants until each slot is either in hand or lost. Reclaimed slots are taken out.
+func (s *Service) gather(ctx context.Context, wants []*shard.Want, depth shard.Depth) error {
+	asked := slotsAsked(wants)
+	// This replica may not know a new pack, or where a shard has moved. It is asked first all the same.
+	short, err := s.fetchOnce(ctx, wants, asked, depth)
+	if err != nil || len(short) == 0 {
+		return err
+	}
+	err = retry.For(ctx, readPatience, func() error {
+		if err := s.config.Log.Barrier(ctx); err != nil {
+			return err
+		}
+		if short, err = s.fetchOnce(ctx, short, asked, depth); err != nil {
+			return err
+		}
+		if short = slices.DeleteFunc(short, s.beyondHope); len(short) > 0 {
+			return vault.Errorf(vault.Unavailable, "reading pack %s: too few of its nodes answer", short[0].Pack)
+		}
+		return nil
+	})
+	if err != nil {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return nil
+}
+
+func slotsAsked(wants []*shard.Want) map[*shard.Want]refset.Slots {
+	asked := make(map[*shard.Want]refset.Slots, len(wants))
+	for _, w := range wants {
+		asked[w] = w.Slots
+	}
+	return asked
+}
+
+// fetchOnce returns the wants that are not all in hand.
+func (s *Service) fetchOnce(ctx context.Context, wants []*shard.Want, asked map[*shard.Want]refset.Slots, depth shard.Depth) (short []*shard.Want, err error) {
+	for part := range slices.Chunk(wants, packsPerView) {
+		s.config.Log.View(func(r kv.Reader) {
+			for _, w := range part {
+				*w = shard.Want{Pack: w.Pack, Slots: asked[w]}
+				if p := packdir.Get(r, w.Pack); p != nil {
+					// Reclaimed slots keep their IDs until they are trimmed.
+					gone := p.ReclaimedSlots()
+					if depth == shard.IDsOnly {
+						gone = p.TrimmedSlots()
+					}
+					w.Nodes, w.Slots = p.Stripe.Nodes, p.AllSlots().AndNot(gone).And(w.Slots)
+				}
+			}
+		})
+	}
+	if err := s.cell.Fetch(ctx, wants, depth); err != nil {
+		return nil, err
+	}
+	for _, w := range wants {
+		if !w.Complete() {
+			short = append(short, w)
+		}
+	}
+	return short, nil
+}
+
+// beyondHope reports whether asking again could bring none of the slots that are lacking.
+func (s *Service) beyondHope(w *shard.Want) bool {
+	for slot := range w.Slots.All() {
+		if w.Shards.Holding(slot) < vault.DataShards && !w.Lost(slot) {
+			return false
+		}
+	}
+	// Shards that moved during the read may have left their old nodes since.
+	p := s.record(w.Pack)
+	return p == nil || slices.Equal(p.Stripe.Nodes, w.Nodes)
+}

@@ -1,0 +1,171 @@
+package packs
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// healthTimeout is how long a leader waits for a node before it counts that node's shards as missing.
+	healthTimeout = 500 * time.Millisecond
+	// maxListed bounds the packs that a node names in one answer.
+	maxListed = 1 << 16
+	// maxDeadScanned bounds the untrimmed packs, oldest first, whose age a report reads.
+	maxDeadScanned = 1024
+)
+
+var healthMethod = wire.NewMethod[HealthRequest, HealthReply]("packs.health", vault.RoleNode)
+
+// health is what the last audit found, less what was repaired since.
+type health struct {
+	// doubts counts the signs that the disk may lack something.
+	doubts atomic.Uint64
+
+	mu                 sync.Mutex
+	missing            map[vault.PackID]struct{}
+	stranded           bool
+	answered, mapKnown uint64 // the doubts and the map's version that the audit covers
+}
+
+func (s *Service) doubtDisk() {
+	s.health.doubts.Add(1)
+	s.doubted.Ring()
+}
+
+func (h *health) set(found findings, doubts, mapVersion uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.missing, h.stranded, h.answered, h.mapKnown = maps.Clone(found.missing), found.stranded > 0, doubts, mapVersion
+}
+
+func (h *health) current(doubts, mapVersion uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.answered == doubts && h.mapKnown == mapVersion
+}
+
+func (h *health) repaired(id vault.PackID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.missing, id)
+}
+
+func (s *Service) ownHealth(list int) *HealthReply {
+	s.store.Inspect()
+	h := &s.health
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	reply := &HealthReply{Audited: h.answered == h.doubts.Load(), Unlisted: uint64(len(h.missing)), OldestDeadByteAge: int64(s.dead.age())}
+	for id := range h.missing {
+		if list--; list < 0 {
+			break
+		}
+		reply.Missing, reply.Unlisted = append(reply.Missing, id[:]...), reply.Unlisted-1
+	}
+	return reply
+}
+
+func (s *Service) serveHealth(ctx context.Context, _ *vault.Identity, request *HealthRequest) (*HealthReply, error) {
+	if err := s.config.Log.WaitApplied(ctx, request.Applied); err != nil {
+		return nil, err
+	}
+	return s.ownHealth(maxListed), nil
+}
+
+// Report fills in this disk's figures and problems. For a leader it asks the cell's nodes for theirs.
+func (s *Service) Report(report *api.NodeReport) {
+	space, own := s.store.Space(), s.ownHealth(0)
+	report.DiskBytes += uint64(space.Used)
+	report.ShardReads, report.ShardBytesRead = s.store.Reads()
+	report.FreeBytes = uint64(max(space.Free, 0))
+	if !own.Audited {
+		report.Problems = append(report.Problems, "It is comparing its shards with the pack directory.")
+	}
+	if own.Unlisted > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf("%d of its shards are missing or damaged.", own.Unlisted))
+	}
+	if report.Cell != nil {
+		s.reportTotals(report.Cell)
+		s.reportShards(report.Cell)
+	}
+}
+
+func (s *Service) reportTotals(cell *api.CellReport) {
+	s.config.Log.View(func(r kv.Reader) {
+		totals := packdir.Sum(r)
+		cell.Packs, cell.Chunks, cell.ChunkBytes, cell.LostPacks = totals.Packs, totals.Chunks, totals.ChunkBytes, totals.LostPacks
+		scanned := 0
+		for p := range packdir.Dead(r) {
+			cell.OldestDeadByteAge = max(cell.OldestDeadByteAge, int64(s.config.Clock.Now().Sub(time.UnixMilli(p.DeadSince))), 1)
+			if scanned++; scanned == maxDeadScanned {
+				break
+			}
+		}
+	})
+}
+
+// askHealth leaves out the nodes that do not answer.
+func (s *Service) askHealth() map[uint32]*HealthReply {
+	ctx, cancel := context.WithTimeout(s.life, healthTimeout)
+	defer cancel()
+	var (
+		all sync.WaitGroup
+		mu  sync.Mutex
+	)
+	replies, request := map[uint32]*HealthReply{}, &HealthRequest{Applied: s.config.Log.Applied()}
+	for _, node := range s.config.Peers.Members() {
+		if s.config.Peers.Alive(node.NodeID()) {
+			all.Go(func() {
+				if reply, err := healthMethod.Call(ctx, s.config.Peers.Node(node.NodeID()), request); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					replies[node.Id] = reply
+				}
+			})
+		}
+	}
+	all.Wait()
+	return replies
+}
+
+func (s *Service) reportShards(cell *api.CellReport) {
+	replies, lacking, unlisted := s.askHealth(), map[vault.PackID]uint32{}, uint64(0)
+	for _, reply := range replies {
+		cell.OldestDeadByteAge, unlisted = max(cell.OldestDeadByteAge, reply.OldestDeadByteAge), unlisted+reply.Unlisted
+		for raw := range slices.Chunk(reply.Missing, len(vault.PackID{})) {
+			if id, err := vault.ID16[vault.PackID](raw); err == nil {
+				lacking[id]++
+			}
+		}
+	}
+	s.health.mu.Lock()
+	settled := !s.health.stranded && s.health.mapKnown == s.config.Peers.Map().Version
+	s.health.mu.Unlock()
+	// The directory is scanned only if it may name a node that did not answer.
+	if !settled || len(replies) < len(s.config.Peers.Members()) {
+		state, release := s.config.Log.Snapshot()
+		defer release()
+		for p := range packdir.All(state) {
+			for _, node := range p.Stripe.Nodes {
+				if replies[node] == nil && !p.KeptSlots().Empty() {
+					lacking[p.PackID()]++
+				}
+			}
+		}
+	}
+	cell.DegradedPacks = min(uint64(len(lacking))+unlisted, cell.Packs)
+	for _, count := range lacking {
+		cell.WorstMissingShards = max(cell.WorstMissingShards, count)
+	}
+}

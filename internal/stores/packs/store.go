@@ -1,0 +1,177 @@
+package packs
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// storePatience is how long a site that refuses a pack, or is out of reach, is asked again.
+	storePatience = 1500 * time.Millisecond
+	flushTimeout  = time.Minute
+	// cellRest is how long a cell that failed gets no packs from other cells.
+	cellRest = 30 * time.Second
+
+	idBytes = len(vault.ChunkID{})
+)
+
+var storeMethod = wire.NewMethod[StoreRequest, StoreReply]("packs.store", vault.RoleNode)
+
+// cellNews is how the last pack sent to a cell fared.
+type cellNews struct {
+	free   int64
+	failed time.Time
+}
+
+// chooseCell picks the emptier of two cells at random for a large pack, or else this node's own.
+func (s *Service) chooseCell() vault.CellID {
+	best, most, cells := s.self.CellID(), int64(-1), s.config.Peers.Map().Cells
+	for range min(2, len(cells)-1) {
+		cell := vault.CellID(rand.N(len(cells)))
+		found, _ := s.cells.Load(cell)
+		news, known := found.(cellNews)
+		switch {
+		case cells[cell].Joining || time.Since(news.failed) < cellRest:
+		case wire.Down(s.config.Peers.Cell(0, cell)) || wire.Down(s.config.Peers.Cell(1, cell)):
+		case !known || news.free == 0:
+			return cell
+		case news.free > most:
+			best, most = cell, news.free
+		}
+	}
+	return best
+}
+
+// storeTwice stores a pack at both sites at once.
+func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
+	ctx, cancel := context.WithTimeout(s.life, flushTimeout)
+	defer cancel()
+	request := &StoreRequest{Pack: p.id[:], Sum: p.sum}
+	request.Ids, request.Sealed = flatten(p.chunks)
+	var replies [vault.Sites]*StoreReply
+	both, ctx := errgroup.WithContext(ctx)
+	for at := range vault.Site(vault.Sites) {
+		both.Go(func() error {
+			err := retry.For(ctx, storePatience, func() (err error) {
+				if at == s.self.SiteID() && p.id.Cell() == s.self.CellID() {
+					replies[at], err = s.storeHere(ctx, p.id, p.chunks, p.sum)
+				} else {
+					replies[at], err = storeMethod.Call(ctx, s.config.Peers.Cell(at, p.id.Cell()), request)
+				}
+				return err
+			})
+			if err == nil {
+				return nil
+			}
+			// Whether it arrived does not matter: nothing refers to the pack, so cleanup takes it.
+			kind := vault.KindOf(err)
+			if kind == vault.Unknown {
+				kind = vault.Unavailable
+			}
+			return vault.Errorf(kind, "storing a pack at %s: %v", s.config.Peers.Map().Sites[at].Name, err)
+		})
+	}
+	if err := both.Wait(); err != nil {
+		s.cells.Store(p.id.Cell(), cellNews{failed: time.Now()})
+		return vault.Cycles{}, err
+	}
+	s.cells.Store(p.id.Cell(), cellNews{free: min(replies[0].FreeBytes, replies[1].FreeBytes)})
+	return vault.Cycles{vault.Cycle(replies[0].Cycle), vault.Cycle(replies[1].Cycle)}, nil
+}
+
+func flatten(chunks []pack.Chunk) (ids []byte, sealed [][]byte) {
+	ids, sealed = make([]byte, 0, len(chunks)*idBytes), make([][]byte, len(chunks))
+	for i := range chunks {
+		ids, sealed[i] = append(ids, chunks[i].ID[:]...), chunks[i].Sealed
+	}
+	return ids, sealed
+}
+
+func unflatten(ids []byte, sealed [][]byte) (chunks []pack.Chunk, bytes int, err error) {
+	if len(sealed) == 0 || len(ids) != len(sealed)*idBytes {
+		return nil, 0, vault.Errorf(vault.Invalid, "%d chunks came with %d bytes of IDs", len(sealed), len(ids))
+	}
+	chunks = make([]pack.Chunk, len(sealed))
+	for i, one := range sealed {
+		if one == nil {
+			one = []byte{}
+		}
+		chunks[i], bytes = pack.Chunk{ID: vault.ChunkID(ids[i*idBytes:]), Sealed: one}, bytes+len(one)
+	}
+	return chunks, bytes, nil
+}
+
+func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *StoreRequest) (*StoreReply, error) {
+	id, err := vault.ID16[vault.PackID](request.Pack)
+	if err != nil || id.Cell() != s.self.CellID() || len(request.Sealed) > vault.MaxSlots {
+		return nil, vault.Errorf(vault.Invalid, "pack %x is malformed, or not this cell's", request.Pack)
+	}
+	chunks, bytes, err := unflatten(request.Ids, request.Sealed)
+	if err != nil {
+		return nil, err
+	}
+	s.clients.Served()
+	if !s.receiving.TryAcquire(weight(bytes, len(chunks))) {
+		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
+	}
+	defer s.receiving.Release(weight(bytes, len(chunks)))
+	return s.storeHere(ctx, id, chunks, request.Sum)
+}
+
+// storeHere codes a pack over this cell and registers it. It may be repeated.
+func (s *Service) storeHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+	return s.place(ctx, &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}, chunks, sum)
+}
+
+// place stores the chunks of the record's slots that are not trimmed. It starts again if it was
+// so slow that a fence overtook it.
+func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+	for i := range chunks {
+		record.Bytes += uint64(len(chunks[i].Sealed))
+	}
+	for {
+		reply, err := s.placeOnce(ctx, record, chunks, sum)
+		fenced := false
+		if vault.KindOf(err) == vault.Busy && record.Stripe != nil {
+			s.config.Log.View(func(r kv.Reader) { fenced = record.Stripe.Begun < packdir.FencedBefore(r) })
+		}
+		if record.Stripe = nil; !fenced {
+			return reply, err
+		}
+	}
+}
+
+func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+	id := record.PackID()
+	// Read in this order, begun is before any registration of the pack, so removing it fences this write.
+	begun := s.config.Log.Applied()
+	if known := s.record(id); known != nil {
+		return &StoreReply{Cycle: known.Registered, FreeBytes: s.cell.Free()}, nil
+	}
+	nodes, err := s.cell.Write(ctx, id, record.AllSlots().AndNot(record.TrimmedSlots()), chunks, sum, begun)
+	if err != nil {
+		return nil, err
+	}
+	record.Stripe = &packdir.Stripe{Nodes: nodes, DataShards: vault.DataShards, ParityShards: vault.ParityShards, Begun: begun}
+	result, err := (&packdir.Command{Register: &packdir.Register{Pack: record}}).Propose(ctx, s.config.Log)
+	if err != nil {
+		return nil, err
+	}
+	return &StoreReply{Cycle: result.Cycle, FreeBytes: s.cell.Free()}, nil
+}
+
+// record returns this replica's record of a pack, or nil.
+func (s *Service) record(id vault.PackID) (p *packdir.Pack) {
+	s.config.Log.View(func(r kv.Reader) { p = packdir.Get(r, id) })
+	return p
+}

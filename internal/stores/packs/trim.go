@@ -1,0 +1,127 @@
+package packs
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+const (
+	// trimPause lets a Compact that follows a sweep do the work alone. trimRetry follows a failure.
+	trimPause = time.Second
+	trimRetry = 5 * time.Second
+
+	// Bounds of one batch of upkeep, and how many run at once.
+	batchPacks   = 256
+	batchSlots   = 16 << 10
+	batchBytes   = 8 << 20
+	batchWorkers = 4
+)
+
+// inBatches runs work on bounded batches of packs, several at once, and carries on past failures.
+// withData says that work reads the chunks and not only the tables.
+func inBatches(ctx context.Context, packs iter.Seq[*packdir.Pack], withData bool, work func([]*packdir.Pack) error) error {
+	var (
+		all          errgroup.Group
+		batch        []*packdir.Pack
+		slots, bytes uint64
+	)
+	all.SetLimit(batchWorkers)
+	flush := func() {
+		if full := batch; len(full) > 0 {
+			all.Go(func() error { return work(full) })
+		}
+		batch, slots, bytes = nil, 0, 0
+	}
+	for p := range packs {
+		if ctx.Err() != nil {
+			_ = all.Wait()
+			return vault.Errorf(vault.Unavailable, "upkeep of packs stopped: %v", context.Cause(ctx))
+		}
+		batch, slots, bytes = append(batch, p), slots+uint64(p.Slots), bytes+p.Bytes
+		if len(batch) == batchPacks || slots >= batchSlots || withData && bytes >= batchBytes {
+			flush()
+		}
+	}
+	flush()
+	return all.Wait()
+}
+
+func wantsOf(packs []*packdir.Pack, slots func(*packdir.Pack) refset.Slots) []*shard.Want {
+	wants := make([]*shard.Want, len(packs))
+	for i, p := range packs {
+		wants[i] = &shard.Want{Pack: p.PackID(), Slots: slots(p)}
+	}
+	return wants
+}
+
+// keepTrimmed is the leader's job.
+func (s *Service) keepTrimmed(ctx context.Context, _ uint64) {
+	for retry.Sleep(ctx, trimPause) && s.life.Err() == nil {
+		wait := compactIdle
+		if err := s.trim(ctx); err != nil {
+			s.warn(ctx, "dropping reclaimed chunks failed", err)
+			wait = trimRetry
+		}
+		s.swept.WaitFor(ctx, wait)
+	}
+}
+
+// trim drops the index entries of reclaimed slots, and then logs that their bytes, which hold the IDs, may go.
+func (s *Service) trim(ctx context.Context) error {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	return inBatches(ctx, packdir.Dead(state), false, func(packs []*packdir.Pack) error { return s.trimBatch(ctx, packs) })
+}
+
+func (s *Service) trimBatch(ctx context.Context, packs []*packdir.Pack) error {
+	wants := wantsOf(packs, (*packdir.Pack).AllSlots)
+	if err := s.gather(ctx, wants, shard.IDsOnly); err != nil {
+		return err
+	}
+	var (
+		ids  []vault.ChunkID
+		refs []vault.Ref
+	)
+	command := &packdir.Trim{}
+	for i, p := range packs {
+		reclaimed, trimmed := p.ReclaimedSlots(), &packdir.Trimmed{Pack: p.Id, Slots: p.Reclaimed}
+		wants[i].Shards.List(func(slot uint16, id vault.ChunkID, length int) {
+			if !reclaimed.Has(slot) {
+				trimmed.Bytes += uint64(length)
+			} else if id != (vault.ChunkID{}) {
+				ids, refs = append(ids, id), append(refs, vault.Ref{Pack: p.PackID(), Slot: slot})
+			}
+		})
+		command.Packs = append(command.Packs, trimmed)
+	}
+	if err := s.config.Index.Drop(ctx, ids, refs); err != nil {
+		return err
+	}
+	_, err := (&packdir.Command{Trim: command}).Propose(ctx, s.config.Log)
+	return err
+}
+
+// Table returns, by slot, the chunk IDs of one of this cell's packs, for rebuilding the index.
+// A slot that is reclaimed or lost has a zero ID.
+func (s *Service) Table(ctx context.Context, p *packdir.Pack) ([]vault.ChunkID, error) {
+	w := &shard.Want{Pack: p.PackID(), Slots: p.KeptSlots()}
+	if err := s.gather(ctx, []*shard.Want{w}, shard.IDsOnly); err != nil {
+		return nil, err
+	}
+	ids := make([]vault.ChunkID, p.Slots)
+	w.Shards.List(func(slot uint16, id vault.ChunkID, _ int) {
+		if int(slot) < len(ids) {
+			ids[slot] = id
+		}
+	})
+	return ids, nil
+}

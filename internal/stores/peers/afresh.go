@@ -1,0 +1,17 @@
+package peers
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Afresh is Node for a caller who needs to know that a node of the other site is out of reach now, and not
+// that it was lately. A node that is known to be down is dialled anew. Call done when the calls have ended.
+func (p *Peers) Afresh(id vault.NodeID) (to wire.Caller, done func()) {
+	listed := p.Map().Node(id)
+	if to = p.Node(id); listed == nil || !wire.Down(to) {
+		return to, func() {}
+	}
+	pool := wire.NewPool(p.dialling)
+	return farCaller{&p.link, pool.At(listed.Address, id)}, pool.Close
+}

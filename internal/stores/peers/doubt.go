@@ -1,0 +1,80 @@
+package peers
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// doubtGap is the least time between two doubts of one node that are acted on, whoever has them.
+const doubtGap = 2 * time.Second
+
+// A backup passes through several nodes, and would wait at each for the same silent one. So the
+// first to notice tells the others, and they wait side by side. None takes its word: each pings.
+
+// spreadDoubt acts on a silence that this node has seen itself.
+func (p *Peers) spreadDoubt(id vault.NodeID) {
+	p.doubt(&api.DoubtRequest{Node: uint32(id), Silence: int64(wire.DoubtAfter), Spread: api.DoubtRequest_CELLS}, false)
+}
+
+func (p *Peers) serveDoubt(_ context.Context, _ *vault.Identity, request *api.DoubtRequest) (*api.Empty, error) {
+	p.doubt(request, true)
+	return &api.Empty{}, nil
+}
+
+func (p *Peers) doubt(request *api.DoubtRequest, hearsay bool) {
+	id, v := vault.NodeID(request.Node), p.view.Load()
+	suspect, n := v.siteMap.Node(id), p.node(id)
+	if id == p.identity.Node || suspect == nil || n == nil || wire.Down(n.caller) {
+		return
+	}
+	// Among very many starved nodes, forty handshakes for each doubt of a stranger would starve them further.
+	if v.siteMap.Wide() && suspect.Cell != v.self.Cell {
+		return
+	}
+	news := false
+	if n.doubts.Do(func() { news = true }); !news {
+		return
+	}
+	silence := min(max(time.Duration(request.Silence), 0), wire.DefaultPatience)
+	if hearsay {
+		n.remote.Doubt(silence)
+	}
+	// Nodes often fail together, and two silences need not cost two waits either.
+	for _, member := range v.members {
+		p.alive(member.NodeID(), wire.DoubtAfter)
+	}
+	tell := func(to wire.Caller, spread api.DoubtRequest_Spread) {
+		go func() {
+			_, _ = api.Doubt.Call(context.Background(), to, &api.DoubtRequest{Node: request.Node, Silence: int64(silence), Spread: spread})
+		}()
+	}
+	if request.Spread >= api.DoubtRequest_CELL {
+		for _, member := range p.membersBut(id, v.self.SiteID(), v.self.CellID()) {
+			tell(member, api.DoubtRequest_NOBODY)
+		}
+	}
+	if request.Spread >= api.DoubtRequest_CELLS {
+		for _, cell := range slices.Compact([]vault.CellID{v.self.CellID(), suspect.CellID()}) {
+			for at := range vault.Site(vault.Sites) {
+				if at != v.self.SiteID() || cell != v.self.CellID() {
+					tell(wire.Failover(p.membersBut(id, at, cell)...), api.DoubtRequest_CELL)
+				}
+			}
+		}
+	}
+}
+
+// membersBut reaches a cell's nodes other than the suspect and this one.
+func (p *Peers) membersBut(suspect vault.NodeID, at vault.Site, cell vault.CellID) (callers []wire.Caller) {
+	for _, member := range p.Map().Members(at, cell) {
+		if id := member.NodeID(); id != suspect && id != p.identity.Node {
+			callers = append(callers, p.Node(id))
+		}
+	}
+	return callers
+}

@@ -1,0 +1,169 @@
+package peers_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/peers"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
+)
+
+var (
+	count = wire.NewMethod[peers.Ping, peers.Ping]("count", vault.RoleNode)
+	hang  = wire.NewMethod[peers.Ping, peers.Ping]("hang", vault.RoleNode)
+)
+
+type node struct {
+	*peers.Peers
+	server *wire.Server
+	calls  atomic.Int64
+}
+
+// simulate gives a test two cells of three nodes at each site. Nodes 0 to 2 are
+// cell 0 at the first site, 3 to 5 its twin, and so on.
+func simulate(t *testing.T, test func(t *testing.T, network *wire.Memory, nodes []*node)) {
+	synctest.Test(t, func(t *testing.T) {
+		trust, err := pki.NewTrust(make([]byte, 16), [32]byte{1}, [32]byte{2})
+		require.NoError(t, err)
+		root, err := trust.Root([32]byte{1})
+		require.NoError(t, err)
+		network, m := &wire.Memory{}, testnet.New(t.Context(), 2, 3, nil).Map
+		var nodes []*node
+		for i, self := range m.Nodes {
+			self.Address = fmt.Sprint(i)
+			identity := vault.Identity{Name: self.Name, Roles: vault.RoleNode, Node: self.NodeID(), Site: self.SiteID()}
+			credential, err := root.Issue(identity)
+			require.NoError(t, err)
+			n := &node{server: wire.NewServer(wire.ServerConfig{TLS: trust.ServerTLS(credential), Identify: pki.Identify})}
+			n.Peers = peers.New(peers.Config{
+				Identity: &identity, Map: m, Server: n.server, Network: network, TLS: trust.ClientTLS(credential), Identify: pki.Identify,
+			})
+			count.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {
+				n.calls.Add(1)
+				return in, nil
+			})
+			hang.Handle(n.server, func(ctx context.Context, _ *vault.Identity, _ *peers.Ping) (*peers.Ping, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+			listener, err := network.Listen(self.Address)
+			require.NoError(t, err)
+			go func() { assert.NoError(t, n.server.Serve(listener)) }()
+			t.Cleanup(func() { n.Close(); n.server.Close() })
+			nodes = append(nodes, n)
+		}
+		test(t, network, nodes)
+	})
+}
+
+func call(t *testing.T, to wire.Caller) vault.Kind {
+	_, err := count.Call(t.Context(), to, &peers.Ping{})
+	return vault.KindOf(err)
+}
+
+func TestCellsSpreadEvenlyAndTwinsPairUp(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+		require.Zero(t, call(t, site.Twin(nodes[1])))
+		require.EqualValues(t, 1, nodes[4].calls.Swap(0))
+		for _, n := range nodes[:3] {
+			require.Zero(t, call(t, n.Cell(0, 1)))
+		}
+		for _, n := range nodes[6:9] {
+			require.EqualValues(t, 1, n.calls.Load())
+		}
+		nodes[4].server.Close()
+		synctest.Wait()
+		require.Zero(t, call(t, site.Twin(nodes[1])))
+		require.EqualValues(t, 1, nodes[5].calls.Load())
+	})
+}
+
+func TestAliveFindsOutByItself(t *testing.T) {
+	simulate(t, func(t *testing.T, network *wire.Memory, nodes []*node) {
+		resume := network.Pause("1")
+		nodes[2].server.Close()
+		nodes[0].Alive(2)
+		nodes[0].Alive(3)
+		time.Sleep(2 * time.Second)
+		require.False(t, nodes[0].Alive(2))
+		require.False(t, nodes[0].Alive(3))
+		require.False(t, nodes[0].Alive(99))
+		resume()
+		synctest.Wait()
+		require.True(t, nodes[0].Alive(2))
+	})
+}
+
+func TestTheLinkDelaysEachCallByOneRoundTrip(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+		nodes[0].SetLinkRTT(20 * time.Millisecond)
+		began := time.Now()
+		var all sync.WaitGroup
+		for range 500 {
+			all.Go(func() { assert.Zero(t, call(t, site.Twin(nodes[0]))) })
+		}
+		all.Wait()
+		require.Zero(t, call(t, nodes[0].Node(2)))
+		require.Equal(t, 20*time.Millisecond, time.Since(began))
+		var near, far, idle api.NodeReport
+		nodes[0].Report(&near)
+		nodes[3].Report(&far)
+		nodes[1].Report(&idle)
+		require.Greater(t, min(near.BytesToOtherSite, far.BytesToOtherSite), uint64(500*12))
+		require.Zero(t, idle.BytesToOtherSite)
+	})
+}
+
+func TestAReplyThatACutLosesIsNotAddedToTheNext(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+		echo := wire.NewMethod[api.Receipt, api.Receipt]("echo", vault.RoleNode)
+		echo.Handle(nodes[3].server, func(_ context.Context, _ *vault.Identity, in *api.Receipt) (*api.Receipt, error) { return in, nil })
+		request, reply := &api.Receipt{Signatures: []*api.Signature{{}}}, new(api.Receipt)
+		nodes[0].SetOneWayCut(false, true)
+		require.ErrorIs(t, nodes[0].Node(4).Call(t.Context(), echo.Name, request, reply), vault.Unknown)
+		nodes[0].SetCut(false)
+		require.NoError(t, nodes[0].Node(4).Call(t.Context(), echo.Name, request, reply))
+		require.Len(t, reply.Signatures, 1)
+	})
+}
+
+func TestACutFailsCallsAtOnceAndAHealIsNoticedAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+		began, done := time.Now(), make(chan error)
+		go func() {
+			_, err := hang.Call(t.Context(), site.Twin(nodes[0]), &peers.Ping{})
+			done <- err
+		}()
+		synctest.Wait()
+		nodes[0].SetCut(true)
+		require.Equal(t, vault.Unknown, vault.KindOf(<-done))
+		require.Equal(t, vault.Unavailable, call(t, site.Twin(nodes[0])))
+		require.Equal(t, vault.Unavailable, call(t, nodes[3].Node(1)))
+		require.Zero(t, call(t, nodes[0].Node(2)))
+		require.False(t, nodes[0].TwinReachable())
+		require.ErrorIs(t, nodes[0].ProbeTwin(t.Context()), vault.Unavailable)
+
+		nodes[0].SetOneWayCut(false, true)
+		require.Equal(t, vault.Unknown, call(t, nodes[0].Node(4)))
+		require.EqualValues(t, 1, nodes[3].calls.Load(), "the call ran, and its reply was lost")
+
+		nodes[0].SetCut(false)
+		require.True(t, nodes[0].TwinReachable())
+		require.NoError(t, nodes[0].ProbeTwin(t.Context()))
+		require.Zero(t, call(t, nodes[3].Node(1)))
+		require.Zero(t, time.Since(began))
+	})
+}

@@ -1,0 +1,206 @@
+package peers
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A call that lags proves little, since it may be large or its node busy. It only starts a trial,
+// in which the suspect and a few cellmates get the same small probes at the same time.
+const (
+	// More than maxSlow nodes that lag within lagMemory of each other have a common cause.
+	lagMemory = time.Second
+	// trialGap is the least time between two trials of one node.
+	trialGap = 500 * time.Millisecond
+	// When a wide cluster is short of processors every call lags, and trials would starve it for good.
+	// There a node starts one, and pleads for one to widePleaded cellmates, once in wideTrialGap.
+	wideTrialGap = 30 * time.Second
+	widePleaded  = 2
+
+	// Twelve probes meet a loss of 30% in 99 trials of 100. The first also tries the disk.
+	probesPerTrial = 12
+	yardsticks     = 3
+
+	trialTick    = 10 * time.Millisecond
+	trialTimeout = 10 * time.Second
+)
+
+var (
+	probe       = wire.NewMethod[Probe, ProbeReply]("peers.probe", vault.RoleNode)
+	plead       = wire.NewMethod[Ping, Ping]("peers.plead", vault.RoleNode) // asks for a trial of the caller
+	probeLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 10, QueueWeight: 1 << 10}
+)
+
+func (p *Peers) serveProbes(tryDisk func()) {
+	syncs := batch.New(probeLimits, func(askers []struct{}) ([]struct{}, error) {
+		tryDisk()
+		return askers, nil
+	})
+	probe.Handle(p.server, func(ctx context.Context, _ *vault.Identity, request *Probe) (_ *ProbeReply, err error) {
+		if request.Disk {
+			_, err = syncs.Do(ctx, struct{}{}, 1)
+		}
+		return &ProbeReply{Late: int64(p.lateness.read())}, err
+	})
+}
+
+// mateCaller reaches a cellmate, and notices when a call that should be prompt lags.
+type mateCaller struct {
+	*wire.Remote
+	prompt func(method string) bool
+	lagged func()
+}
+
+func (c *mateCaller) Call(ctx context.Context, method string, request, reply wire.Message) error {
+	if c.prompt(method) {
+		defer time.AfterFunc(site.LagAfter, c.lagged).Stop()
+	}
+	return c.Remote.Call(ctx, method, request, reply)
+}
+
+func (p *Peers) lagged(id vault.NodeID) {
+	if wire.Slow(p.Node(id)) || p.Aside() {
+		return
+	}
+	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
+	p.plead()
+	if p.court.standsOut(p.court.lagged, id) && (!p.Map().Wide() || p.wideTrials.Allow()) {
+		p.prosecute(id)
+	}
+}
+
+// WatchDisk asks for this node's trial unless the returned function is called promptly. A node
+// that serves all of its cell's clients gets no calls that would show its disk to the others.
+func (p *Peers) WatchDisk() (done func() bool) { return time.AfterFunc(site.LagAfter, p.plead).Stop }
+
+func (p *Peers) plead() {
+	if p.Aside() {
+		return
+	}
+	p.pleas.Do(func() {
+		members := p.membersBut(0, p.Self().SiteID(), p.Self().CellID())
+		if p.Map().Wide() { // only a front goes unseen, and one accusation starts the others' trials
+			if site.Ordinal(p) != 0 || !p.widePleas.Allow() {
+				return
+			}
+			members = slices.DeleteFunc(members, wire.Down)
+			members = members[:min(len(members), widePleaded)]
+		}
+		for _, member := range members {
+			go func() { _, _ = plead.Call(p.life, member, &Ping{}) }()
+		}
+	})
+}
+
+func (p *Peers) servePlea(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
+	if n := p.node(from.Node); n != nil && n.mate && p.court.standsOut(p.court.pleaded, from.Node) {
+		go p.prosecute(from.Node)
+	}
+	return &Ping{}, nil
+}
+
+// prosecute tries a cellmate, and accuses it if it fails. It goes on while the node is set aside.
+func (p *Peers) prosecute(id vault.NodeID) {
+	n := p.node(id)
+	if n == nil || !n.onTrial.CompareAndSwap(false, true) {
+		return
+	}
+	defer n.onTrial.Store(false)
+	for {
+		if p.failsTrial(id) {
+			p.accuse(id)
+		}
+		if !retry.Sleep(p.life, trialGap) || !n.remote.Slow() || !retry.Sleep(p.life, retrialGap) {
+			return
+		}
+	}
+}
+
+func (p *Peers) failsTrial(id vault.NodeID) bool {
+	self := p.Self()
+	others := slices.DeleteFunc(p.membersBut(id, self.SiteID(), self.CellID()), func(c wire.Caller) bool { return wire.Down(c) || wire.Slow(c) })
+	if len(others) < yardsticks {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(p.life, trialTimeout)
+	defer cancel()
+	p.lateness.read()
+	suspect := startProbing(ctx, p.Node(id))
+	var fellows []*probing
+	for _, i := range rand.Perm(len(others))[:yardsticks] {
+		fellows = append(fellows, startProbing(ctx, others[i]))
+	}
+	// Time that either end spent waiting for a processor is no evidence.
+	var late time.Duration
+	for heard := false; retry.Sleep(ctx, trialTick); {
+		late = max(late, p.lateness.read())
+		over := suspect.over.Load()
+		worsts, finished := make([]time.Duration, len(fellows)), 0
+		for i, fellow := range fellows {
+			if fellow.over.Load() {
+				finished++
+			}
+			worsts[i] = fellow.worst()
+		}
+		slices.Sort(worsts)
+		switch failing := suspect.worst() > site.Allowance(worsts[yardsticks/2], late); {
+		case !failing && over:
+			return false
+		case !failing || finished <= yardsticks/2:
+			heard = false
+		case heard:
+			return true
+		default:
+			defence, err := probe.Call(ctx, p.Node(id), &Probe{})
+			if err != nil {
+				return false
+			}
+			heard, late = true, max(late, time.Duration(defence.Late))
+		}
+	}
+	return false
+}
+
+// probing is one node's probes, one after another. It ends at the first that fails.
+type probing struct {
+	over atomic.Bool
+
+	mu      sync.Mutex
+	sent    time.Time
+	longest time.Duration
+}
+
+func startProbing(ctx context.Context, node wire.Caller) *probing {
+	b := &probing{sent: time.Now()}
+	go func() {
+		defer b.over.Store(true)
+		var err error
+		for i := 1; i <= probesPerTrial && err == nil; i++ {
+			_, err = probe.Call(ctx, node, &Probe{Disk: i == 1})
+			b.mu.Lock()
+			b.longest, b.sent = max(b.longest, time.Since(b.sent)), time.Now()
+			b.mu.Unlock()
+		}
+	}()
+	return b
+}
+
+// worst includes the probe that is under way.
+func (b *probing) worst() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.over.Load() {
+		return b.longest
+	}
+	return max(b.longest, time.Since(b.sent))
+}

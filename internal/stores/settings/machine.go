@@ -1,0 +1,103 @@
+package settings
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// formatVersion is the first byte of a stored map, in the log's state and in the cache.
+const formatVersion = 1
+
+var mapKey = []byte{byte(rsm.Settings), 'm'}
+
+// nonceKey records which command made a version.
+func nonceKey(version uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(rsm.Settings), 'n'}, version)
+}
+
+// Apply is the settings' rsm.Apply.
+func Apply(store kv.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
+	command := &Command{}
+	if err := command.UnmarshalVT(raw); err != nil {
+		return nil, vault.Errorf(vault.Invalid, "malformed settings command: %w", err)
+	}
+	old, err := logged(store)
+	if err != nil {
+		return nil, err
+	}
+	next, nonce := command.Map, binary.BigEndian.AppendUint64(nil, command.Nonce)
+	switch {
+	case command.Base != 0 && command.Base != old.GetVersion():
+		return (&Outcome{Conflict: !bytes.Equal(store.Get(nonceKey(next.GetVersion())), nonce)}).MarshalVT()
+	case next.GetVersion() <= old.GetVersion():
+		return nil, nil
+	}
+	if err := checkChange(old, next); err != nil {
+		return nil, err
+	}
+	encoded, err := encodeMap(next)
+	if err != nil {
+		return nil, err
+	}
+	store.Set(mapKey, encoded)
+	if command.Base != 0 {
+		store.Set(nonceKey(next.Version), nonce)
+	}
+	at.Emit([]byte{'m'})
+	return nil, nil
+}
+
+// logged returns nil until a map has been logged.
+func logged(r kv.Reader) (*site.Map, error) {
+	if raw := r.Get(mapKey); raw != nil {
+		return decodeMap(raw)
+	}
+	return nil, nil //nolint:nilnil // a nil map reads as version 0
+}
+
+func encodeMap(m *site.Map) ([]byte, error) {
+	raw, err := m.MarshalVT()
+	return append([]byte{formatVersion}, raw...), err
+}
+
+func decodeMap(raw []byte) (*site.Map, error) {
+	if len(raw) == 0 || raw[0] != formatVersion {
+		return nil, vault.Errorf(vault.Invalid, "the cluster's map was stored by a newer release")
+	}
+	m := &site.Map{}
+	if err := m.UnmarshalVT(raw[1:]); err != nil {
+		return nil, vault.Errorf(vault.Damaged, "read the cluster's map: %w", err)
+	}
+	return m, nil
+}
+
+// checkChange refuses a map that is malformed, or that undoes what must not be undone. old may be nil.
+func checkChange(old, next *site.Map) error {
+	if err := next.Check(); err != nil || old == nil {
+		return err
+	}
+	refuse := func(why string) error { return vault.Errorf(vault.Invalid, "%s", why) }
+	switch {
+	case !bytes.Equal(next.ClusterId, old.ClusterId):
+		return refuse("the map is another cluster's")
+	case next.Settings.ChunkSize != old.Settings.ChunkSize:
+		return refuse("the chunk size never changes")
+	case next.Settings.MaxSkew < old.Settings.MaxSkew:
+		return refuse("max-skew can only be raised: lowering it would end locks early") // R13
+	case next.Sites[0].Incarnation < old.Sites[0].Incarnation || next.Sites[1].Incarnation < old.Sites[1].Incarnation:
+		return refuse("a site's incarnation can only be raised") // R8
+	case len(next.Cells) < len(old.Cells):
+		return refuse("a cell cannot be removed")
+	}
+	for _, n := range next.Nodes {
+		if was := old.Node(n.NodeID()); was != nil && (was.Site != n.Site || was.Cell != n.Cell) {
+			return vault.Errorf(vault.Invalid, "node %s cannot move to another site or cell", was.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+// Package settings keeps the cluster's map: in the log of cell 0 at both sites,
+// and in a cache on every node's disk, from which nodes work when cell 0 is down.
+//
+// A node's map only ever gets newer, and a version names one map. The first site
+// orders changes, and is never more than one version ahead of the second.
+package settings
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers // its map is the first one
+	Server wire.Registrar
+	Log    rsm.Log // with Apply as its rsm.Settings machine
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
+	// OnChange is given each newer map, in order, and must hand it to Peers. New may call it.
+	OnChange func(*site.Map)
+}
+
+// Service is one node's part in keeping the map.
+type Service struct {
+	config  Config
+	current atomic.Pointer[site.Map]
+	logged  wake.Bell // cell 0's log has a new map
+	changed wake.Bell // current has; for the leader
+
+	clientsNeed atomic.Uint64
+
+	taking sync.Mutex
+	saved  uint64 // the version that a restart would find
+}
+
+// New loads the cached map, and starts answering for it.
+func New(config Config) (*Service, error) {
+	m, err := Cached(config.FS, config.Dir, config.Peers.Map())
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{config: config, saved: m.Version, logged: wake.NewBell(), changed: wake.NewBell()}
+	s.clientsNeed.Store(m.Version)
+	if s.current.Store(m); m != config.Peers.Map() {
+		config.OnChange(m)
+	}
+	api.GetMap.Handle(config.Server, func(context.Context, *vault.Identity, *api.GetMapRequest) (*api.GetMapReply, error) {
+		return &api.GetMapReply{Map: s.Map()}, nil
+	})
+	fetchMethod.Handle(config.Server, s.serveFetch)
+	noticeMethod.Handle(config.Server, s.serveNotice)
+	proposeMethod.Handle(config.Server, s.servePropose)
+	config.Log.Watch(rsm.Settings, func([]byte) { s.logged.Ring() })
+	config.Log.Lead(s.lead)
+	return s, nil
+}
+
+// Map returns the newest map that this node knows.
+func (s *Service) Map() *site.Map { return s.current.Load() }
+
+// take adopts m, which may be nil, if it is newer. A full disk does not keep it from being used.
+func (s *Service) take(m *site.Map) error {
+	s.taking.Lock()
+	defer s.taking.Unlock()
+	if m.GetVersion() > s.Map().Version {
+		if err := checkChange(s.Map(), m); err != nil {
+			return err
+		}
+		alike := alikeForClients(s.Map(), m)
+		if s.current.Store(m); !alike {
+			s.clientsNeed.Store(m.Version)
+		}
+		s.config.OnChange(m)
+		s.changed.Ring()
+	}
+	if m = s.Map(); m.Version > s.saved {
+		if err := saveCache(s.config.FS, s.config.Dir, m); err != nil {
+			return vault.Errorf(vault.Unavailable, "cache the cluster's map: %w", err)
+		}
+		s.saved = m.Version
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package settings
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// pollInterval is how often a cell's leader checks that it has missed no notice.
+	pollInterval = 10 * time.Second
+	// retryInterval replaces it while a step fails.
+	retryInterval = time.Second
+	stepTimeout   = 10 * time.Second
+)
+
+var (
+	fetchMethod  = wire.NewMethod[FetchRequest, FetchReply]("settings.fetch", vault.RoleNode)
+	noticeMethod = wire.NewMethod[Notice, Noted]("settings.notice", vault.RoleNode)
+)
+
+// Run follows the map until ctx ends. A node of cell 0 reads its log. Any other
+// asks once, since its disk may be old, and is then kept informed by its leader.
+func (s *Service) Run(ctx context.Context) {
+	if s.config.Peers.Self().Cell != 0 {
+		for s.askLeader(ctx) != nil && retry.Sleep(ctx, retryInterval) {
+			continue
+		}
+		return
+	}
+	for {
+		m, err := s.readLog()
+		if s.warn(err); err == nil {
+			s.warn(s.take(m))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.logged:
+		}
+	}
+}
+
+func (s *Service) askLeader(ctx context.Context) error {
+	leader, _ := s.config.Log.Leader()
+	return s.fetch(ctx, s.config.Peers.Node(leader))
+}
+
+func (s *Service) readLog() (m *site.Map, err error) {
+	s.config.Log.View(func(r kv.Reader) { m, err = logged(r) })
+	return m, err
+}
+
+func (s *Service) warn(err error) {
+	if err != nil {
+		s.config.Logger.Warn("cannot take up the cluster's map", "error", err)
+	}
+}
+
+func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
+	reply, err := fetchMethod.Call(ctx, from, &FetchRequest{Have: s.Map().Version})
+	if err != nil {
+		return err
+	}
+	return s.take(reply.Map)
+}
+
+func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *FetchRequest) (reply *FetchReply, err error) {
+	m := s.Map()
+	if request.Logged {
+		if err = s.config.Log.Barrier(ctx); err == nil {
+			m, err = s.readLog()
+		}
+	}
+	if m.GetVersion() <= request.Have {
+		m = nil
+	}
+	return &FetchReply{Map: m}, err
+}
+
+// serveNotice fetches the newer map, and has the leader of this cell do so too.
+func (s *Service) serveNotice(ctx context.Context, from *vault.Identity, notice *Notice) (*Noted, error) {
+	var err error
+	if notice.Version > s.Map().Version {
+		err = s.fetch(ctx, s.config.Peers.Node(from.Node))
+	} else {
+		err = s.take(nil)
+	}
+	if leader, _ := s.config.Log.Leader(); err == nil && s.isOutsider(from.Node) {
+		_, err = noticeMethod.Call(ctx, s.config.Peers.Node(leader), notice)
+	}
+	return &Noted{}, err
+}
+
+func (s *Service) isOutsider(id vault.NodeID) bool {
+	n, self := s.Map().Node(id), s.config.Peers.Self()
+	return n != nil && (n.Cell != self.Cell || n.Site != self.Site)
+}
+
+// listener is a member of the leader's cell, or else another cell of its site.
+type listener struct {
+	node vault.NodeID
+	cell vault.CellID
+}
+
+// lead keeps this node's map the newest, and tells those who depend on it.
+func (s *Service) lead(ctx context.Context, _ uint64) {
+	var told sync.Map // of versions, by listener
+	for first := s.Map().Version; ; {
+		step, cancel := context.WithTimeout(ctx, stepTimeout)
+		wait := pollInterval
+		if toldAll := s.tellAll(step, &told, first); s.poll(step) != nil || !toldAll {
+			wait = retryInterval
+		}
+		cancel()
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.changed:
+		case <-time.After(wait):
+		}
+	}
+}
+
+// poll has cell 0 roll forward what only the other site has logged, and any other cell ask cell 0.
+func (s *Service) poll(ctx context.Context) error {
+	self := s.config.Peers.Self()
+	if self.Cell != 0 {
+		err := s.fetch(ctx, s.config.Peers.Cell(self.SiteID(), 0))
+		if err != nil { // cell 0 may have been replaced, by a map that only the other site has
+			return errors.Join(err, s.fetch(ctx, site.Twin(s.config.Peers)))
+		}
+		return nil
+	}
+	reply, err := fetchMethod.Call(ctx, site.Twin(s.config.Peers), &FetchRequest{Have: s.Map().Version})
+	if err == nil && reply.Map != nil {
+		_, err = s.servePropose(ctx, nil, &Command{Map: reply.Map})
+	}
+	return err
+}
+
+// tellAll reports whether every listener has the present map. Other cells are told
+// only of changes in this term, which spares a new leader a connection to each.
+func (s *Service) tellAll(ctx context.Context, told *sync.Map, first uint64) bool {
+	m, self, listeners := s.Map(), s.config.Peers.Self(), map[listener]wire.Caller{}
+	for _, member := range s.config.Peers.Members() {
+		listeners[listener{node: member.NodeID()}] = s.config.Peers.Node(member.NodeID())
+	}
+	if self.Cell == 0 && m.Version > first {
+		for cell := vault.CellID(1); int(cell) < len(m.Cells); cell++ {
+			listeners[listener{cell: cell}] = s.config.Peers.Cell(self.SiteID(), cell)
+		}
+	}
+	var all errgroup.Group
+	for who, to := range listeners {
+		if version, _ := told.Load(who); version != m.Version {
+			all.Go(func() error {
+				_, err := noticeMethod.Call(ctx, to, &Notice{Version: m.Version})
+				if err == nil {
+					told.Store(who, m.Version)
+				}
+				return err
+			})
+		}
+	}
+	return all.Wait() == nil
+}

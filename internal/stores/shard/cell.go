@@ -1,0 +1,182 @@
+package shard
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	// suspicion is how long a node that failed or lagged is asked last.
+	suspicion = 2 * time.Second
+	// writeHedge is the least wait for a put before a spare node gets the shard too.
+	writeHedge = 300 * time.Millisecond
+	// callTimeout bounds a call to a node that answers probes but whose disk hangs.
+	callTimeout = 20 * time.Second
+)
+
+// Cell writes and reads the shards of this node's cell.
+type Cell struct {
+	peers site.Peers
+
+	mu    sync.Mutex
+	nodes map[vault.NodeID]*nodeState
+}
+
+// nodeState is what calls to a node have taught. The Cell's mu guards it.
+type nodeState struct {
+	free      int64 // 0 until known
+	slowWrite time.Time
+	slowRead  time.Time
+}
+
+// NewCell returns a Cell.
+func NewCell(peers site.Peers) *Cell {
+	return &Cell{peers: peers, nodes: map[vault.NodeID]*nodeState{}}
+}
+
+// with calls use on the node's state, under the lock.
+func (c *Cell) with(id vault.NodeID, use func(*nodeState)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.nodes[id] == nil {
+		c.nodes[id] = &nodeState{}
+	}
+	use(c.nodes[id])
+}
+
+// Free estimates the bytes that the cell's disks can still take.
+func (c *Cell) Free() (free int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		free += min(n.free, 1<<56)
+	}
+	return free
+}
+
+func (c *Cell) standing(node *site.Node) (known site.Standing) {
+	c.with(node.NodeID(), func(n *nodeState) { known = site.Standing{Slow: time.Since(n.slowWrite) < suspicion, Free: n.free} })
+	return known
+}
+
+type putOutcome struct {
+	index int
+	node  *site.Node
+	err   error
+}
+
+// spread is one pack's write in progress.
+type spread struct {
+	cell     *Cell
+	shards   *[vault.TotalShards][]byte
+	begun    uint64
+	spares   []*site.Node
+	outcomes chan putOutcome
+	latest   [vault.TotalShards]vault.NodeID
+	running  [vault.TotalShards]int
+	sent     int
+}
+
+// Write codes the chunks, one for each slot, makes the shards durable on six different nodes, and returns which. A node that fails or
+// lags is replaced by a spare; a copy that loses the race is an orphan. sum is
+// pack.Sum of the chunks, from when they were known to be right.
+func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64) ([]uint32, error) {
+	buffer := pack.NewBuffer()
+	shards := pack.Split(buffer, id, slots, chunks)
+	if pack.Sum(0, chunks) != sum {
+		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
+	}
+	w := &spread{cell: c, shards: &shards, begun: begun, spares: site.Placement(c.peers, c.standing)}
+	if len(w.spares) < len(shards) {
+		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	// The data shards, which reads prefer, must not all go to the emptiest nodes.
+	rand.Shuffle(len(shards), func(i, j int) { w.spares[i], w.spares[j] = w.spares[j], w.spares[i] })
+	w.outcomes = make(chan putOutcome, len(w.spares))
+	for index := range shards {
+		w.send(ctx, index)
+	}
+	var hedge <-chan time.Time
+	holders, start, full := make([]uint32, len(shards)), time.Now(), false
+	for done := 0; done < len(shards); {
+		select {
+		case <-hedge:
+			w.replaceLaggards(ctx, holders)
+			hedge = time.After(writeHedge + time.Since(start))
+		case o := <-w.outcomes:
+			w.running[o.index]--
+			full = full || vault.KindOf(o.err) == vault.Full
+			switch {
+			case holders[o.index] != 0:
+				if o.err == nil {
+					w.spares = append(w.spares, o.node)
+				}
+			case o.err == nil:
+				holders[o.index] = o.node.Id
+				// Lagging means slower than its fellows: when all are slow, spares only add load.
+				if done++; done == vault.DataShards {
+					hedge = time.After(writeHedge + time.Since(start))
+				}
+			case !w.send(ctx, o.index) && w.running[o.index] == 0:
+				return nil, writeError(o.err, full)
+			}
+		}
+	}
+	// A call that failed or lags may still be using its shard.
+	if w.sent == len(shards) {
+		buffer.Release()
+	}
+	return holders, nil
+}
+
+func writeError(last error, full bool) error {
+	if full {
+		return vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", vault.TotalShards)
+	}
+	if vault.KindOf(last) == vault.Busy {
+		return last
+	}
+	return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards: %v", vault.TotalShards, last)
+}
+
+func (w *spread) replaceLaggards(ctx context.Context, holders []uint32) {
+	for index, holder := range holders {
+		if holder == 0 {
+			w.cell.with(w.latest[index], func(n *nodeState) { n.slowWrite = time.Now() })
+			w.send(ctx, index)
+		}
+	}
+}
+
+// send gives the shard to the next spare, if there is one.
+func (w *spread) send(ctx context.Context, index int) bool {
+	if len(w.spares) == 0 {
+		return false
+	}
+	spare := w.spares[0]
+	node := spare.NodeID()
+	w.spares, w.latest[index] = w.spares[1:], node
+	w.running[index]++
+	w.sent++
+	go func() {
+		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), &PutRequest{Shard: w.shards[index], Begun: w.begun})
+		w.cell.with(node, func(n *nodeState) {
+			if err == nil {
+				n.free = max(reply.FreeBytes, 1)
+			} else if ctx.Err() == nil {
+				n.slowWrite = time.Now()
+			}
+		})
+		w.outcomes <- putOutcome{index, spare, err}
+	}()
+	return true
+}

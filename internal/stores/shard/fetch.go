@@ -1,0 +1,262 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// readHedge is how much longer than twice the last answer's time a read waits before it asks for parity.
+	readHedge = 50 * time.Millisecond
+	// maxGets bounds one request.
+	maxGets = 2048
+)
+
+// Depth says how much a Fetch reads.
+type Depth uint8
+
+// The depths.
+const (
+	Enough     Depth = iota // four pieces of each slot
+	IDsOnly                 // four tables
+	Everything              // all six shards, so that their nodes check them
+)
+
+// Want is some slots of one pack, and what was found of them.
+type Want struct {
+	Pack  vault.PackID
+	Nodes []uint32
+	Slots refset.Slots
+
+	Shards pack.Shards
+	// Silent counts the shards whose nodes were asked and gave no answer.
+	Silent int
+
+	slots          []byte
+	asked          [vault.TotalShards]bool
+	waiting, whole int
+	loans          []wire.Loan // they hold other wants' shards too
+}
+
+// Release ends the life of the wants' shards, and lets their memory be used again. It
+// takes all the wants of a Fetch or none. Calling it is optional.
+func Release(wants []*Want) {
+	for _, w := range wants {
+		for _, loan := range w.loans {
+			loan.Return()
+		}
+		w.Shards, w.loans = pack.Shards{}, nil
+	}
+}
+
+// Complete reports whether every slot can be rebuilt.
+func (w *Want) Complete() bool {
+	if w.whole >= vault.DataShards {
+		return true
+	}
+	for slot := range w.Slots.All() {
+		if w.Shards.Holding(slot) < vault.DataShards {
+			return false
+		}
+	}
+	return true
+}
+
+// Lost reports whether the slot could not be rebuilt even if the silent nodes had it.
+func (w *Want) Lost(slot uint16) bool { return w.Shards.Holding(slot)+w.Silent < vault.DataShards }
+
+type question struct {
+	want  *Want
+	index int
+}
+
+// answer covers some of the questions put to a node. With err it has no shards.
+type answer struct {
+	node      vault.NodeID
+	questions []question
+	shards    []*pack.Shard
+	loan      wire.Loan
+	err       error
+}
+
+type fetch struct {
+	cell    *Cell
+	depth   Depth
+	need    int
+	answers chan answer
+	queued  map[vault.NodeID][]question
+	waiting map[vault.NodeID]int
+	doubt   map[vault.NodeID]bool
+}
+
+// Fetch fills in the wants with one request to each node. It turns to parity where a node fails,
+// lags or lacks a piece. It fails only if ctx ends.
+func (c *Cell) Fetch(ctx context.Context, wants []*Want, depth Depth) error {
+	calls, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	over := make(chan struct{})
+	defer close(over)
+	f := &fetch{
+		cell: c, depth: depth, need: vault.DataShards, answers: make(chan answer, vault.TotalShards),
+		queued: map[vault.NodeID][]question{}, waiting: map[vault.NodeID]int{}, doubt: map[vault.NodeID]bool{},
+	}
+	if depth == Everything {
+		f.need = vault.TotalShards
+	}
+	open := 0
+	for _, w := range wants {
+		w.slots = w.Slots.Append(nil)
+		if f.ask(w, f.need); !f.settled(w) {
+			open++
+		}
+	}
+	start, hedge := time.Now(), time.NewTimer(callTimeout)
+	defer hedge.Stop()
+	for open > 0 {
+		f.send(calls, over)
+		select {
+		case <-ctx.Done():
+			return vault.Errorf(vault.Unavailable, "reading shards: %v", context.Cause(ctx))
+		case <-hedge.C:
+			f.hedge(wants)
+			hedge.Reset(readHedge + time.Since(start))
+		case a := <-f.answers:
+			open -= f.take(a)
+			hedge.Reset(readHedge + time.Since(start))
+		}
+	}
+	return nil
+}
+
+func (f *fetch) settled(w *Want) bool { return w.whole >= f.need || w.waiting == 0 }
+
+// ask queues questions until the pack may come to have count whole shards.
+func (f *fetch) ask(w *Want, count int) {
+	for _, evenDoubted := range [...]bool{false, true} {
+		for index, id := range w.Nodes[:min(len(w.Nodes), vault.TotalShards)] {
+			node := vault.NodeID(id)
+			if w.whole+w.waiting >= count {
+				return
+			}
+			if !w.asked[index] && (evenDoubted || !f.doubts(node)) {
+				w.asked[index] = true
+				w.waiting++
+				f.queued[node] = append(f.queued[node], question{w, index})
+			}
+		}
+	}
+}
+
+func (f *fetch) doubts(node vault.NodeID) bool {
+	doubt, known := f.doubt[node]
+	if !known {
+		f.cell.with(node, func(n *nodeState) { doubt = time.Since(n.slowRead) < suspicion })
+		doubt = doubt || !f.cell.peers.Alive(node) || wire.Slow(f.cell.peers.Node(node))
+		f.doubt[node] = doubt
+	}
+	return doubt
+}
+
+func (f *fetch) suspect(node vault.NodeID) {
+	f.doubt[node] = true
+	f.cell.with(node, func(n *nodeState) { n.slowRead = time.Now() })
+}
+
+// hedge asks for stand-ins where parity can make up for the shards that lag. When more lag than
+// that, the cell is busy, and asking more of it would not help.
+func (f *fetch) hedge(wants []*Want) {
+	maps.DeleteFunc(f.waiting, func(_ vault.NodeID, count int) bool { return count == 0 })
+	if len(f.waiting) <= vault.ParityShards {
+		for node := range f.waiting {
+			f.suspect(node)
+		}
+	}
+	for _, w := range wants {
+		if !f.settled(w) && w.waiting <= vault.ParityShards {
+			f.ask(w, f.need+w.waiting)
+		}
+	}
+}
+
+// take records an answer, and returns how many wants it settled.
+func (f *fetch) take(a answer) (settled int) {
+	f.waiting[a.node] -= len(a.questions)
+	if a.err != nil {
+		f.suspect(a.node)
+	}
+	first := a.questions[0].want
+	first.loans = append(first.loans, a.loan)
+	for i, q := range a.questions {
+		w := q.want
+		if f.settled(w) {
+			continue
+		}
+		w.waiting--
+		if a.err != nil {
+			// A node that has left the cluster will never answer.
+			if f.cell.peers.Map().Node(a.node) != nil {
+				w.Silent++
+			}
+		} else if w.Shards[q.index] = a.shards[i]; a.shards[i] != nil && a.shards[i].Slots.Len() == w.Slots.Len() {
+			w.whole++
+		}
+		if f.ask(w, f.need); f.settled(w) {
+			settled++
+		}
+	}
+	return settled
+}
+
+func (f *fetch) send(ctx context.Context, over <-chan struct{}) {
+	for node, queued := range f.queued {
+		f.waiting[node] += len(queued)
+		for questions := range slices.Chunk(queued, maxGets) {
+			go func() {
+				for len(questions) > 0 {
+					a := f.call(ctx, node, questions)
+					questions = questions[len(a.questions):]
+					select {
+					case f.answers <- a:
+					case <-over:
+						return
+					}
+				}
+			}()
+		}
+	}
+	clear(f.queued)
+}
+
+func (f *fetch) call(ctx context.Context, node vault.NodeID, questions []question) answer {
+	gets, request := make([]Get, len(questions)), &GetRequest{Gets: make([]*Get, len(questions))}
+	for i, q := range questions {
+		get := &gets[i]
+		get.Pack, get.Index, get.Slots, get.IdsOnly = q.want.Pack[:], uint32(q.index), q.want.slots, f.depth == IDsOnly
+		request.Gets[i] = get
+	}
+	reply, loan, err := getMethod.CallOnLoan(ctx, f.cell.peers.Node(node), request)
+	if err == nil && (len(reply.Shards) == 0 || len(reply.Shards) > len(questions)) {
+		err = vault.Errorf(vault.Failed, "node %d gave %d answers to %d questions", node, len(reply.Shards), len(questions))
+	}
+	if err != nil {
+		return answer{node: node, questions: questions, err: err}
+	}
+	parse := pack.Parse
+	if f.depth == IDsOnly {
+		parse = pack.ParseTable
+	}
+	a := answer{node: node, questions: questions[:len(reply.Shards)], shards: make([]*pack.Shard, len(reply.Shards)), loan: loan}
+	for i, q := range a.questions {
+		if shard, err := parse(reply.Shards[i]); (Key{q.want.Pack, uint8(q.index)}).matches(shard, err) {
+			a.shards[i] = shard
+		}
+	}
+	return a
+}

@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+var patchMethod = wire.NewMethod[PutRequest, PutReply]("shard.patch", vault.RoleNode)
+
+// Patch has each of a pack's nodes put its patch's pieces in place of those that it holds.
+func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [vault.TotalShards][]byte, begun uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var all errgroup.Group
+	for index, node := range nodes[:min(len(nodes), len(patches))] {
+		all.Go(func() error {
+			_, err := patchMethod.Call(ctx, c.peers.Node(vault.NodeID(node)), &PutRequest{Shard: patches[index], Begun: begun})
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+func (s *Store) servePatch(ctx context.Context, _ *vault.Identity, request *PutRequest) (*PutReply, error) {
+	patch, err := pack.Parse(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	s.patching.Lock()
+	defer s.patching.Unlock()
+	key, reader := Key{patch.Pack, uint8(patch.Index)}, s.NewReader()
+	defer reader.Close()
+	raw, err := reader.Read(key, everySlot, false)
+	if err != nil {
+		return nil, err
+	}
+	held, err := pack.Parse(raw)
+	if err != nil || !s.Has(key) {
+		return nil, vault.Errorf(vault.Unavailable, "patching %s: it has yet to be repaired", key)
+	}
+	return &PutReply{}, s.Put(ctx, held.Patched(patch), request.Begun, true)
+}

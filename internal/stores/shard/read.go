@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+)
+
+// maxOpenFiles bounds the segments that a Reader keeps open.
+const maxOpenFiles = 16
+
+// The disk is asked ahead for all of a shard that is small, or of which one slot in
+// wholeShardPart is wanted. Of the others it is asked for the head, which holds the table.
+// Small covers a night's changes: a restore comes back to those, and one read costs less than several.
+const (
+	wholeShardBytes, wholeShardPart = 512 << 10, 3
+	shardHeadBytes                  = 16 << 10
+)
+
+var everySlot = refset.Slots(nil).WithRange(0, vault.MaxSlots)
+
+// Reader reads shards for one goroutine, and keeps their segments open until Close.
+type Reader struct {
+	store *Store
+	files map[*segment]vfs.File
+	into  *pack.Buffer // of what is read; may be nil
+}
+
+// NewReader returns a Reader, which the caller closes soon.
+func (s *Store) NewReader() *Reader { return &Reader{store: s, files: map[*segment]vfs.File{}} }
+
+// Close lets go of the files.
+func (r *Reader) Close() {
+	for _, file := range r.files {
+		closeQuietly(file)
+	}
+	clear(r.files)
+}
+
+// Read returns a shard with those of the wanted slots that are here and sound, as pack.Select
+// does, or nil if there is none. An error says nothing about the shard.
+func (r *Reader) Read(key Key, want refset.Slots, idsOnly bool) ([]byte, error) {
+	for {
+		r.store.mu.RLock()
+		p, ok := r.store.shards[key]
+		r.store.mu.RUnlock()
+		if !ok {
+			return nil, nil
+		}
+		raw, sound, err := r.readAt(key, p, want, idsOnly)
+		if err != nil || sound || r.store.markDamaged(key, p) {
+			return raw, err
+		}
+		// A rewrite moved it meanwhile.
+	}
+}
+
+func (r *Reader) open(seg *segment) (file vfs.File, err error) {
+	if file = r.files[seg]; file != nil {
+		return file, nil
+	}
+	if len(r.files) >= maxOpenFiles {
+		r.Close()
+	}
+	if file, err = r.store.FS.Open(r.store.path(seg.number)); err == nil {
+		r.files[seg] = file
+	}
+	return file, err
+}
+
+// expect starts the disk on a shard of which so many slots will be read. The read reports any failure.
+func (r *Reader) expect(key Key, slots int) {
+	r.store.mu.RLock()
+	p, ok := r.store.shards[key]
+	r.store.mu.RUnlock()
+	if !ok {
+		return
+	}
+	length := int64(p.length)
+	if length > wholeShardBytes && slots*wholeShardPart < int(p.slots) {
+		length = shardHeadBytes
+	}
+	if file, err := r.open(p.segment); err == nil {
+		_ = file.Prefetch(int64(p.offset), length)
+	}
+}
+
+func (r *Reader) readAt(key Key, p place, want refset.Slots, idsOnly bool) (raw []byte, sound bool, err error) {
+	file, err := r.open(p.segment)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, vault.Errorf(vault.Unavailable, "reading %s: %v", key, err)
+	}
+	r.store.reads.Add(1)
+	raw, rotten, err := pack.Select(r.into, io.NewSectionReader(countedFile{file, r.store}, int64(p.offset), int64(p.length)), want, idsOnly)
+	if err != nil && vault.KindOf(err) != vault.Damaged {
+		return nil, false, err
+	}
+	if !key.matches(pack.ParseTable(raw)) {
+		return nil, false, nil
+	}
+	return raw, !rotten, nil
+}
+
+type countedFile struct {
+	io.ReaderAt
+	store *Store
+}
+
+func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
+	f.store.bytesRead.Add(uint64(len(into)))
+	return f.ReaderAt.ReadAt(into, offset)
+}
+
+// Reads returns how often a shard has been read, and how many bytes that took.
+func (s *Store) Reads() (count, bytes uint64) { return s.reads.Load(), s.bytesRead.Load() }
+
+// whole reports whether every byte of a copy passes its checks.
+func (s *Store) whole(key Key, p place) bool {
+	r := s.NewReader()
+	defer r.Close()
+	_, sound, _ := r.readAt(key, p, everySlot, false)
+	return sound
+}
+
+// markDamaged reports whether p is still the shard's place.
+func (s *Store) markDamaged(key Key, p place) bool {
+	s.mu.Lock()
+	current := s.shards[key] == p
+	_, known := s.damaged[key]
+	if current {
+		s.damaged[key] = struct{}{}
+	}
+	s.mu.Unlock()
+	if current && !known {
+		s.warnings.Do(func() {
+			s.Logger.Warn("a stored shard is damaged", "shard", key.String(), "file", s.path(p.segment.number))
+		})
+		s.OnDamage()
+	}
+	return current
+}
+
+// Check reads a whole shard, and notes it as damaged unless it is sound and has the slots that need returns.
+// need is called afterwards, since a rewrite may drop slots meanwhile.
+func (r *Reader) Check(key Key, need func() refset.Slots) error {
+	r.store.mu.RLock()
+	p, ok := r.store.shards[key]
+	r.store.mu.RUnlock()
+	if !ok {
+		return nil
+	}
+	raw, sound, err := r.readAt(key, p, everySlot, false)
+	if err != nil {
+		return err
+	}
+	if found, err := pack.ParseTable(raw); err != nil || !sound || !need().AndNot(found.Slots).Empty() {
+		r.store.markDamaged(key, p)
+	}
+	return nil
+}

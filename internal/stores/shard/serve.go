@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// replyBytes is where a reply takes no further shard.
+const replyBytes = 4 << 20
+
+var (
+	putMethod = wire.NewMethod[PutRequest, PutReply]("shard.put", vault.RoleNode)
+	getMethod = wire.NewMethod[GetRequest, GetReply]("shard.get", vault.RoleNode)
+
+	serveGetMethod = wire.NewMethod[GetRequest, bufferedReply](getMethod.Name, getMethod.Roles)
+)
+
+// bufferedReply is a GetReply with its shards in a buffer.
+type bufferedReply struct {
+	GetReply
+	buffer pack.Buffer
+}
+
+// Spent implements wire.Spender.
+func (r *bufferedReply) Spent() { r.buffer.Release() }
+
+// Lend implements wire.Lender.
+func (r *PutRequest) Lend() (rest wire.Message, field int32, bytes []byte) {
+	const shardField = 1
+	return &PutRequest{Begun: r.Begun}, shardField, r.Shard
+}
+
+// Serve lets the cell's other nodes write and read the store.
+func (s *Store) Serve(on wire.Registrar) {
+	putMethod.Borrow(on, func(ctx context.Context, _ *vault.Identity, request *PutRequest) (*PutReply, error) {
+		err := s.Put(ctx, request.Shard, request.Begun, false)
+		return &PutReply{FreeBytes: s.Space().Free}, err
+	})
+	serveGetMethod.Handle(on, s.serveGet)
+	patchMethod.Handle(on, s.servePatch)
+}
+
+// expectAll lets the disk work on the gets side by side: an aged backup takes a little from
+// each of many shards. It passes over malformed ones, which are refused in their turn.
+func (r *Reader) expectAll(gets []*Get) {
+	r.Close()
+	for _, get := range gets {
+		id, err := vault.ID16[vault.PackID](get.Pack)
+		if want, _, slotsErr := refset.Slots(nil).Read(get.Slots); err == nil && slotsErr == nil {
+			r.expect(Key{id, uint8(get.Index)}, want.Len())
+		}
+	}
+}
+
+func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*bufferedReply, error) {
+	reader := s.NewReader()
+	defer reader.Close()
+	reply, size := &bufferedReply{}, 0
+	reply.Shards, reader.into = make([][]byte, 0, len(request.Gets)), &reply.buffer
+	var want refset.Slots
+	for i, get := range request.Gets {
+		if rest := request.Gets[i:]; i%maxOpenFiles == 0 && len(rest) > 1 && !get.IdsOnly {
+			reader.expectAll(rest[:min(len(rest), maxOpenFiles)])
+		}
+		id, err := vault.ID16[vault.PackID](get.Pack)
+		if err != nil {
+			return nil, err
+		}
+		if want, _, err = want[:0].Read(get.Slots); err != nil {
+			return nil, err
+		}
+		raw, err := reader.Read(Key{id, uint8(get.Index)}, want, get.IdsOnly)
+		if err != nil {
+			return nil, err
+		}
+		reply.Shards = append(reply.Shards, raw)
+		if size += len(raw); size >= replyBytes {
+			break
+		}
+	}
+	return reply, nil
+}

@@ -1,0 +1,212 @@
+package twin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// maxSteps bounds one try at a request. One that nothing disturbs takes four.
+const maxSteps = 16
+
+// accept returns the handler that checks a client's request and passes it to the backup's home.
+func (s *Service) accept(action catalog.Action) func(context.Context, *vault.Identity, *api.ChangeRequest) (*api.ChangeReply, error) {
+	return func(ctx context.Context, from *vault.Identity, request *api.ChangeRequest) (*api.ChangeReply, error) {
+		home, err := s.HomeOf(request.Backup, request.Request)
+		if err != nil {
+			return nil, err
+		}
+		change, err := newChange(action, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return changeCall.Call(ctx, home, change)
+	}
+}
+
+// HomeOf checks the IDs of a backup and of a request to change it, and returns the cell that must take that.
+func (s *Service) HomeOf(backup, request []byte) (wire.Caller, error) {
+	id, err := vault.ID16[vault.BackupID](backup)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(request) != catalog.RequestIDBytes:
+		return nil, vault.Errorf(vault.Invalid, "a request ID has %d bytes, not %d", catalog.RequestIDBytes, len(request))
+	case int(id.Cell()) >= len(s.config.Peers.Map().Cells):
+		return nil, catalog.NoSuchBackup(id)
+	}
+	return s.config.Peers.Cell(id.Home(), id.Cell()), nil
+}
+
+func newChange(action catalog.Action, from *vault.Identity, request *api.ChangeRequest) (*Change, error) {
+	change := &Change{Id: request.Backup, Intent: &catalog.Intent{Action: action, Request: request.Request, By: from.Name}}
+	switch action {
+	case catalog.Action_LOCK:
+		change.Lock = request.Lock
+		if length, err := spanLength("lock", request.Lock); err != nil {
+			return nil, err
+		} else if length == 0 {
+			return nil, vault.Errorf(vault.Invalid, "a lock needs a length")
+		}
+	case catalog.Action_HOLD, catalog.Action_RELEASE:
+		change.Intent.Hold = &api.Hold{Name: request.Hold, Reason: request.Reason, PlacedBy: from.Name}
+		if err := catalog.CheckName("hold", request.Hold); err != nil {
+			return nil, err
+		}
+		return change, catalog.CheckReason(request.Reason)
+	default:
+	}
+	return change, nil
+}
+
+// request is one node's try at a client's change, at the backup's home.
+type request struct {
+	*Service
+	*Change
+	id    vault.BackupID
+	began time.Time
+}
+
+// serveChange drives a request to its end. Once it has begun, it gives the final answer or Unknown.
+func (s *Service) serveChange(ctx context.Context, _ *vault.Identity, change *Change) (reply *api.ChangeReply, err error) {
+	id, err := vault.ID16[vault.BackupID](change.Id)
+	if err != nil || change.Intent == nil {
+		return nil, vault.Errorf(vault.Invalid, "malformed change")
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	defer s.gather(ctx)()
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, unavailable(err)
+	}
+	r := request{s, change, id, time.Now()}
+	// Patience runs out first for the probe and for a wait, which then log a refusal.
+	err = retry.For(ctx, 2*patience, func() (err error) {
+		for range maxSteps {
+			if reply, err = r.step(ctx); reply != nil || err != nil {
+				return err
+			}
+		}
+		return vault.Errorf(vault.Busy, "other changes keep getting in the way")
+	})
+	if err != nil {
+		return nil, vault.Errorf(vault.Unknown, "the change to backup %s may or may not take effect: %v", id, err.Error())
+	}
+	return reply, nil
+}
+
+// gather makes a wide cluster's changes start on a beat while several are under way, so that they
+// share their many calls. Its result ends the change.
+func (s *Service) gather(ctx context.Context) (done func()) {
+	const beat = 700 * time.Millisecond
+	if s.changing.Add(1) > 2 && s.config.Peers.Map().Wide() {
+		retry.Sleep(ctx, beat-time.Duration(time.Now().UnixNano())%beat)
+	}
+	return func() { s.changing.Add(-1) }
+}
+
+// step does the next thing that the request needs, and returns its answer if it has one.
+func (r request) step(ctx context.Context) (*api.ChangeReply, error) {
+	progress := view(r.Service, func(state kv.Reader) catalog.Progress { return catalog.Advance(state, r.id, r.Intent.Request) })
+	switch progress.Step {
+	case catalog.StepIntend:
+		return nil, r.intend(ctx, progress)
+	case catalog.StepDecide:
+		_, err := r.decide(ctx, r.id, progress.Sequence, false)
+		return nil, err
+	case catalog.StepWait:
+		return nil, r.refuseOnceImpatient(ctx, r.Intent.CloneVT(),
+			vault.Errorf(vault.Unavailable, "an earlier change to backup %s is waiting for the other site", r.id))
+	case catalog.StepFinish:
+		return nil, r.finish(ctx, r.id)
+	default:
+		return r.answer(ctx, progress)
+	}
+}
+
+// intend logs the request's intent, or its refusal. What this site alone can refuse
+// it refuses first, so that a locked backup is reported as locked while the twin is away.
+func (r request) intend(ctx context.Context, progress catalog.Progress) error {
+	in, probe := r.Intent.CloneVT(), &ProbeRequest{Quorum: true, Tick: progress.Backup.Lock != nil}
+	in.Sequence = progress.Sequence
+	if r.Refusal != nil {
+		return r.refuse(ctx, in, r.Refusal)
+	}
+	if _, err := r.checkLock(r.Lock); err != nil {
+		return r.refuse(ctx, in, catalog.Refused(vault.KindOf(err), "%v", err))
+	}
+	here, err := r.probe(ctx, probe)
+	if err != nil {
+		return r.refuseOnceImpatient(ctx, in, err)
+	}
+	r.complete(in, here, here)
+	refusal := view(r.Service, func(state kv.Reader) *catalog.Refusal { return catalog.Check(state, progress.Backup, in) })
+	if refusal != nil {
+		return r.refuse(ctx, in, refusal)
+	}
+	there, err := r.probeTwin(ctx, probe)
+	if err != nil {
+		return r.refuseOnceImpatient(ctx, in, err)
+	}
+	r.complete(in, here, there)
+	_, err = r.propose(ctx, &catalog.Command{Id: r.Id, Op: &catalog.Command_Intend{Intend: in}})
+	return err
+}
+
+// complete fills in all of an intent that depends on the date.
+func (r request) complete(in *catalog.Intent, here, there *Reading) {
+	r.stamp(in, here, there)
+	in.Lock = catalog.NewPeriod(in.Date, r.Lock)
+	if in.Hold != nil {
+		in.Hold.Placed = in.Date
+	}
+	if in.Action == catalog.Action_ERASE {
+		in.BytesGoneBy = in.Date + time.Duration(r.settings().CompactionDeadline).Milliseconds()
+	}
+}
+
+// refuseOnceImpatient returns cause, so that the step is repeated, until it is time to give up.
+func (r request) refuseOnceImpatient(ctx context.Context, in *catalog.Intent, cause error) error {
+	if time.Since(r.began) < patience {
+		return vault.Rekind(vault.Unavailable, cause)
+	}
+	return r.refuse(ctx, in, catalog.Refused(vault.Unavailable, "backup %s was not changed: %v", r.id, cause))
+}
+
+func (r request) refuse(ctx context.Context, in *catalog.Intent, refusal *catalog.Refusal) error {
+	if in.Date == 0 {
+		in.Date = r.OwnDate()
+	}
+	_, err := r.propose(ctx, &catalog.Command{Id: r.Id, Op: &catalog.Command_Refuse{Refuse: &catalog.Refuse{Intent: in, Refusal: refusal}}})
+	return err
+}
+
+func (r request) answer(ctx context.Context, progress catalog.Progress) (reply *api.ChangeReply, err error) {
+	reply = &api.ChangeReply{Refused: progress.Refusal.GetKind(), Reason: progress.Refusal.GetReason()}
+	if progress.Refusal == nil {
+		var copying sync.WaitGroup
+		copying.Go(func() { r.copyTrail(ctx) })
+		defer copying.Wait()
+	}
+	if progress.Refusal == nil && r.Intent.Action == catalog.Action_ERASE {
+		if reply.Receipt, err = r.receipt(ctx, r.id); err != nil {
+			return nil, err
+		}
+		r.config.Log.View(func(state kv.Reader) {
+			if by, none := vault.ID16[vault.BackupID](catalog.GetTombstone(state, r.id).GetErasure().GetReplacement()); none == nil {
+				progress.Backup = catalog.GetBackup(state, by)
+			}
+		})
+	}
+	if progress.Backup != nil {
+		reply.Backup = progress.Backup.Listing()
+	}
+	return reply, nil
+}

@@ -1,0 +1,103 @@
+package twin
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Commit is a backup whose packs and key shards are durable at both sites.
+type Commit struct {
+	Refs                   refset.Set
+	Wraps                  [vault.Sites]*catalog.Wrap
+	SealedManifest         []byte
+	LogicalBytes, Files    uint64
+	Incomplete, AllowEmpty bool
+	Charge                 *catalog.Charge
+}
+
+// Commit turns an upload into a backup at both sites. It fails as Busy if u.Checkpoints is stale.
+func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api.Backup, error) {
+	id := u.ID()
+	date, err := s.Today(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ahead, refs := catalog.Staged(id, rand.Uint64(), c.Refs.EncodeParts(catalog.PartBytes))
+	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
+		return nil, unavailable(err)
+	}
+	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{
+		Backup: &catalog.Backup{
+			Created: date, LogicalBytes: c.LogicalBytes, Files: c.Files, Incomplete: c.Incomplete,
+			SealedManifest: c.SealedManifest, Wraps: c.Wraps[:], Charge: c.Charge,
+			Keep: catalog.NewPeriod(date, u.Keep), Lock: catalog.NewPeriod(date, u.Lock),
+		},
+		Refs: refs, Checkpoints: u.Checkpoints, AllowEmpty: c.AllowEmpty,
+	}}})
+	if vault.KindOf(err) == vault.Unknown {
+		return nil, unknownCommit(id, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Committed(ctx, id)
+}
+
+// Committed returns the backup that an upload became, once both sites have logged it. It rolls
+// an undecided commit forward (R5), and fails as NotFound if the upload became none.
+func (s *Service) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
+	b, err := find(ctx, s, id, catalog.GetBackup)
+	if err != nil {
+		return nil, unknownCommit(id, err)
+	}
+	if b == nil {
+		return nil, catalog.NoSuchUpload(id)
+	}
+	if !b.Unconfirmed {
+		return b.Listing(), nil
+	}
+	err = retry.For(ctx, patience, func() error {
+		_, err := s.decide(ctx, id, catalog.FirstSequence, false)
+		return err
+	})
+	if err != nil {
+		return nil, unknownCommit(id, err)
+	}
+	b.Unconfirmed = false
+	return b.Listing(), nil
+}
+
+func unknownCommit(id vault.BackupID, err error) error {
+	return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: %v", id, err.Error())
+}
+
+// Backup returns a backup as this node last saw it.
+func (s *Service) Backup(ctx context.Context, id vault.BackupID) (*catalog.Backup, error) {
+	b, err := find(ctx, s, id, catalog.GetBackup)
+	if b == nil && err == nil {
+		err = catalog.NoSuchBackup(id)
+	}
+	return b, err
+}
+
+// Refs returns the refset of a backup that this node has seen.
+func (s *Service) Refs(id vault.BackupID) (refset.Set, error) {
+	var b *catalog.Backup
+	parts := view(s, func(r kv.Reader) [][]byte {
+		if b = catalog.GetBackup(r, id); b == nil {
+			return nil
+		}
+		return b.EncodedRefs(r)
+	})
+	if b == nil {
+		return nil, catalog.NoSuchBackup(id)
+	}
+	return catalog.Union(parts)
+}

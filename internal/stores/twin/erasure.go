@@ -1,0 +1,123 @@
+package twin
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/receipt"
+)
+
+// finish completes a removal that both sites have logged (R15).
+func (s *Service) finish(ctx context.Context, id vault.BackupID) error {
+	err := both(
+		func() error { return s.shred(ctx, id) },
+		func() error {
+			if _, err := shredCall.Call(ctx, s.twin(), &Subject{Id: id[:]}); err != nil {
+				return twinFailed(err)
+			}
+			return nil
+		},
+	)
+	if err == nil {
+		_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Finish{Finish: &catalog.Finish{}}})
+	}
+	return err
+}
+
+// shred destroys a removed backup's key at this site, and waits until its restores have lost their leases.
+func (s *Service) shred(ctx context.Context, id vault.BackupID) error {
+	gone, err := s.tombstone(ctx, id)
+	if err != nil || gone.Shred == nil {
+		return err
+	}
+	return both(
+		func() error { return s.config.Keys.Destroy(ctx, id, gone.Shred) },
+		func() error {
+			_, err := askLeader(ctx, s, drainCall, &Subject{Id: id[:]})
+			return err
+		},
+	)
+}
+
+func (s *Service) tombstone(ctx context.Context, id vault.BackupID) (*catalog.Tombstone, error) {
+	gone, err := find(ctx, s, id, catalog.GetTombstone)
+	if gone == nil && err == nil {
+		err = vault.Errorf(vault.Unavailable, "this site has not logged the removal of backup %s", id)
+	}
+	return gone, err
+}
+
+func (s *Service) serveShred(ctx context.Context, _ *vault.Identity, request *Subject) (*api.Empty, error) {
+	id, err := vault.ID16[vault.BackupID](request.Id)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.shred(ctx, id); err != nil {
+		return nil, err
+	}
+	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Shredded{Shredded: &catalog.Shredded{}}})
+	return &api.Empty{}, err
+}
+
+// signed returns the receipt with this site's signature. A site signs only what its own log says it has done.
+func (s *Service) signed(ctx context.Context, id vault.BackupID) (*api.Receipt, error) {
+	gone, err := s.tombstone(ctx, id)
+	if err == nil && gone.Shred != nil {
+		if err = s.config.Log.Barrier(ctx); err == nil {
+			gone, err = s.tombstone(ctx, id)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if gone.Shred != nil || gone.Erasure == nil {
+		return nil, vault.Errorf(vault.Unavailable, "this site has not finished erasing backup %s", id)
+	}
+	r := &api.Receipt{
+		Backup: id[:], RequestedBy: gone.Erasure.By, Requested: gone.Erasure.Date, BytesGoneBy: gone.Erasure.BytesGoneBy,
+	}
+	signature, err := receipt.Sign(s.config.Credential, r)
+	r.Signatures = make([]*api.Signature, vault.Sites)
+	r.Signatures[s.site] = signature
+	return r, err
+}
+
+func (s *Service) serveSign(ctx context.Context, _ *vault.Identity, request *Subject) (*api.Signature, error) {
+	id, err := vault.ID16[vault.BackupID](request.Id)
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.signed(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return r.Signatures[s.site], nil
+}
+
+func (s *Service) receipt(ctx context.Context, id vault.BackupID) (*api.Receipt, error) {
+	r, err := s.signed(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if r.Signatures[s.site.Other()], err = signCall.Call(ctx, s.twin(), &Subject{Id: id[:]}); err != nil {
+		return nil, twinFailed(err)
+	}
+	return r, nil
+}
+
+func (s *Service) serveReceipt(ctx context.Context, _ *vault.Identity, request *api.ReceiptRequest) (*api.Receipt, error) {
+	id, err := vault.ID16[vault.BackupID](request.Backup)
+	if err != nil {
+		return nil, err
+	}
+	gone, err := find(ctx, s, id, catalog.GetTombstone)
+	if err != nil {
+		return nil, err
+	}
+	if gone.GetErasure() == nil {
+		return nil, vault.Errorf(vault.NotFound, "no erasure of backup %s is on record", id)
+	}
+	return s.receipt(ctx, id)
+}

@@ -1,0 +1,149 @@
+package twin
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+const (
+	// LeaseFor is how long a restore may go on after it asked for its lease (R15).
+	LeaseFor = 4 * time.Second
+	// leaseHeld is how long the leader honours one, since clocks run at slightly different rates.
+	leaseHeld = LeaseFor + LeaseFor/20
+	drainPoll = 10 * time.Millisecond
+)
+
+// Open checks that a backup exists at this site now, takes a lease on it, and records the
+// restore in the audit trail. The caller has checked that from may read it.
+func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.BackupID) (b *catalog.Backup, lease uint64, leaseFor time.Duration, err error) {
+	lease = rand.Uint64()
+	granted, err := askLeader(ctx, s, leaseCall, &api.LeaseRequest{Backup: id[:], Lease: lease})
+	if err == nil {
+		err = s.config.Log.WaitApplied(ctx, granted.Index)
+	}
+	if err == nil {
+		b, err = s.Backup(ctx, id)
+	}
+	if err == nil {
+		err = s.Audit(ctx, &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source})
+	}
+	if err != nil {
+		return nil, 0, 0, unavailable(err)
+	}
+	return b, lease, LeaseFor, nil
+}
+
+// Lease renews a lease, if the backup still exists at this site, or gives it back.
+func (s *Service) Lease(ctx context.Context, id vault.BackupID, lease uint64, release bool) (time.Duration, error) {
+	_, err := askLeader(ctx, s, leaseCall, &api.LeaseRequest{Backup: id[:], Lease: lease, Release: release})
+	if err != nil || release {
+		return 0, err
+	}
+	return LeaseFor, nil
+}
+
+// serveLease notes the lease first and checks the log afterwards. So either the check
+// sees an erasure, or the erasure's drain sees the lease.
+func (s *Service) serveLease(ctx context.Context, _ *vault.Identity, request *api.LeaseRequest) (*Applied, error) {
+	id, err := vault.ID16[vault.BackupID](request.Backup)
+	if err != nil {
+		return nil, err
+	}
+	l, err := s.leader()
+	if err != nil {
+		return nil, err
+	}
+	if request.Release {
+		l.leases.release(id, request.Lease)
+		return &Applied{}, nil
+	}
+	// A restore that keeps asking must not keep an erasure waiting.
+	if view(s, func(r kv.Reader) bool { return catalog.GetTombstone(r, id) != nil }) {
+		return nil, catalog.NoSuchBackup(id)
+	}
+	l.leases.hold(id, request.Lease)
+	if err := l.confirm(ctx); err != nil {
+		return nil, err
+	}
+	if view(s, func(r kv.Reader) bool { return catalog.GetBackup(r, id) == nil }) {
+		return nil, catalog.NoSuchBackup(id)
+	}
+	return &Applied{Index: s.config.Log.Applied()}, nil
+}
+
+// serveDrain returns once no restore of a removed backup can still succeed at this site.
+func (s *Service) serveDrain(ctx context.Context, _ *vault.Identity, request *Subject) (*api.Empty, error) {
+	id, err := vault.ID16[vault.BackupID](request.Id)
+	if err != nil {
+		return nil, err
+	}
+	l, err := s.leader()
+	if err != nil {
+		return nil, err
+	}
+	if err := l.confirm(ctx); err != nil {
+		return nil, err
+	}
+	// The leases of earlier leaders are not known, so one is waited out.
+	for time.Since(l.since) < leaseHeld || l.leases.held(id) {
+		if !retry.Sleep(ctx, max(drainPoll, leaseHeld-time.Since(l.since))) {
+			return nil, vault.Errorf(vault.Unavailable, "gave up waiting for restores of backup %s to stop", id)
+		}
+	}
+	return &api.Empty{}, nil
+}
+
+// leases are one leader's. They never outlive leaseHeld, which bounds their number.
+type leases struct {
+	mu       sync.Mutex
+	byBackup map[vault.BackupID]map[uint64]*time.Timer
+}
+
+func (l *leases) hold(id vault.BackupID, lease uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.drop(id, lease)
+	if l.byBackup[id] == nil {
+		l.byBackup[id] = map[uint64]*time.Timer{}
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(leaseHeld, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.byBackup[id][lease] == timer {
+			l.drop(id, lease)
+		}
+	})
+	l.byBackup[id][lease] = timer
+}
+
+func (l *leases) release(id vault.BackupID, lease uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.drop(id, lease)
+}
+
+func (l *leases) drop(id vault.BackupID, lease uint64) {
+	timer, ok := l.byBackup[id][lease]
+	if !ok {
+		return
+	}
+	timer.Stop()
+	if delete(l.byBackup[id], lease); len(l.byBackup[id]) == 0 {
+		delete(l.byBackup, id)
+	}
+}
+
+func (l *leases) held(id vault.BackupID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.byBackup[id]) > 0
+}

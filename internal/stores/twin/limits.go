@@ -1,0 +1,59 @@
+package twin
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// maxYears keeps every span, added to any run time, within a time.Duration.
+const maxYears = 200
+
+// spanLength counts mean years, so that a limit of 30 years admits "30y" whatever the leap days.
+func spanLength(what string, span *api.Span) (time.Duration, error) {
+	years, rest := int64(span.GetYears()), span.GetNanos()
+	if rest < 0 {
+		return 0, vault.Errorf(vault.Invalid, "a %s cannot be negative", what)
+	}
+	if years > maxYears || rest > (maxYears-years)*int64(site.Year) {
+		return 0, vault.Errorf(vault.Invalid, "a %s cannot be longer than %d years", what, maxYears)
+	}
+	return time.Duration(years*int64(site.Year) + rest), nil
+}
+
+func (s *Service) checkLock(span *api.Span) (time.Duration, error) {
+	length, err := spanLength("lock", span)
+	if limit := time.Duration(s.settings().MaxLock); err == nil && length > limit {
+		err = vault.Errorf(vault.Invalid, "the lock is longer than the cluster's limit of %s", spanText(limit))
+	}
+	return length, err
+}
+
+// checkBegin refuses what the commit would not be allowed to ask for.
+func (s *Service) checkBegin(from *vault.Identity, request *api.BeginRequest) error {
+	if !from.Owns(request.Source) {
+		return vault.Errorf(vault.Denied, "this credential may not back up source %q", request.Source)
+	}
+	if _, err := spanLength("retention", request.Keep); err != nil {
+		return err
+	}
+	length, err := s.checkLock(request.Lock)
+	if limit := time.Duration(s.settings().MaxSourceLock); err == nil && length > limit && !from.Has(vault.RoleCompliance) {
+		err = vault.Errorf(vault.Denied, "a lock longer than %s needs the compliance role", spanText(limit))
+	}
+	return err
+}
+
+func spanText(d time.Duration) string {
+	const day = 24 * time.Hour
+	switch {
+	case d >= site.Year && d%site.Year == 0:
+		return fmt.Sprintf("%dy", d/site.Year)
+	case d >= day && d%day == 0:
+		return fmt.Sprintf("%dd", d/day)
+	}
+	return d.String()
+}

@@ -1,0 +1,113 @@
+package twin
+
+import (
+	"context"
+	"encoding/hex"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// maxPageBytes ends a page early, since holds can make a backup's entry large.
+const maxPageBytes = 2 << 20
+
+func (s *Service) serveList(ctx context.Context, from *vault.Identity, request *api.ListRequest) (*api.ListReply, error) {
+	source, err := visibleSource(from, request.Source)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, unavailable(err)
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	limit := api.MaxListPage
+	if request.Limit > 0 {
+		limit = min(limit, int(request.Limit))
+	}
+	reply, size := &api.ListReply{MapVersion: s.config.Peers.Map().Version}, 0
+	for b := range matching(state, source, request) {
+		if reply.More = len(reply.Backups) == limit || size > maxPageBytes; reply.More {
+			break
+		}
+		listing := b.Listing()
+		reply.Backups, reply.Positions = append(reply.Backups, listing), append(reply.Positions, b.Position())
+		size += listing.SizeVT()
+	}
+	return reply, nil
+}
+
+// matching yields the backups that a request asks for, of one source or of all.
+func matching(r kv.Reader, source string, request *api.ListRequest) iter.Seq[*catalog.Backup] {
+	named := func(id vault.BackupID) bool { return request.IdPrefix == "" || printedWith(id, request.IdPrefix) }
+	whole, notWhole := vault.ParseBackupID(request.IdPrefix)
+	switch {
+	case request.Newest:
+		return only(newest(r, source), source)
+	case request.Erased:
+		return func(yield func(*catalog.Backup) bool) {
+			for id := range catalog.Erased(r, named) {
+				// A tombstone names no source, so a listing of one source shows none.
+				if source != "" || !yield(&catalog.Backup{Id: id[:]}) {
+					return
+				}
+			}
+		}
+	case notWhole == nil:
+		return only(catalog.GetBackup(r, whole), source)
+	}
+	return func(yield func(*catalog.Backup) bool) {
+		for id := range catalog.Listed(r, source, request.After) {
+			if named(id) && !yield(catalog.GetBackup(r, id)) {
+				return
+			}
+		}
+	}
+}
+
+func only(b *catalog.Backup, source string) iter.Seq[*catalog.Backup] {
+	return func(yield func(*catalog.Backup) bool) {
+		if b != nil && (source == "" || b.Source == source) {
+			yield(b)
+		}
+	}
+}
+
+// visibleSource narrows a listing to what the caller may see. No source means all.
+func visibleSource(from *vault.Identity, asked string) (string, error) {
+	if asked != "" {
+		if err := catalog.CheckName("source", asked); err != nil {
+			return "", err
+		}
+	}
+	switch {
+	case from.Has(vault.AnyUser&^vault.RoleSource) || from.Owns(vault.AnySource):
+		return asked, nil
+	case from.Source == "" || asked != "" && !from.Owns(asked):
+		return "", vault.Errorf(vault.Denied, "this credential may list only the backups of source %q", from.Source)
+	}
+	return from.Source, nil
+}
+
+func newest(r kv.Reader, source string) *catalog.Backup {
+	if source != "" {
+		return catalog.Newest(r, source)
+	}
+	var last vault.BackupID
+	for last = range catalog.Listed(r, "", nil) {
+	}
+	return catalog.GetBackup(r, last)
+}
+
+// printedWith reports whether id.String() starts with prefix, without allocating.
+func printedWith(id vault.BackupID, prefix string) bool {
+	var text [2 * len(id)]byte
+	slices.Reverse(id[:])
+	hex.Encode(text[:], id[:])
+	return strings.HasPrefix(string(text[:]), prefix)
+}

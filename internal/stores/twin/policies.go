@@ -1,0 +1,140 @@
+package twin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/units"
+)
+
+// rememberedRequests is how many policy changes can be told from their repeats.
+const rememberedRequests = 32
+
+var errRepeat = errors.New("the change has been made already")
+
+// timesPolicies reports whether this is the cell on whose run time policy changes wait.
+func (s *Service) timesPolicies() bool { return s.site == 0 && s.cell == 0 }
+
+func (s *Service) policies() *policy.Set { return s.config.Peers.Map().Policies }
+
+func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChange) error {
+	if !s.timesPolicies() {
+		return vault.Errorf(vault.Invalid, "policies are changed at cell 0 of the first site")
+	}
+	if err := catalog.CheckName("policy", change.Name); err != nil {
+		return err
+	}
+	if change.Rules != nil {
+		if err := s.checkRules(change.Rules); err != nil {
+			return err
+		}
+	}
+	old := s.policies().Named(change.Name)
+	tiers := slices.Concat(change.Rules.GetTiers(), old.GetRules().GetTiers(), old.GetPending().GetRules().GetTiers())
+	if slices.ContainsFunc(tiers, (*policy.Tier).Locks) && !from.Has(vault.RoleCompliance) {
+		return vault.Errorf(vault.Denied, "changing a policy that locks backups needs the compliance role too: use a credential made with --role admin,compliance")
+	}
+	return nil
+}
+
+func (s *Service) checkRules(rules *policy.Rules) error {
+	for _, tier := range rules.GetTiers() {
+		if _, err := s.checkLock(lockOf(tier)); err != nil {
+			return err
+		}
+	}
+	return rules.Check()
+}
+
+func lockOf(tier *policy.Tier) *api.Span {
+	return &api.Span{Years: tier.GetLockYears(), Nanos: tier.GetLockNanos()}
+}
+
+// servePolicyChange starts the delay in which a change can be undone (R17), or undoes one.
+func (s *Service) servePolicyChange(ctx context.Context, from *vault.Identity, change *api.PolicyChange) (*policy.Set, error) {
+	if err := s.checkPolicyChange(from, change); err != nil {
+		return nil, err
+	}
+	here, there, err := s.probeBoth(ctx, &ProbeRequest{Tick: true})
+	if err != nil {
+		return nil, err
+	}
+	var pending *policy.Pending
+	event := &catalog.Event{Date: catalog.AgreedDate(here.Date, there.Date), Action: "policy", By: from.Name, Detail: fmt.Sprintf("%q: undone", change.Name)}
+	if !change.Undo {
+		now, delay := view(s, catalog.Now), s.settings().PolicyDelay
+		pending = &policy.Pending{
+			Rules: change.Rules, By: from.Name, NotBefore: event.Date + time.Duration(delay).Milliseconds(),
+			Delay: delay, StartTicks: now.Ticks, StartRunTime: now.RunTime,
+		}
+		event.Detail = fmt.Sprintf("%q will become: %s", change.Name, change.Rules.Summary(units.SpanText))
+	}
+	var result *policy.Set
+	_, err = s.config.UpdateMap(ctx, func(m *site.Map) error {
+		if m.Policies == nil {
+			m.Policies = new(policy.Set)
+		}
+		switch result = m.Policies; {
+		case slices.Contains(result.Requests, change.Request):
+			return errRepeat
+		case result.Revision != change.Revision:
+			return vault.Errorf(vault.Failed, "the policies have changed meanwhile: look at them, and try again")
+		}
+		result.Requests = append(result.Requests[max(len(result.Requests)+1-rememberedRequests, 0):], change.Request)
+		return result.Propose(change.Name, pending)
+	})
+	if err != nil && !errors.Is(err, errRepeat) {
+		return nil, err
+	}
+	if err := s.AuditOnce(ctx, change.Request, event); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "policy %q was changed, but that is not yet in the audit trail: %v", change.Name, err.Error())
+	}
+	return result, nil
+}
+
+// policyGap is how often the leader looks at the policies.
+func (l *leader) policyGap() time.Duration {
+	return min(max(time.Duration(l.settings().PolicyDelay/checksPerTimeout), tickGap), restFor)
+}
+
+// activatePolicies puts in force the changes whose delay has passed, by date and by countdown.
+func (l *leader) activatePolicies(ctx context.Context) (time.Duration, error) {
+	set := l.policies()
+	if !l.timesPolicies() || !slices.ContainsFunc(set.GetPolicies(), func(p *policy.Policy) bool { return p.Pending != nil }) {
+		return restFor, nil
+	}
+	here, err := l.probe(ctx, &ProbeRequest{Tick: true})
+	if err != nil {
+		return 0, err
+	}
+	for _, p := range set.Policies {
+		start := &catalog.Moment{Ticks: p.Pending.GetStartTicks(), RunTime: p.Pending.GetStartRunTime()}
+		waited := view(l.Service, func(r kv.Reader) time.Duration { return catalog.Since(r, catalog.Now(r), start) })
+		if p.Pending == nil || waited < time.Duration(p.Pending.Delay) || here.Reached < p.Pending.NotBefore {
+			continue
+		}
+		_, err := l.config.UpdateMap(ctx, func(m *site.Map) error {
+			if m.Policies.GetRevision() != set.Revision {
+				return vault.Errorf(vault.Busy, "the policies have changed meanwhile")
+			}
+			m.Policies.Activate(p.Name)
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(units.SpanText))
+		return 0, l.AuditOnce(ctx, rand.Uint64(), &catalog.Event{Date: here.Date, Action: "policy", By: p.Pending.By, Detail: detail})
+	}
+	return 0, nil
+}

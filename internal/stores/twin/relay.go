@@ -1,0 +1,110 @@
+package twin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// relayLimits weighs commands in bytes. The gap spreads the batches in flight over the link's round trip.
+var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond, Enough: 24}
+
+// relay logs commands at the twin, in order, and returns the last one's result.
+// Sent through s.decisions, that one's result is also settled here.
+func (s *Service) relay(ctx context.Context, via *batch.Batcher[*catalog.Command, *catalog.Result], commands ...*catalog.Command) (value []byte, err error) {
+	for i, command := range commands {
+		through := s.relays
+		if i == len(commands)-1 {
+			through = via
+		}
+		result, err := through.Do(ctx, command, command.SizeVT())
+		if err != nil {
+			return nil, err
+		}
+		if err := result.Err(); err != nil {
+			return nil, err
+		}
+		value = result.Value
+	}
+	return value, nil
+}
+
+func (s *Service) relayBatch(commands []*catalog.Command) ([]*catalog.Result, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	reply, err := relayCall.Call(ctx, s.twin(), &catalog.Batch{Commands: commands})
+	if err != nil {
+		return nil, twinFailed(err)
+	}
+	if len(reply.Results) != len(commands) {
+		return nil, vault.Errorf(vault.Unknown, "the other site gave %d results for %d commands", len(reply.Results), len(commands))
+	}
+	return reply.Results, nil
+}
+
+func twinFailed(err error) error { return fmt.Errorf("the other site does not answer: %w", err) }
+
+func (s *Service) serveRelay(ctx context.Context, _ *vault.Identity, request *catalog.Batch) (*catalog.Results, error) {
+	raw, err := s.propose(ctx, catalog.BatchOf(request.Commands))
+	if err != nil {
+		return nil, err
+	}
+	results, err := catalog.ParseResults(raw)
+	return &catalog.Results{Results: results}, err
+}
+
+// decideBatch gets the twin's decisions, and logs them here in one command.
+func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, error) {
+	results, err := s.relayBatch(commands)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]*catalog.Command, 0, len(results))
+	for i, result := range results {
+		if result.Kind != 0 {
+			continue
+		}
+		outcome, err := catalog.Settle(commands[i], result.Value)
+		if err != nil {
+			return nil, err
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	_, err = s.propose(ctx, catalog.BatchOf(outcomes))
+	return results, err
+}
+
+// decide takes an intent to the twin and logs the outcome. It returns the twin's refusal, if any.
+func (s *Service) decide(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (*catalog.Refusal, error) {
+	commands := view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
+	if len(commands) == 0 {
+		return nil, nil
+	}
+	value, err := s.relay(ctx, s.decisions, commands...)
+	if err != nil {
+		return nil, err
+	}
+	var decision catalog.Decision
+	if err := decision.UnmarshalVTUnsafe(value); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "read the other site's decision: %w", err)
+	}
+	if decision.Sequence == sequence {
+		return decision.Refusal, nil
+	}
+	// The twin has decided a later intent, so this node is behind its own cell.
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	if len(view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })) > 0 {
+		return nil, vault.Errorf(vault.Unavailable, "the other site knows of later changes to backup %s than its home", id)
+	}
+	return nil, nil
+}

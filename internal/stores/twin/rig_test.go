@@ -1,0 +1,215 @@
+package twin
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
+)
+
+const (
+	east vault.Site = 0
+	west vault.Site = 1
+
+	nodesPerCell = 6
+)
+
+var officer = &vault.Identity{Name: "carol", Roles: vault.AnyUser, Source: vault.AnySource}
+
+// rig is a cell and its twin in simulated time. The first node at each site leads.
+type rig struct {
+	*testing.T
+	net      *testnet.Net
+	trust    *pki.Trust
+	services []*Service
+	keys     [vault.Sites]fakeKeys
+	siteMap  atomic.Pointer[site.Map]
+	// lose, if set, decides which replies between nodes are lost.
+	lose atomic.Pointer[func(method string) bool]
+}
+
+type fakeKeys struct {
+	destroyed sync.Map
+	failing   atomic.Bool
+}
+
+func (k *fakeKeys) Destroy(_ context.Context, id vault.BackupID, wrap *catalog.Wrap) error {
+	if k.failing.Load() {
+		return vault.Errorf(vault.Unavailable, "too few shard holders answer")
+	}
+	k.destroyed.Store(id, wrap.Secret)
+	return nil
+}
+
+// lossy is a node whose replies the rig can lose.
+type lossy struct {
+	site.Peers
+	routes wire.Registrar
+	rig    *rig
+}
+
+func (n lossy) Map() *site.Map { return n.rig.siteMap.Load() }
+
+func (r *rig) updateMap(_ context.Context, change func(*site.Map) error) (*site.Map, error) {
+	next := r.siteMap.Load().CloneVT()
+	if err := change(next); err != nil {
+		return nil, err
+	}
+	r.siteMap.Store(next)
+	return next, nil
+}
+
+func (n lossy) Register(route wire.Route) {
+	serve := route.Serve
+	route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
+		reply, err := serve(ctx, from, request)
+		if lose := n.rig.lose.Load(); lose != nil && (*lose)(route.Name) {
+			return nil, vault.Errorf(vault.Unknown, "the reply was lost")
+		}
+		return reply, err
+	}
+	n.routes.Register(route)
+}
+
+func simulate(t *testing.T, test func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{T: t, net: testnet.New(t.Context(), 1, nodesPerCell, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})}
+		r.net.Map.Settings.PolicyDelay = int64(time.Hour)
+		r.net.Map.Settings.MaxSkew, r.net.Map.Settings.UploadTimeout = int64(2*time.Second), int64(5*time.Second)
+		r.siteMap.Store(r.net.Map)
+		var err error
+		r.trust, err = pki.NewTrust([]byte("test"), [32]byte{1}, [32]byte{2})
+		require.NoError(t, err)
+		root, err := r.trust.Root([32]byte{1})
+		require.NoError(t, err)
+		for _, node := range r.net.Nodes {
+			self := node.Self()
+			credential, err := root.Issue(vault.Identity{Name: self.Name, Roles: vault.RoleNode, Node: self.NodeID(), Site: self.SiteID()})
+			require.NoError(t, err)
+			s, err := New(Config{
+				Peers: lossy{node, node, r}, UpdateMap: r.updateMap, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
+				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential,
+			})
+			require.NoError(t, err)
+			r.services = append(r.services, s)
+		}
+		time.Sleep(restFor + time.Second)
+		test(r)
+	})
+}
+
+// at returns a node that neither leads nor votes.
+func (r *rig) at(s vault.Site) *Service { return r.services[(int(s)+1)*nodesPerCell-1] }
+
+func (r *rig) configure(change func(*site.Settings)) {
+	next := r.siteMap.Load().CloneVT()
+	change(next.Settings)
+	r.siteMap.Store(next)
+}
+
+func (r *rig) skew(by time.Duration, services ...*Service) {
+	for _, s := range services {
+		s.config.Clock.SetOffset(by)
+	}
+}
+
+// cutAfter cuts the link in place of the next reply to a method.
+func (r *rig) cutAfter(method string) {
+	lose := func(name string) bool {
+		if name != method {
+			return false
+		}
+		r.net.Cut.Store(true)
+		r.lose.Store(nil)
+		return true
+	}
+	r.lose.Store(&lose)
+}
+
+func span(d time.Duration) *api.Span { return &api.Span{Nanos: int64(d)} }
+
+func (r *rig) begin(home vault.Site, request *api.BeginRequest) *catalog.Upload {
+	r.Helper()
+	u, err := r.at(home).Begin(r.Context(), officer, request)
+	require.NoError(r, err)
+	_, err = r.at(home).Join(r.Context(), u)
+	require.NoError(r, err)
+	return u
+}
+
+func manyRefs(packs int) refset.Set {
+	refs := refset.Set{}
+	for i := range packs {
+		refs.Add(vault.Ref{Pack: vault.NewPackID(0, 1, uint64(i))})
+	}
+	return refs
+}
+
+func commitOf(refs refset.Set) Commit {
+	return Commit{Refs: refs, Files: 1, Wraps: [...]*catalog.Wrap{{Secret: 10}, {Secret: 11}}}
+}
+
+func (r *rig) backup(home vault.Site, request *api.BeginRequest) vault.BackupID {
+	r.Helper()
+	u := r.begin(home, request)
+	_, err := r.at(home).Commit(r.Context(), u, commitOf(manyRefs(1)))
+	require.NoError(r, err)
+	return u.ID()
+}
+
+func newRequest(id vault.BackupID, lock time.Duration) *api.ChangeRequest {
+	request := &api.ChangeRequest{Backup: id[:], Request: make([]byte, catalog.RequestIDBytes), Lock: span(lock), Hold: "case", Reason: "why"}
+	rand.Read(request.Request)
+	return request
+}
+
+// send returns the kind of the error or of the refusal, or 0.
+func (r *rig) send(s vault.Site, action catalog.Action, request *api.ChangeRequest) vault.Kind {
+	reply, err := r.at(s).accept(action)(r.Context(), officer, request)
+	if err != nil {
+		return vault.KindOf(err)
+	}
+	return vault.Kind(reply.Refused)
+}
+
+func (r *rig) erase(s vault.Site, id vault.BackupID) vault.Kind {
+	return r.send(s, catalog.Action_ERASE, newRequest(id, 0))
+}
+
+// states returns how each site lists a backup.
+func (r *rig) states(id vault.BackupID) (states [vault.Sites]string) {
+	for s := range states {
+		switch b := view(r.at(vault.Site(s)), func(state kv.Reader) *catalog.Backup { return catalog.GetBackup(state, id) }); {
+		case b == nil:
+			states[s] = "absent"
+		case b.Unconfirmed:
+			states[s] = "unconfirmed"
+		default:
+			states[s] = "committed"
+		}
+	}
+	return states
+}
+
+var (
+	committed = [...]string{"committed", "committed"}
+	absent    = [...]string{"absent", "absent"}
+)

@@ -1,0 +1,202 @@
+// Package twin drives the catalog: it carries a cell's changes to its twin at the other site.
+//
+// It decides nothing and remembers nothing that matters. Package catalog says what
+// to log next, so any node can take a request over, and the leader finishes
+// whatever is left. A client hears "done" only after both sites have logged it.
+package twin
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// patience is how long a failing step is repeated. It outlasts an election.
+	patience = 4 * time.Second
+	// stepTimeout bounds work that no single caller's context can cancel.
+	stepTimeout = 20 * time.Second
+)
+
+// Calls within a cell. The last three go to its leader.
+var (
+	clockCall = wire.NewMethod[api.Empty, ClockReply]("twin.clock", vault.RoleNode)
+	tickCall  = wire.NewMethod[api.Empty, Applied]("twin.tick", vault.RoleNode)
+	leaseCall = wire.NewMethod[api.LeaseRequest, Applied]("twin.lease", vault.RoleNode)
+	drainCall = wire.NewMethod[Subject, api.Empty]("twin.drain", vault.RoleNode)
+)
+
+// Calls from a cell to its twin, and from any node to a backup's home.
+var (
+	relayCall  = wire.NewMethod[catalog.Batch, catalog.Results]("twin.relay", vault.RoleNode)
+	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode)
+	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode)
+	shredCall  = wire.NewMethod[Subject, api.Empty]("twin.shred", vault.RoleNode)
+	signCall   = wire.NewMethod[Subject, api.Signature]("twin.sign", vault.RoleNode)
+	changeCall = wire.NewMethod[Change, api.ChangeReply]("twin.change", vault.RoleNode)
+)
+
+// Keys destroys backup keys.
+type Keys interface {
+	// Destroy returns nil once the shards that it can reach, and at least four, are gone (R15).
+	Destroy(ctx context.Context, id vault.BackupID, wrap *catalog.Wrap) error
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Clock  *clock.Wall
+	Logger *slog.Logger
+	Keys   Keys
+	// Credential is the node's own. It signs erasure receipts.
+	Credential *pki.Credential
+	// UpdateMap changes the map, which holds the retention policies, at both sites.
+	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
+}
+
+// Service is one node's driver of its cell's catalog.
+type Service struct {
+	config Config
+	site   vault.Site
+	cell   vault.CellID
+
+	relays      *batch.Batcher[*catalog.Command, *catalog.Result]
+	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]
+	behind      *batch.Batcher[[]byte, bool]
+	probes      [probeKinds]probers
+	trailCopies *batch.Batcher[struct{}, struct{}]
+	calendar    calendar
+	changing    atomic.Int64
+	denials     denials
+	leading     atomic.Pointer[leader]
+}
+
+// New registers the service's calls and its work as leader.
+func New(config Config) (*Service, error) {
+	self := config.Peers.Self()
+	s := &Service{config: config, site: self.SiteID(), cell: self.CellID()}
+	s.relays = batch.New(relayLimits, s.relayBatch)
+	s.decisions = batch.New(relayLimits, s.decideBatch)
+	s.behind = batch.New(behindLimits, s.behindBatch)
+	for kind := range s.probes {
+		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}
+	}
+	s.trailCopies = batch.New(trailLimits, s.copyTrailBatch)
+	s.calendar.refreshes = batch.New(refreshLimits, s.refreshCalendar)
+
+	on := config.Server
+	clockCall.Handle(on, s.serveClock)
+	tickCall.Handle(on, s.serveTick)
+	leaseCall.Handle(on, s.serveLease)
+	drainCall.Handle(on, s.serveDrain)
+	relayCall.Handle(on, s.serveRelay)
+	probeCall.Handle(on, s.serveProbe)
+	behindCall.Handle(on, s.serveBehind)
+	shredCall.Handle(on, s.serveShred)
+	signCall.Handle(on, s.serveSign)
+	changeCall.Handle(on, s.serveChange)
+	api.List.Handle(on, s.serveList)
+	api.GetReceipt.Handle(on, s.serveReceipt)
+	api.ReadTrail.Handle(on, s.serveTrail)
+	api.ChangePolicy.Handle(on, s.servePolicyChange)
+	api.PreviewPolicy.Handle(on, s.servePreview)
+	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))
+	api.PlaceHold.Handle(on, s.accept(catalog.Action_HOLD))
+	api.Release.Handle(on, s.accept(catalog.Action_RELEASE))
+	api.Erase.Handle(on, s.accept(catalog.Action_ERASE))
+
+	config.Log.Watch(rsm.Catalog, s.notice)
+	config.Log.Lead(s.lead)
+	return s, nil
+}
+
+// Report fills in the cell's backups and uploads, on its leader.
+func (s *Service) Report(report *api.NodeReport) {
+	if report.Cell == nil {
+		return
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	report.Cell.Backups, report.Cell.RemovedBackups = catalog.Totals(state)
+	for range catalog.Uploads(state) {
+		report.Cell.OpenUploads++
+	}
+}
+
+func (s *Service) settings() *site.Settings { return s.config.Peers.Map().Settings }
+
+func (s *Service) twin() wire.Caller { return site.Twin(s.config.Peers) }
+
+func (s *Service) propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
+	return s.config.Log.Propose(ctx, rsm.Catalog, command.Encode())
+}
+
+// view reads this node's state, which may be stale. read must be short.
+func view[T any](s *Service, read func(kv.Reader) T) (result T) {
+	s.config.Log.View(func(r kv.Reader) { result = read(r) })
+	return result
+}
+
+// find reads a record, and makes sure that one which seems absent is.
+func find[T any](ctx context.Context, s *Service, id vault.BackupID, get func(kv.Reader, vault.BackupID) *T) (*T, error) {
+	read := func(r kv.Reader) *T { return get(r, id) }
+	if found := view(s, read); found != nil {
+		return found, nil
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, unavailable(err)
+	}
+	return view(s, read), nil
+}
+
+// askLeader calls the cell's leader, through a change of leaders if need be.
+func askLeader[Request, Reply any](ctx context.Context, s *Service, method wire.Method[Request, Reply], request *Request) (reply *Reply, err error) {
+	err = retry.For(ctx, patience, func() error {
+		id, _ := s.config.Log.Leader()
+		if id == 0 {
+			return vault.Errorf(vault.Unavailable, "cell %d has no leader", s.cell)
+		}
+		reply, err = method.Call(ctx, s.config.Peers.Node(id), request)
+		return err
+	})
+	return reply, unavailable(err)
+}
+
+// unavailable is for a step that changes nothing that a client could see.
+func unavailable(err error) error {
+	if vault.KindOf(err) == vault.Unknown {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}
+
+// both runs two steps at once, and returns the first one's error before the second's.
+func both(first, second func() error) error {
+	var (
+		group sync.WaitGroup
+		late  error
+	)
+	group.Go(func() { late = second() })
+	err := first()
+	group.Wait()
+	if err != nil {
+		return err
+	}
+	return late
+}

@@ -1,0 +1,90 @@
+package twin
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+const (
+	// tickGap is the least time between the ticks that start countdowns.
+	tickGap = 200 * time.Millisecond
+	// datedEvery is how often a tick also carries the voters' date.
+	datedEvery = restFor / 2
+)
+
+// ticker turns the leader's monotonic time into logged run time (R13). Its ticks run
+// one at a time, and each covers the time since the one before was measured.
+type ticker struct {
+	ticks    *batch.Batcher[struct{}, struct{}]
+	measured atomic.Pointer[time.Time]
+	dated    time.Time
+}
+
+func (t *ticker) start(ctx context.Context, l *leader) {
+	t.measured.Store(&l.since)
+	t.ticks = batch.New(refreshLimits, func(waiting []struct{}) ([]struct{}, error) {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		return waiting, t.logTick(ctx, l)
+	})
+}
+
+func (t *ticker) logTick(ctx context.Context, l *leader) error {
+	tick := &catalog.Tick{Term: l.term}
+	if t.dated.IsZero() || time.Since(t.dated) > datedEvery {
+		if dates, _, err := l.readVoters(ctx); err == nil {
+			tick.Date, t.dated = dates[len(dates)/2], time.Now()
+		}
+	}
+	// The count is read before the clock: a tick applies only if it was measured after the
+	// one before it was logged. Time in a tick that fails is lost, which only delays.
+	tick.After = view(l.Service, catalog.Now).Ticks
+	now := time.Now()
+	tick.Elapsed = int64(now.Sub(*t.measured.Swap(&now)))
+	_, err := l.propose(ctx, &catalog.Command{Op: &catalog.Command_Tick{Tick: tick}})
+	return err
+}
+
+// tick logs all the time that has passed before the call.
+func (t *ticker) tick(ctx context.Context) error {
+	_, err := t.ticks.Do(ctx, struct{}{}, 1)
+	return err
+}
+
+// unlogged returns how far the run time is behind.
+func (t *ticker) unlogged() time.Duration { return time.Since(*t.measured.Load()) }
+
+func (l *leader) startCountdowns(ctx context.Context) (time.Duration, error) {
+	for range catalog.TicksToStart {
+		if err := l.ticker.tick(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return restFor, nil
+}
+
+// tick brings this node's view of the run time up to date.
+func (s *Service) tick(ctx context.Context) error {
+	applied, err := askLeader(ctx, s, tickCall, &api.Empty{})
+	if err != nil {
+		return err
+	}
+	return s.config.Log.WaitApplied(ctx, applied.Index)
+}
+
+func (s *Service) serveTick(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*Applied, error) {
+	l, err := s.leader()
+	if err != nil {
+		return nil, err
+	}
+	if err := l.ticker.tick(ctx); err != nil {
+		return nil, err
+	}
+	return &Applied{Index: s.config.Log.Applied()}, nil
+}

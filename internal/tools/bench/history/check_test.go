@@ -1,0 +1,166 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// script makes a record about one backup from steps such as "0-1 backup done lock=5",
+// with times in seconds. A client is tied to the backup's home unless the step says twin.
+func script(t *testing.T, text string) (events []*Event) {
+	id := vault.NewBackupID(0, 0, 1, 1)
+	for line := range strings.SplitSeq(text, ";") {
+		e := &Event{ID: id, Source: "s", Bytes: 1, Digest: "d", Site: 1, Hold: "h"}
+		var start, end int
+		_, err := fmt.Sscanf(strings.TrimSpace(line), "%d-%d %s %s", &start, &end, &e.Verb, &e.Answer)
+		require.NoError(t, err, line)
+		e.Start, e.End, e.Answer = time.Duration(start)*time.Second, time.Duration(end)*time.Second, strings.ReplaceAll(e.Answer, "-", " ")
+		for _, word := range strings.Fields(line)[3:] {
+			name, value, _ := strings.Cut(word, "=")
+			span, _ := time.ParseDuration(value + "s")
+			switch name {
+			case "twin":
+				e.Site = 2
+			case "lock":
+				e.Lock = span
+			case "keep":
+				e.Keep = span
+			case "read":
+				e.LastRead = span
+			case "wipe":
+				e.LosesLog, e.LostAt, e.ID = true, e.Start, vault.BackupID{}
+			case "unsigned":
+				e.BadReceipt = "unsigned"
+			case "elsewhere":
+				e.Cell = 1
+			case "wrong":
+				e.Digest = "other"
+			case "committed", "unconfirmed":
+				e.Listed = []Listed{{ID: id, Bytes: 1, Unconfirmed: name == "unconfirmed", LockedUntil: span.Milliseconds()}}
+			default:
+				require.Fail(t, "unknown word", word)
+			}
+		}
+		events = append(events, e)
+	}
+	return events
+}
+
+func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
+	for _, text := range []string{
+		"0-1 backup done; 2-3 restore done twin; 4-5 erase done; 6-7 restore not-found; 6-7 erase not-found",
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done twin; 6-7 restore done; 8-9 list done twin committed",
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe; 6-7 list done",
+		"0-9 backup unavailable; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
+		"0-1 backup unknown; 2-3 list done; 4-5 list done twin",
+		"0-1 backup done; 2-3 erase unknown; 4-5 list done twin; 6-7 list done unconfirmed; 6-7 restore done; 8-9 list done",
+		"0-1 backup done; 2-3 erase unknown; 4-5 list done unconfirmed; 6-7 list done committed",
+		"0-1 backup done lock=5; 2-3 erase locked; 50-51 erase locked; 52-53 erase done",
+		"0-1 backup done keep=2; 1-2 hold done; 9-10 release done; 11-12 list done",
+		"0-1 backup done; 2-9 restore done read=3; 4-5 erase done",
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe twin; 10-11 list done twin committed",
+	} {
+		require.Empty(t, Check(script(t, text)).Violations, text)
+	}
+}
+
+func TestTheCheckNamesThePromiseThatIsBroken(t *testing.T) {
+	for text, promise := range map[string]string{
+		"0-1 backup done; 2-3 restore done wrong":                                                                                  savedTwice,
+		"0-1 backup done; 2-3 restore not-found twin":                                                                              savedTwice,
+		"0-1 backup unavailable; 2-3 list done committed":                                                                          savedTwice,
+		"0-1 backup done keep=9; 2-3 list done":                                                                                    savedTwice,
+		"0-1 backup done; 2-3 erase unavailable; 4-5 list done":                                                                    savedTwice,
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done":                                                             savedTwice,
+		"0-1 backup done lock=9; 2-3 erase done":                                                                                   locksHold,
+		"0-1 backup done keep=1; 1-2 lock done lock=9; 5-6 list done":                                                              locksHold,
+		"0-1 backup done lock=3; 1-2 erase locked; 8-9 list done":                                                                  locksHold,
+		"0-1 backup done; 2-3 hold done; 4-5 erase done":                                                                           locksHold,
+		"0-1 backup done lock=200000000; 2-3 lock done lock=1":                                                                     locksHold,
+		"0-1 backup done; 2-3 erase done; 4-5 restore done":                                                                        erasedIsGone,
+		"0-1 backup done; 2-3 erase done; 4-5 list done twin committed":                                                            erasedIsGone,
+		"0-1 backup done; 2-9 restore not-found read=6; 4-5 erase done":                                                            erasedIsGone,
+		"0-1 backup done; 2-3 erase done; 4-5 list done twin; 6-9 fault done wipe twin; 10-11 list done twin committed":            erasedIsGone,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 10-11 list done twin committed":                                     listingsAgree,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe; 10-11 list done twin committed":                listingsAgree,
+		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe twin elsewhere; 10-11 list done twin committed": listingsAgree,
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe elsewhere; 6-7 list done":                              savedTwice,
+		"0-1 backup done; 2-9 fault done wipe; 3-4 restore damaged":                                                                cleanupIsSafe,
+		"0-9 backup unavailable; 1-2 list done unconfirmed":                                                                        savedTwice,
+		"0-9 backup unavailable; 1-2 list done unconfirmed; 3-20 fault done wipe twin":                                             savedTwice,
+		"0-9 backup unavailable; 1-2 list done unconfirmed; 10-20 fault done wipe":                                                 savedTwice,
+		"0-9 backup unavailable; 1-2 list done committed; 3-20 fault done wipe":                                                    savedTwice,
+		"0-9 backup unavailable; 3-20 fault done wipe; 10-11 list done unconfirmed":                                                savedTwice,
+		"0-1 backup done; 2-3 restore damaged":                                                                                     cleanupIsSafe,
+		"0-1 backup unknown; 2-3 list done committed; 4-5 list done twin; 6-7 list done committed":                                 listingsAgree,
+		"0-1 backup done; 2-3 lock done lock=5 committed=5; 4-5 list done twin committed=4":                                        listingsAgree,
+		"0-1 backup done; 2-3 erase locked":                                                                                        trueAnswers,
+		"0-1 backup done; 2-3 erase done unsigned":                                                                                 trueAnswers,
+		"0-1 backup done; 2-3 overstep done":                                                                                       accessHolds,
+		"0-1 backup done; 2-400 restore hung":                                                                                      workResumes,
+	} {
+		violations := Check(script(t, text)).Violations
+		require.NotEmpty(t, violations, text)
+		require.Equal(t, promise, violations[0].Promise, text)
+	}
+}
+
+func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
+	for _, c := range []struct {
+		record, trail string
+		missing       int
+	}{
+		{"0-1 backup done; 2-3 restore done twin; 4-5 fault done wipe", "", 1},
+		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe; 6-7 restore done", "restore", 0},
+		{"0-1 backup done; 2-6 lock done; 4-5 fault done wipe", "", 0},
+		{"0-1 backup done; 2-3 lock done; 4-5 restore done; 6-7 erase locked", "lock restore", 0},
+		{"0-1 backup done; 2-3 restore done; 4-5 restore done", "restore", 1},
+		{"0-1 backup done; 2-3 hold done; 4-5 release done; 6-7 erase done", "hold", 2},
+		{"0-1 backup done; 2-3 restore not-found", "expire", 0},
+		{"0-1 backup done; 2-3 restore not-found", "restore", 1},
+		{"0-3 backup done; 2-4 restore not-found twin", "", 0},
+		{"0-3 backup done; 2-4 restore not-found", "", 1},
+		{"0-3 backup done; 3-4 restore not-found twin", "", 1},
+		{"0-1 backup done; 2-3 restore not-found; 4-5 fault done wipe", "", 0},
+		{"0-1 fault done wipe; 2-3 backup done; 4-5 restore not-found", "", 1},
+		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe", "", 0},
+		{"0-1 backup done; 2-3 restore done; 40-50 fault done wipe", "", 1},
+		{"0-1 backup done; 2-3 lock done; 4-5 fault done wipe", "", 1},
+	} {
+		events, trail := script(t, c.record), map[entry]int{}
+		for action := range strings.FieldsSeq(c.trail) {
+			trail[entry{events[0].ID, action}]++
+		}
+		require.Len(t, unaudited(events, trail), c.missing, c)
+	}
+}
+
+func TestARecordIsTrueWhereverItEnds(t *testing.T) {
+	var written strings.Builder
+	r, id := &recorder{began: time.Now(), out: &written}, vault.NewBackupID(0, 0, 1, 1)
+	backup, erase := &Event{Verb: verbBackup, ID: id}, &Event{Verb: verbErase, ID: id}
+	r.begin(backup)
+	r.add(backup, nil)
+	r.begin(erase)
+	r.add(&Event{Verb: verbRestore, ID: id, Start: r.now()}, vault.NotFound)
+	events, err := ReadRecord(strings.NewReader(written.String()))
+	require.NoError(t, err)
+	require.Len(t, events, 3)
+	require.Empty(t, Check(events).Violations)
+}
+
+func FuzzAnyRecordCanBeChecked(f *testing.F) {
+	f.Add(`{"verb":"backup","answer":"done","source":"s","bytes":1,"end":1}{"verb":"list","source":"s","answer":"done","listed":[{"bytes":1}]}`)
+	f.Add(`{"verb":"fault","start":5,"end":1}{"verb":"erase","start":9,"end":3}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		if events, err := ReadRecord(strings.NewReader(text)); err == nil {
+			require.LessOrEqual(t, Check(events).Operations, len(events))
+		}
+	})
+}

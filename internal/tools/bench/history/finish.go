@@ -1,0 +1,127 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/dev"
+)
+
+const finalReaders = 16
+
+// finish asks of the healed cluster all that must be so in the end.
+func (r *run) finish(ctx context.Context) (err error) {
+	if err := r.heal(ctx); err != nil {
+		return err
+	}
+	var sites [2]user
+	for i := range sites {
+		if sites[i], err = r.connect(i+1, client.Options{Cache: client.NoCache{}}); err != nil {
+			return err
+		}
+		defer sites[i].Close()
+	}
+	// The record has the outcome of each demand, and the later ones are worth making whatever it is.
+	ended := time.Now()
+	_ = r.demand(ctx, "both sites come to list the same, with nothing unconfirmed or overdue", func(ctx context.Context) error {
+		if _, err := r.admin.GC(ctx); err != nil {
+			return err
+		}
+		return each(ctx, r.known.sources, func(source string) error { return r.settled(ctx, sites, source, ended) })
+	})
+	_ = r.demand(ctx, "no backup is damaged", r.whole)
+	_ = r.demand(ctx, "the audit trail is whole", func(ctx context.Context) error {
+		_, err := r.admin.VerifyAudit(ctx, nil)
+		return err
+	})
+	_ = r.demand(ctx, trailComplete, r.audited)
+	for i, u := range sites {
+		if err := r.alone(ctx, u, r.siteName(2-i)); err != nil {
+			return err
+		}
+	}
+	if r.options.Faults > 0 {
+		r.add(&Event{Verb: verbDemand, Start: r.now(), What: "no node panics"}, r.panics())
+	}
+	return nil
+}
+
+func each[T any](ctx context.Context, items []T, visit func(T) error) error {
+	return stage.Each(ctx, items, finalReaders, func(_ context.Context, _ int, item T) error { return visit(item) })
+}
+
+// settled says what is still to happen to a source's backups. Those that were due at a time must have expired.
+func (r *run) settled(ctx context.Context, sites [2]user, source string, due time.Time) error {
+	first, err := r.list(ctx, sites[0], source)
+	if err != nil {
+		return err
+	}
+	second, err := r.list(ctx, sites[1], source)
+	if err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(first, second) {
+		return fmt.Errorf("the sites list %+v and %+v", first, second)
+	}
+	due = due.Add(-time.Duration(r.cluster.Config.Map.Settings.MaxSkew))
+	for _, row := range first {
+		if row.Unconfirmed || row.KeepUntil > 0 && len(row.Holds) == 0 && max(row.KeepUntil, row.LockedUntil) < due.UnixMilli() {
+			return fmt.Errorf("still listed: %+v", row)
+		}
+	}
+	return nil
+}
+
+func (r *run) whole(ctx context.Context) error {
+	checks, err := r.admin.Check(ctx, true)
+	for _, check := range checks {
+		if check.Damaged > 0 {
+			return vault.Errorf(vault.Damaged, "%s: %+v", check.Site, check.Damage[:min(3, len(check.Damage))])
+		}
+		err = errors.Join(err, check.Err)
+	}
+	return err
+}
+
+// alone lists and restores every backup there ever was from one site. If it may, it kills the other first.
+func (r *run) alone(ctx context.Context, u user, other string) error {
+	if r.options.Faults > 0 {
+		if err := r.cluster.Dev.Kill(ctx, other); err != nil {
+			return err
+		}
+	}
+	sources, ids := r.known.sources, slices.Clone(r.known.ids)
+	_ = r.demand(ctx, r.siteName(u.site)+" answers for every backup by itself", func(ctx context.Context) error { // its answer is in the record
+		return errors.Join(each(ctx, sources, func(source string) error {
+			_, err := r.list(ctx, u, source)
+			return err
+		}), each(ctx, ids, func(id client.BackupID) error {
+			if err := r.read(ctx, u, id, 0); !errors.Is(err, client.NotFound) && !errors.Is(err, client.Damaged) {
+				return err
+			}
+			return nil
+		}))
+	})
+	return r.heal(ctx)
+}
+
+func (r *run) panics() error {
+	nodes, err := r.cluster.Dev.Nodes(dev.All)
+	for _, node := range nodes {
+		log, readErr := os.ReadFile(node.Log)
+		if bytes.Contains(log, []byte("\ngoroutine ")) {
+			err = errors.Join(err, fmt.Errorf("%s panicked: see %s", node.Name, node.Log))
+		}
+		err = errors.Join(err, readErr)
+	}
+	return err
+}

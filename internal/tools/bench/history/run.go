@@ -1,0 +1,121 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+)
+
+// Options describe a run.
+type Options struct {
+	// Seed fixes the faults and each client's choices, but not how they interleave.
+	Seed    uint64
+	Clients int
+	// Machines are further clients, which make one small backup after another.
+	Machines int
+	// Pause is a client's mean time between requests.
+	Pause time.Duration
+	// The load lasts until Faults have struck or For has passed. Either may be 0.
+	// Faults need a cluster on this machine.
+	Faults int
+	// Only, if set, leaves out the faults whose names do not contain it.
+	Only string
+	For  time.Duration
+	// Record gets each Event as a line of JSON.
+	Record io.Writer
+}
+
+type run struct {
+	*recorder
+	options Options
+	cluster *stage.Cluster
+	admin   user
+	// salt keeps this run's sources and chunks apart from those of other runs.
+	salt    uint64
+	scratch string
+	known   known
+}
+
+// Run puts a cluster under load and faults, lets it heal, reads all that it holds, and checks the record.
+func Run(ctx context.Context, cluster *stage.Cluster, options Options) (result *Result, err error) {
+	r := &run{recorder: &recorder{began: time.Now(), out: options.Record}, options: options, cluster: cluster, salt: rand.Uint64()}
+	r.known.holds, r.known.owners = map[client.BackupID]int{}, map[client.BackupID]string{}
+	if r.scratch, err = os.MkdirTemp("", "lockvault-history-"); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(r.scratch)
+	if r.admin, err = r.connect(0, client.Options{Cache: client.NoCache{}}); err != nil {
+		return nil, err
+	}
+	defer r.admin.Close()
+
+	if err = r.load(ctx); err == nil {
+		err = r.finish(ctx)
+	}
+	if errors.Is(err, errUnmet) {
+		err = nil
+	}
+	if err = errors.Join(err, ctx.Err(), r.err); err != nil {
+		return nil, err
+	}
+	return Check(r.events), nil
+}
+
+func (r *run) load(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	stop, stopNow := context.WithCancel(ctx)
+	defer stopNow()
+	if r.options.For > 0 {
+		defer time.AfterFunc(r.options.For, stopNow).Stop()
+	}
+	for number := range r.options.Clients + r.options.Machines {
+		w := &worker{run: r, number: number, random: rand.New(rand.NewPCG(r.options.Seed, uint64(number)+1))}
+		group.Go(func() error { return w.work(ctx, stop) })
+	}
+	var err error
+	if r.options.Faults > 0 {
+		err = r.strike(ctx, stop)
+		stopNow()
+	}
+	return errors.Join(err, group.Wait())
+}
+
+// errUnmet ends a run early. The record says why.
+var errUnmet = errors.New("a demand was not met")
+
+// demand repeats a step until it succeeds, and records whether it did within the limit for a hang.
+func (r *run) demand(ctx context.Context, what string, try func(context.Context) error) error {
+	err := r.call(ctx, &Event{Verb: verbDemand, What: what}, func(limit context.Context) error {
+		for {
+			err := try(ctx)
+			if err == nil || errors.Is(err, client.Damaged) || limit.Err() != nil {
+				return err
+			}
+			sleep(limit, 200*time.Millisecond)
+		}
+	})
+	if err != nil {
+		return errUnmet
+	}
+	return nil
+}
+
+// heal waits for full health. It starts the nodes that have stopped, as a service manager would.
+func (r *run) heal(ctx context.Context) error {
+	return r.demand(ctx, "the cluster heals", func(ctx context.Context) error {
+		if r.options.Faults > 0 {
+			if err := r.cluster.Dev.Start(ctx, "all"); err != nil {
+				return err
+			}
+		}
+		return r.admin.WaitHealthy(ctx, 5*time.Second)
+	})
+}

@@ -1,0 +1,207 @@
+// Package night plays a hospital's nightly backups against a real cluster, and
+// checks every answer. Its workload is that of package fleet.
+package night
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+)
+
+// Nights is how many nights are played by default. The last is the one that counts.
+const Nights = 5
+
+// generatorGCPercent mostly keeps collections out of a window. One holds up some of
+// the machines for seconds, which real machines, each with its own heap, never see.
+const generatorGCPercent = 200
+
+// Options describe a run.
+type Options struct {
+	Seed   uint64
+	Scale  float64
+	AtOnce int
+	// Nights is how many are played. More of them age the store.
+	Nights int
+	// Every, if set, starts each window on a multiple of it, so that several generators' coincide.
+	Every time.Duration
+	// NoCleanup leaves erasure and cleanup out of the last night, to measure their cost.
+	NoCleanup bool
+	// AtPeak, if set, is called when half of the last night's backups have started.
+	AtPeak func(context.Context) error
+	// Around, if set, is called just before and just after each window.
+	Around func(ctx context.Context, night int, starting bool) error
+	// Report gets each night's figures as they come.
+	Report func(*Figures)
+}
+
+// Figures describe one night. Durations are in seconds.
+type Figures struct {
+	Night   int `json:"night"`
+	Backups int `json:"backups"`
+	// Opened is when the first backup began.
+	Opened time.Time `json:"opened"`
+	// Window runs from the first begin to the last acknowledgement.
+	Window  float64 `json:"window_seconds"`
+	P50     float64 `json:"p50_seconds"`
+	P99     float64 `json:"p99_seconds"`
+	Slowest float64 `json:"slowest_seconds"`
+	Retries int64   `json:"retries"`
+
+	LogicalBytes int64  `json:"logical_bytes"`
+	SentBytes    int64  `json:"sent_bytes"`
+	LinkBytes    uint64 `json:"link_bytes"`
+	// DedupRatio is the logical bytes of all nights so far over the plain bytes of the chunks sent.
+	DedupRatio      float64 `json:"dedup_ratio"`
+	Chunks          uint64  `json:"chunks"`
+	DuplicateChunks uint64  `json:"duplicate_chunks"`
+
+	NodeCPU         float64 `json:"node_cpu_seconds"`
+	NodeMemory      uint64  `json:"node_memory_bytes"`
+	GeneratorCPU    float64 `json:"generator_cpu_seconds"`
+	GeneratorMemory uint64  `json:"generator_memory_bytes"`
+
+	// Erased and Reclaimed count only what happened inside the window.
+	Erased    int    `json:"erased_backups"`
+	Reclaimed uint64 `json:"reclaimed_chunks"`
+	// Held is how long the last backup was kept waiting for that cleanup.
+	Held float64 `json:"held_seconds"`
+}
+
+// Result is a run that passed its checks.
+type Result struct {
+	Nights []*Figures `json:"nights"`
+	// Restored counts the restores that were compared, at both sites together.
+	Restored int `json:"restored_backups"`
+	// Chunks and DuplicateChunks are the first site's, after a last cleanup.
+	Chunks          uint64 `json:"chunks"`
+	DuplicateChunks uint64 `json:"duplicate_chunks"`
+}
+
+type run struct {
+	*stage.Stage
+	Options
+	saved                  [][]stage.Saved
+	logicalBytes, newBytes int64
+}
+
+// Run plays every night, then checks both sites' listings and restores.
+func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result, error) {
+	s, err := stage.New(ctx, cluster, fleet.New(options.Seed, options.Scale, fleet.Laptops, fleet.Servers, fleet.Databases))
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
+	r, result := &run{Stage: s, Options: options, saved: make([][]stage.Saved, options.Nights)}, &Result{}
+	for night := 1; night <= r.Nights; night++ {
+		if night > 1 {
+			s.Fleet.Advance()
+		}
+		figures, err := r.play(ctx, night)
+		if err != nil {
+			return nil, fmt.Errorf("night %d: %w", night, err)
+		}
+		options.Report(figures)
+		result.Nights = append(result.Nights, figures)
+	}
+	return result, r.verify(ctx, result)
+}
+
+func (r *run) play(ctx context.Context, night int) (*Figures, error) {
+	turns := r.Fleet.Schedule()
+	saved := make([]stage.Saved, len(turns))
+	r.saved[night-1] = saved
+	if err := stage.Each(ctx, turns, runtime.GOMAXPROCS(0), func(_ context.Context, i int, turn fleet.Turn) error {
+		saved[i] = stage.Saved{Machine: turn.Machine, Digest: turn.Machine.Digest(), Locked: turn.Lock}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	runtime.GC() // of the generator's own garbage, which no real machine would have
+	stage.AwaitMultiple(ctx, r.Every)
+	before, err := r.Usage(ctx)
+	if err == nil && r.Around != nil {
+		err = r.Around(ctx, night, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	figures := &Figures{Night: night, Backups: len(turns)}
+	windowCtx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	background, windowCtx := errgroup.WithContext(windowCtx)
+	if err := r.window(windowCtx, background, turns, before, figures); err != nil {
+		// Cleanup would wait for the uploads that were cut short.
+		fail(err)
+		_ = background.Wait()
+		return nil, context.Cause(windowCtx)
+	}
+	after, usageErr := r.Usage(ctx)
+	if r.Around != nil && usageErr == nil {
+		usageErr = r.Around(ctx, night, false)
+	}
+	if err = cmp.Or(background.Wait(), usageErr); err != nil {
+		return nil, err
+	}
+	figures.LinkBytes = after.LinkBytes - min(before.LinkBytes, after.LinkBytes)
+	figures.Chunks, figures.DuplicateChunks = after.Sites[0].Chunks, after.Sites[0].DuplicateChunks
+	figures.NodeCPU, figures.NodeMemory = (after.NodeCPU - before.NodeCPU).Seconds(), after.NodeMemory
+	figures.GeneratorCPU, figures.GeneratorMemory = (after.OwnCPU - before.OwnCPU).Seconds(), after.OwnMemory
+	return figures, nil
+}
+
+// window runs the night's backups, and starts in background what happens beside them.
+func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fleet.Turn, before stage.Usage, figures *Figures) error {
+	last := figures.Night == r.Nights
+	cleaned := make(chan struct{})
+	if last && !r.NoCleanup {
+		r.cleanUp(ctx, background, before, figures, cleaned)
+	} else {
+		close(cleaned)
+	}
+	var logical, fresh, sent, retries atomic.Int64
+	saved, took := r.saved[figures.Night-1], make([]time.Duration, len(turns))
+	figures.Opened = time.Now()
+	err := stage.Each(ctx, turns, r.AtOnce, func(ctx context.Context, i int, turn fleet.Turn) error {
+		if last && i == len(turns)/2 && r.AtPeak != nil {
+			background.Go(func() error { return r.AtPeak(context.WithoutCancel(ctx)) })
+		}
+		if i == len(turns)-1 { // the window stays open until it has held the cleanup
+			asked := time.Now()
+			select {
+			case <-cleaned:
+			case <-ctx.Done():
+			}
+			figures.Held = time.Since(asked).Seconds()
+		}
+		began := time.Now()
+		result, err := r.BackUp(ctx, turn)
+		if err != nil {
+			return err
+		}
+		took[i], saved[i].ID = time.Since(began), result.ID
+		logical.Add(int64(result.LogicalBytes))
+		fresh.Add(int64(result.NewBytes))
+		sent.Add(int64(result.SentBytes))
+		retries.Add(int64(result.Retries))
+		return nil
+	})
+	figures.Window = time.Since(figures.Opened).Seconds()
+
+	slices.Sort(took)
+	figures.P50, figures.P99, figures.Slowest = took[len(took)/2].Seconds(), took[len(took)*99/100].Seconds(), took[len(took)-1].Seconds()
+	r.logicalBytes, r.newBytes = r.logicalBytes+logical.Load(), r.newBytes+fresh.Load()
+	figures.LogicalBytes, figures.SentBytes, figures.Retries = logical.Load(), sent.Load(), retries.Load()
+	figures.DedupRatio = float64(r.logicalBytes) / float64(max(1, r.newBytes))
+	return err
+}

@@ -1,0 +1,108 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/report"
+)
+
+const (
+	day      = 24 * time.Hour
+	fleet    = 52_000
+	absent   = 260 // every 200th
+	password = "correct horse battery"
+)
+
+var now = time.Date(2031, 5, 4, 8, 0, 0, 0, time.UTC)
+
+// hospital is a made-up cluster with a week of nightly backups.
+type hospital struct {
+	odd      string // if set, also the name of a source, a site, a case and a problem
+	listings atomic.Int32
+}
+
+func (h *hospital) Status(context.Context) (*client.Status, error) {
+	site := client.SiteStatus{
+		Name: "east", Reachable: true, Nodes: 8, NodesUp: 8, FailuresTolerated: 2, Leaders: []string{"east-0"},
+		ChunkBytes: 41 << 40, DiskBytes: 62 << 40, FreeBytes: 66 << 40, CleanupCycle: 900, CleanupAge: 212, OldestDeadByteAge: 4380,
+	}
+	status := &client.Status{Healthy: true, Writable: true, Time: now, Sites: []client.SiteStatus{site, site}}
+	status.Sites[1].Name = "west"
+	if h.odd != "" {
+		status.Healthy, status.Sites[1].Name, status.Problems = false, h.odd, []string{h.odd}
+	}
+	return status, nil
+}
+
+func (h *hospital) Credentials(context.Context, string) ([]client.Credential, error) {
+	return []client.Credential{{Source: h.odd, State: "enrolled"}}, nil
+}
+
+func (h *hospital) Cases(context.Context) iter.Seq2[*client.Case, error] {
+	return func(yield func(*client.Case, error) bool) {
+		for i, left := range []time.Duration{3 * day, 11 * day, 19 * day, 27 * day} {
+			if !yield(&client.Case{Reference: fmt.Sprint("DSR-", 881+i, h.odd), Deadline: now.Add(left), Left: left}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (h *hospital) List(context.Context, string) iter.Seq2[*client.Listing, error] {
+	h.listings.Add(1)
+	return func(yield func(*client.Listing, error) bool) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for i := range fleet {
+			name := fmt.Sprintf("%s-%05d", []string{"ward", "lab", "imaging"}[i%3], i)
+			size, growth := uint64(1e8+random.ExpFloat64()*2e9), uint64(random.ExpFloat64()*2e7)
+			for night := range 7 {
+				if i%(fleet/absent) == 0 && night > 5-i%7/3 {
+					continue
+				}
+				start := now.Add(time.Duration(night-6)*day - 10*time.Hour)
+				l := &client.Listing{
+					Source: name, LogicalBytes: size + uint64(night)*growth, Incomplete: i%3001 == 1,
+					Created: start.Add(time.Duration(random.Float64() * random.Float64() * float64(6*time.Hour))),
+				}
+				if night == 3 {
+					l.LockedUntil = now.AddDate(7, 0, 0)
+				}
+				if !yield(l, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func configFor(t testing.TB, h *hospital) Config {
+	return Config{
+		Connect:  func(_ context.Context, use func(report.Cluster) error) error { return use(h) },
+		Password: password, Window: day, Zone: time.UTC, History: filepath.Join(t.TempDir(), "space"), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// open returns a dashboard that has three months of history and has taken its readings.
+func open(t testing.TB, h *hospital) *Dashboard {
+	d, err := New(configFor(t, h))
+	require.NoError(t, err)
+	for ago := uint64(90); ago > 0; ago-- {
+		size := 62<<40 - ago*(300<<30) - (ago%7)*(400<<30)
+		d.history.samples = append(d.history.samples, sample{now.Add(-time.Duration(ago) * day), [2]uint64{size, size}})
+	}
+	d.status.ctx, d.report.ctx = t.Context(), t.Context()
+	require.NoError(t, d.status.get(t.Context()).Failure)
+	require.NoError(t, d.report.get(t.Context()).Failure)
+	return d
+}

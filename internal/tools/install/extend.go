@@ -1,0 +1,127 @@
+package install
+
+import (
+	"cmp"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// Hardware is hosts and disks for a cluster that exists. Its file is a plan with any number of sites and disks.
+type Hardware struct {
+	plan  *Plan
+	disks map[string]disk // by address
+}
+
+// ReadHardware reads such a file.
+func ReadHardware(file string) (*Hardware, error) {
+	plan, err := readPlan(file, (&parser{partial: true}).parse)
+	if err == nil && plan.settings != (config.Settings{}) {
+		err = vault.Errorf(vault.Invalid, "%s: new hardware takes the cluster's settings, so leave them out", file)
+	}
+	return &Hardware{plan: plan, disks: map[string]disk{}}, err
+}
+
+// Nodes returns a node for each disk, rack by rack, with only its site, address and rack.
+// Each takes the first ports, from the plan's, that none of the staying nodes has on its host.
+// Without a metrics-port, it serves metrics as the cluster's newest node does.
+func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string]config.Installation) (nodes []*site.Node, err error) {
+	taken, metricsOffset := map[string]bool{}, 0
+	for _, n := range m.Nodes {
+		d, err := diskOf(n, installed[n.Name])
+		if err != nil {
+			return nil, err
+		}
+		if d.dir != "" {
+			metricsOffset = cmp.Or(d.metricsPort, d.port) - d.port
+		}
+		if slices.Contains(staying, n) {
+			d.take(taken)
+		}
+	}
+	for _, plan := range h.plan.sites {
+		at, err := m.SiteNamed(plan.name)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range plan.disks {
+			if d.metricsPort == 0 && metricsOffset != 0 {
+				d.metricsPort = d.port + metricsOffset
+			}
+			for taken[d.address()] || taken[d.metricsAddress()] {
+				if d.port++; d.metricsPort != 0 {
+					d.metricsPort++
+				}
+			}
+			if max(d.port, d.metricsPort) > maxPort || d.metricsPort < 0 {
+				return nil, vault.Errorf(vault.Invalid, "line %d: %s runs out of ports", d.line, d.host)
+			}
+			d.take(taken)
+			h.disks[d.address()] = d
+			nodes = append(nodes, &site.Node{Site: uint32(at), Address: d.address(), Rack: cmp.Or(d.rack, d.host)})
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b *site.Node) int {
+		return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(h.disks[a.Address].host, h.disks[b.Address].host))
+	})
+	return nodes, nil
+}
+
+func (d disk) address() string { return net.JoinHostPort(d.host, strconv.Itoa(d.port)) }
+
+func (d disk) metricsAddress() string { return net.JoinHostPort(d.host, strconv.Itoa(d.metricsPort)) }
+
+func (d disk) take(addresses map[string]bool) {
+	if addresses[d.address()] = true; d.metricsPort != 0 {
+		addresses[d.metricsAddress()] = true
+	}
+}
+
+func diskOf(n *site.Node, as config.Installation) (disk, error) {
+	host, port, err := net.SplitHostPort(n.Address)
+	d := disk{host: host, dir: as.DataDir, metricsPort: as.MetricsPort, capacity: as.Capacity}
+	if err == nil {
+		d.port, err = strconv.Atoi(port)
+	}
+	return d, err
+}
+
+// Write puts the configs of nodes that Nodes returned into a folder that Claim has made, and
+// notes them in the cluster, whose map must list them.
+func (h *Hardware) Write(dir string, cluster *config.Cluster, nodes []*site.Node) (written []Node, err error) {
+	for _, n := range nodes {
+		d := h.disks[n.Address]
+		cluster.Note(n.Name, d.installation())
+		if err := writeNode(cluster, n, d, filepath.Join(dir, nodeFile(n, d))); err != nil {
+			return nil, err
+		}
+		written = append(written, Node{n.Name, n.Rack, n.Address, int(n.Cell), d.dir, nodeFile(n, d)})
+	}
+	return written, nil
+}
+
+// Rewrite puts the configs of nodes of the cluster's map into a new folder, as the cluster's notes describe them.
+func Rewrite(dir string, cluster *config.Cluster, nodes []*site.Node) ([]Node, error) {
+	hardware := &Hardware{disks: map[string]disk{}}
+	for _, n := range nodes {
+		d, err := diskOf(n, cluster.Installed[n.Name])
+		switch {
+		case err != nil:
+			return nil, err
+		case !filepath.IsAbs(d.dir):
+			return nil, vault.Errorf(vault.Invalid, "name %s alone, and give the absolute path of its folder as --disk", n.Name)
+		case d.metricsPort != 0 && (d.metricsPort < firstPort || d.metricsPort > maxPort || d.metricsPort == d.port):
+			return nil, vault.Errorf(vault.Invalid, "a metrics port is a number from %d to %d, other than the node's own %d", firstPort, maxPort, d.port)
+		}
+		hardware.disks[n.Address] = d
+	}
+	if err := Claim(dir); err != nil {
+		return nil, err
+	}
+	return hardware.Write(dir, cluster, nodes)
+}

@@ -1,0 +1,306 @@
+// Package install turns an operator's plan of sites, hosts and disks into a cluster's
+// configs. It accepts only a plan that can work, and names each mistake by its line.
+package install
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/netip"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/units"
+)
+
+const (
+	defaultPort = 7400
+	firstPort   = 1024 // that needs no root
+	maxPort     = 65535
+	// maxSiteNodes bounds a plan, in which YAML's aliases can multiply disks.
+	maxSiteNodes = 4096
+)
+
+// Plan is a cluster's hardware and settings.
+type Plan struct {
+	settings config.Settings
+	sites    []sitePlan
+}
+
+type sitePlan struct {
+	name  string
+	disks []disk
+}
+
+// disk is one node.
+type disk struct {
+	host, rack, dir   string
+	port, metricsPort int
+	capacity          uint64
+	line              int
+}
+
+func wrong(at *yaml.Node, format string, args ...any) error {
+	return fmt.Errorf("line %d: %s", at.Line, fmt.Sprintf(format, args...))
+}
+
+// ReadPlan reads a plan's file.
+func ReadPlan(file string) (*Plan, error) { return readPlan(file, parsePlan) }
+
+func readPlan(file string, parse func([]byte) (*Plan, error)) (*Plan, error) {
+	raw, err := config.ReadFile(file)
+	if err != nil {
+		return nil, vault.Errorf(vault.Invalid, "read %q: %v", file, err)
+	}
+	plan, err := parse(raw)
+	if err != nil {
+		return nil, vault.Errorf(vault.Invalid, "%s: %s", file, strings.TrimPrefix(err.Error(), "yaml: "))
+	}
+	return plan, nil
+}
+
+// parser holds what one host's entry needs to know of the rest of the file.
+type parser struct {
+	Plan
+	partial           bool // the file lists only hardware for a cluster that exists
+	port, metricsPort int
+	disksOn           map[string][]disk // by host
+}
+
+func parsePlan(raw []byte) (*Plan, error) { return new(parser).parse(raw) }
+
+func (p *parser) parse(raw []byte) (*Plan, error) {
+	var document, extra yaml.Node
+	decoder := yaml.NewDecoder(bytes.NewReader(raw))
+	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+		return nil, errors.New("line 1: the file is empty")
+	} else if err != nil {
+		return nil, locate(err, raw)
+	}
+	if err := decoder.Decode(&extra); err == nil {
+		return nil, wrong(&extra, "a second document starts here")
+	} else if !errors.Is(err, io.EOF) {
+		return nil, locate(err, raw)
+	}
+	p.port, p.disksOn = defaultPort, map[string][]disk{}
+	var sites *yaml.Node
+	err := readFields(document.Content[0], map[string]func(*yaml.Node) error{
+		"sites":               func(n *yaml.Node) error { sites = n; return nil },
+		"port":                readPort(&p.port),
+		"metrics-port":        readPort(&p.metricsPort),
+		"chunk-size":          p.readChunkSize,
+		"max-skew":            p.readDuration(&p.settings.MaxSkew),
+		"upload-timeout":      p.readDuration(&p.settings.UploadTimeout),
+		"max-lock":            p.readDuration(&p.settings.MaxLock),
+		"max-source-lock":     p.readDuration(&p.settings.MaxSourceLock),
+		"compaction-deadline": p.readDuration(&p.settings.CompactionDeadline),
+		"cleanup-interval":    p.readDuration(&p.settings.CleanupInterval),
+		"policy-delay":        p.readDuration(&p.settings.PolicyDelay),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if sites == nil {
+		return nil, wrong(document.Content[0], `"sites" is missing`)
+	}
+	return &p.Plan, p.readSites(sites)
+}
+
+// locate mends two of the YAML library's messages: it leaves out the line if that is
+// the first, and blames a later line for a space that was pasted from a web page.
+func locate(err error, raw []byte) error {
+	if at := bytes.Index(raw, []byte(":\u00a0")); at >= 0 {
+		return fmt.Errorf("line %d: the space after the colon is a non-breaking one: type it again", config.LineAt(raw, at))
+	}
+	if text := strings.TrimPrefix(err.Error(), "yaml: "); strings.HasPrefix(text, "found ") {
+		return errors.New("line 1: " + text)
+	}
+	return err
+}
+
+func (p *parser) readSites(sites *yaml.Node) error {
+	if err := eachPair(sites, p.readSite); err != nil || p.partial {
+		return err
+	}
+	if len(p.sites) != vault.Sites {
+		return wrong(sites, "a cluster has exactly %d sites, not %d", vault.Sites, len(p.sites))
+	}
+	if a, b := len(p.sites[0].disks), len(p.sites[1].disks); p.cells()*config.MaxCellNodes < max(a, b) {
+		return wrong(sites, "the sites hold the same data, so %d disks at one and %d at the other is too uneven", a, b)
+	}
+	return nil
+}
+
+func isName(text string) bool {
+	return text != "" && text[0] != '-' && strings.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_") == ""
+}
+
+func isHost(text string) bool {
+	if ip, err := netip.ParseAddr(text); err == nil {
+		return !ip.IsUnspecified() && ip.Zone() == ""
+	}
+	labels := strings.Split(text, ".")
+	mistypedAddress := strings.Trim(labels[len(labels)-1], "0123456789") == ""
+	return !mistypedAddress && !slices.ContainsFunc(labels, func(label string) bool { return !isName(label) })
+}
+
+func (p *parser) readSite(name, hosts *yaml.Node) error {
+	if !isName(name.Value) {
+		return wrong(name, "a site's name is letters, digits, - and _, not %q", name.Value)
+	}
+	if len(p.sites) == vault.Sites {
+		return wrong(name, "a cluster has exactly %d sites, and %q is a third", vault.Sites, name.Value)
+	}
+	if hosts.Kind != yaml.SequenceNode {
+		return wrong(name, "site %s needs a list of hosts, each like: - {host: NAME, rack: NAME, disks: [PATH]}", name.Value)
+	}
+	s := sitePlan{name: name.Value}
+	for _, host := range hosts.Content {
+		if err := p.readHost(&s, resolve(host)); err != nil {
+			return err
+		}
+		if len(s.disks) > maxSiteNodes {
+			return wrong(host, "a site has at most %d disks", maxSiteNodes)
+		}
+	}
+	if len(s.disks) < config.MinCellNodes && !p.partial {
+		return wrong(name, "site %s has %d disks, and needs at least %d", s.name, len(s.disks), config.MinCellNodes)
+	}
+	p.sites = append(p.sites, s)
+	return nil
+}
+
+func (p *parser) readHost(s *sitePlan, entry *yaml.Node) error {
+	var d disk
+	var dirs *yaml.Node
+	err := readFields(entry, map[string]func(*yaml.Node) error{
+		"disks": func(n *yaml.Node) error { dirs = n; return nil },
+		"rack": func(n *yaml.Node) error {
+			if d.rack = n.Value; !isName(d.rack) {
+				return wrong(n, "a rack's name is letters, digits, - and _, not %q", n.Value)
+			}
+			return nil
+		},
+		"host": func(n *yaml.Node) error {
+			d.host = strings.ToLower(n.Value)
+			if !isHost(d.host) {
+				return wrong(n, "%q is not a host name or an IP address that others can reach (leave out any port)", n.Value)
+			}
+			return nil
+		},
+	})
+	switch {
+	case err != nil:
+		return err
+	case d.host == "":
+		return wrong(entry, `"host" is missing`)
+	case dirs == nil || dirs.Kind != yaml.SequenceNode || len(dirs.Content) == 0:
+		return wrong(entry, "host %s needs a list of disks, like: disks: [/srv/lockvault/0]", d.host)
+	}
+	for _, dir := range dirs.Content {
+		if err := p.addDisk(s, d, resolve(dir)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) error {
+	d.dir, d.line = path.Clean(dir.Value), dir.Line
+	// A missing comma would join two paths with a space.
+	if !path.IsAbs(d.dir) || d.dir == "/" || strings.ContainsFunc(d.dir, func(r rune) bool { return r <= ' ' || r > '~' || r == ';' }) {
+		return wrong(dir, "a disk is the absolute path of a folder, in ASCII with no spaces, not %q", dir.Value)
+	}
+	others := p.disksOn[d.host]
+	for _, other := range others {
+		if strings.HasPrefix(d.dir+"/", other.dir+"/") || strings.HasPrefix(other.dir, d.dir+"/") {
+			return wrong(dir, "%s on %s overlaps %s on line %d", d.dir, d.host, other.dir, other.line)
+		}
+	}
+	if d.port = p.port + len(others); p.metricsPort != 0 {
+		d.metricsPort = p.metricsPort + len(others)
+	}
+	if max(d.port, d.metricsPort) > maxPort || d.port == p.metricsPort || d.metricsPort == p.port {
+		return wrong(dir, "%s runs out of ports: each disk takes the next one after port and after metrics-port", d.host)
+	}
+	p.disksOn[d.host], s.disks = append(others, d), append(s.disks, d)
+	return nil
+}
+
+func readPort(into *int) func(*yaml.Node) error {
+	return func(n *yaml.Node) (err error) {
+		if *into, err = strconv.Atoi(n.Value); err != nil || *into < firstPort || *into > maxPort {
+			return wrong(n, "a port is a number from %d to %d, not %q", firstPort, maxPort, n.Value)
+		}
+		return nil
+	}
+}
+
+func (p *parser) readChunkSize(n *yaml.Node) error {
+	var size units.Size
+	err := size.Set(n.Value)
+	if p.settings.ChunkSize = uint64(size); err == nil {
+		err = chunk.CheckAverage(uint64(size))
+	}
+	if err != nil {
+		return wrong(n, "%q: %v", n.Value, err)
+	}
+	return nil
+}
+
+func (p *parser) readDuration(into *time.Duration) func(*yaml.Node) error {
+	return func(n *yaml.Node) error {
+		err := (*units.Duration)(into).Set(n.Value)
+		if err == nil && *into == 0 {
+			err = errors.New("it cannot be zero")
+		} else if err == nil {
+			err = p.settings.Check()
+		}
+		if err != nil {
+			return wrong(n, "%q: %v", n.Value, err)
+		}
+		return nil
+	}
+}
+
+// readFields hands each value of a mapping to the reader for its key.
+func readFields(mapping *yaml.Node, readers map[string]func(*yaml.Node) error) error {
+	return eachPair(mapping, func(key, value *yaml.Node) error {
+		read, known := readers[key.Value]
+		if !known {
+			return wrong(key, "unknown key %q: here the keys are %s", key.Value, strings.Join(slices.Sorted(maps.Keys(readers)), ", "))
+		}
+		return read(value)
+	})
+}
+
+func eachPair(mapping *yaml.Node, visit func(key, value *yaml.Node) error) error {
+	if mapping.Kind != yaml.MappingNode {
+		return wrong(mapping, `expected "key: value" pairs here`)
+	}
+	lines := map[string]int{}
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		key := pair[0]
+		if first, repeated := lines[key.Value]; repeated {
+			return wrong(key, "%q is already given on line %d", key.Value, first)
+		}
+		lines[key.Value] = key.Line
+		if err := visit(key, resolve(pair[1])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func resolve(n *yaml.Node) *yaml.Node { return cmp.Or(n.Alias, n) }

@@ -1,0 +1,192 @@
+// Package report sums up a cluster's backups for people. It only reads, keeps a few words
+// for each source however many backups there are, and fails rather than sum up a part.
+package report
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+const (
+	// DefaultWindow holds one whole night, whenever the report is made.
+	DefaultWindow = 24 * time.Hour
+	// Near is how close an erasure's deadline, or a lock's end, is when it is pointed out.
+	Near = 7 * 24 * time.Hour
+	// windowSlices and growthDays are the lengths of the two series.
+	windowSlices = 48
+	growthDays   = 30
+	maxGrowers   = 10
+)
+
+// Cluster is the part of a client that a report reads.
+type Cluster interface {
+	Status(context.Context) (*client.Status, error)
+	Credentials(ctx context.Context, match string) ([]client.Credential, error)
+	Cases(context.Context) iter.Seq2[*client.Case, error]
+	List(ctx context.Context, source string) iter.Seq2[*client.Listing, error]
+}
+
+// Report is the state of all backups. It counts only those that still exist.
+type Report struct {
+	Window Window `json:"window"`
+	// Sources is how many should have a backup in the window.
+	Sources int `json:"sources"`
+	// Missed have none, Incomplete have only ones that lack files, and Damaged have a backup of any age
+	// with lost data. Retired would have missed, but all their credentials are revoked.
+	Missed     []Source `json:"missed"`
+	Incomplete []Source `json:"incomplete"`
+	Damaged    []Source `json:"damaged"`
+	Retired    []Source `json:"retired"`
+	// Growers are the sources that grew most in the window.
+	Growers  []Source  `json:"growers"`
+	Days     []Day     `json:"days"`
+	Space    Space     `json:"space"`
+	Locks    Locks     `json:"locks"`
+	Erasures []Erasure `json:"erasures"`
+}
+
+// Window is the time in which each source should have a backup, by the cluster's clocks.
+type Window struct {
+	From         time.Time `json:"from"`
+	To           time.Time `json:"to"`
+	First        time.Time `json:"first_backup,omitzero"`
+	Last         time.Time `json:"last_backup,omitzero"`
+	Backups      int       `json:"backups"`
+	LogicalBytes uint64    `json:"logical_bytes"`
+	// Slices counts the backups in equal parts of the window.
+	Slices [windowSlices]int `json:"slices"`
+}
+
+// Source is one source and its newest backup, if it has any. Under Damaged it is the newest damaged one.
+type Source struct {
+	Name         string    `json:"source"`
+	Backup       string    `json:"backup,omitempty"`
+	Created      time.Time `json:"created,omitzero"`
+	LogicalBytes uint64    `json:"logical_bytes"`
+	// GrowthBytes compares its size with that of the last backup before the window.
+	GrowthBytes int64 `json:"growth_bytes"`
+}
+
+// Day counts the backups of one day, in the report's time zone.
+type Day struct {
+	Date         string `json:"date"`
+	Backups      int    `json:"backups"`
+	LogicalBytes uint64 `json:"logical_bytes"`
+}
+
+// Space compares what would be restored with what one site stores.
+type Space struct {
+	Backups      int    `json:"backups"`
+	LogicalBytes uint64 `json:"logical_bytes"`
+	// ChunkBytes and Ratio, which includes compression, are 0 unless a whole site answers.
+	ChunkBytes uint64  `json:"chunk_bytes"`
+	Ratio      float64 `json:"deduplication_ratio"`
+}
+
+// Locks counts the backups that cannot be erased, by their dates.
+type Locks struct {
+	Locked     int       `json:"locked"`
+	EndingSoon int       `json:"ending_soon"`
+	Held       int       `json:"held"`
+	LastEnds   time.Time `json:"last_ends,omitzero"`
+}
+
+// Erasure is an open case.
+type Erasure struct {
+	Reference string    `json:"reference"`
+	Deadline  time.Time `json:"deadline"`
+	// State is "open", "near" or "overdue".
+	State string `json:"state"`
+}
+
+// CheckWindow refuses a window that is too short to hold anything.
+func CheckWindow(window time.Duration) error {
+	if window < time.Second {
+		return vault.Errorf(vault.Invalid, "the window must be a second or longer")
+	}
+	return nil
+}
+
+// Make reads every listing once. The window ends now, and days begin in zone.
+func Make(ctx context.Context, cluster Cluster, window time.Duration, zone *time.Location) (*Report, error) {
+	if err := CheckWindow(window); err != nil {
+		return nil, err
+	}
+	credentials, err := cluster.Credentials(ctx, "")
+	if err != nil {
+		return nil, fmt.Errorf("list the credentials: %w", err)
+	}
+	status, err := cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := newTally(status.Time.In(zone), window)
+	t.expect(credentials)
+	for listing, err := range cluster.List(ctx, "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the backups: %w", err)
+		}
+		t.add(listing)
+	}
+	r := t.finish()
+	r.Space.compare(status)
+	if r.Erasures, err = erasures(ctx, cluster); err != nil {
+		return nil, fmt.Errorf("list the erasure requests: %w", err)
+	}
+	return r, nil
+}
+
+func (s *Space) compare(status *client.Status) {
+	for _, site := range status.Sites {
+		if site.Reachable && len(site.CellsWithoutLeader) == 0 {
+			s.ChunkBytes = max(s.ChunkBytes, site.ChunkBytes)
+		}
+	}
+	if s.ChunkBytes > 0 {
+		s.Ratio = float64(s.LogicalBytes) / float64(s.ChunkBytes)
+	}
+}
+
+func erasures(ctx context.Context, cluster Cluster) ([]Erasure, error) {
+	open := []Erasure{}
+	for found, err := range cluster.Cases(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		state := "open"
+		switch {
+		case !found.Closed.IsZero():
+			continue
+		case found.Left < 0:
+			state = "overdue"
+		case found.Left <= Near:
+			state = "near"
+		}
+		open = append(open, Erasure{found.Reference, found.Deadline, state})
+	}
+	slices.SortStableFunc(open, func(a, b Erasure) int { return a.Deadline.Compare(b.Deadline) })
+	return open, nil
+}
+
+// Finding is one of a report's lists of sources.
+type Finding struct {
+	Kind, Title string
+	Sources     []Source
+}
+
+// Findings returns the lists of sources, the gravest first.
+func (r *Report) Findings() []Finding {
+	return []Finding{
+		{"damaged", "Damaged backups", r.Damaged},
+		{"missed", "Missed sources", r.Missed},
+		{"incomplete", "Incomplete backups", r.Incomplete},
+		{"grew", "Grew the most", r.Growers},
+		{"retired", "Retired sources", r.Retired},
+	}
+}

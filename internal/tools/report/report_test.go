@@ -1,0 +1,147 @@
+package report
+
+import (
+	"context"
+	"encoding/csv"
+	"iter"
+	"strings"
+	"testing"
+	"time"
+	_ "time/tzdata"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+)
+
+const day = 24 * time.Hour
+
+var now = time.Date(2031, 5, 4, 8, 0, 0, 0, time.UTC)
+
+type fake struct {
+	status      client.Status
+	credentials []client.Credential
+	cases       []*client.Case
+	listings    []*client.Listing
+	listErr     error
+}
+
+func each[T any](items []*T, last error) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		for _, item := range items {
+			if !yield(item, nil) {
+				return
+			}
+		}
+		if last != nil {
+			yield(nil, last)
+		}
+	}
+}
+
+func (f *fake) Status(context.Context) (*client.Status, error)       { return &f.status, nil }
+func (f *fake) Cases(context.Context) iter.Seq2[*client.Case, error] { return each(f.cases, nil) }
+
+func (f *fake) Credentials(context.Context, string) ([]client.Credential, error) {
+	return f.credentials, nil
+}
+
+func (f *fake) List(context.Context, string) iter.Seq2[*client.Listing, error] {
+	return each(f.listings, f.listErr)
+}
+
+func names(list []Source) (all []string) {
+	for _, s := range list {
+		all = append(all, s.Name)
+	}
+	return all
+}
+
+func TestEverySourceIsJudgedByItsBackupsInTheWindow(t *testing.T) {
+	night, old := now.Add(-9*time.Hour), now.Add(-3*day)
+	f := &fake{
+		status: client.Status{Time: now, Sites: []client.SiteStatus{
+			{Reachable: true, ChunkBytes: 100}, {Reachable: true, ChunkBytes: 150, CellsWithoutLeader: []int{1}},
+		}},
+		credentials: []client.Credential{
+			{Source: "never", State: "enrolled"}, {Source: "*", State: "enrolled"}, {State: "enrolled"},
+			{Source: "scrapped", State: "revoked"}, {Source: "reinstalled", State: "enrolled"}, {Source: "reinstalled", State: "revoked"},
+		},
+		listings: []*client.Listing{
+			{Source: "fine", Created: old, LogicalBytes: 100, Damaged: true, LockedUntil: now.Add(-day)},
+			{Source: "scrapped", Created: old, LockedUntil: now.Add(400 * day)},
+			{Source: "reinstalled", Created: old, LockedUntil: now.Add(day), Holds: []client.Hold{{}, {}}},
+			{Source: "late", Created: now.Add(-day - time.Millisecond)},
+			{Source: "just", Created: now.Add(-day)},
+			{Source: "fine", Created: night, LogicalBytes: 300},
+			{Source: "partial", Created: night, Incomplete: true},
+			{Source: "retried", Created: night, Incomplete: true},
+			{Source: "unconfirmed", Created: night, Unconfirmed: true},
+			{Source: "retried", Created: now.Add(time.Second)},
+			{Source: "future", Created: now.Add(90 * day)},
+		},
+		cases: []*client.Case{
+			{Reference: "far", Deadline: now.Add(8 * day), Left: 8 * day},
+			{Reference: "near", Deadline: now.Add(7 * day), Left: 7 * day},
+			{Reference: "late", Deadline: old, Left: -3 * day},
+			{Reference: "done", Deadline: old, Left: -3 * day, Closed: old},
+		},
+	}
+	r, err := Make(t.Context(), f, DefaultWindow, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []string{"future", "never", "unconfirmed", "reinstalled", "late"}, names(r.Missed))
+	require.Equal(t, []string{"partial"}, names(r.Incomplete))
+	require.Equal(t, []string{"scrapped"}, names(r.Retired))
+	require.Equal(t, []string{"fine"}, names(r.Damaged))
+	require.Equal(t, []string{"fine"}, names(r.Growers))
+	require.EqualValues(t, 200, r.Growers[0].GrowthBytes)
+	require.Equal(t, 9, r.Sources)
+	require.Equal(t, 5, r.Window.Backups)
+	require.Equal(t, Space{Backups: 11, LogicalBytes: 400, ChunkBytes: 100, Ratio: 4}, r.Space)
+	require.Equal(t, Locks{Locked: 2, EndingSoon: 1, Held: 1, LastEnds: now.Add(400 * day)}, r.Locks)
+	require.Equal(t, []Erasure{{"late", old, "overdue"}, {"near", now.Add(7 * day), "near"}, {"far", now.Add(8 * day), "open"}}, r.Erasures)
+	require.Equal(t, Day{"2031-05-03", 5, 300}, r.Days[growthDays-2])
+
+	f.listErr = vault.Unavailable
+	_, err = Make(t.Context(), f, DefaultWindow, time.UTC)
+	require.ErrorIs(t, err, vault.Unavailable, "half a listing would call sources missed")
+}
+
+func TestDaysFollowTheZoneThroughSummerTime(t *testing.T) {
+	for name, today := range map[string]string{"Europe/London": "2024-04-02", "America/Santiago": "2024-09-10"} {
+		zone, err := time.LoadLocation(name)
+		require.NoError(t, err)
+		end, err := time.ParseInLocation(time.DateOnly, today, zone)
+		require.NoError(t, err)
+		f, want := &fake{status: client.Status{Time: end}}, map[string]int{}
+		for at := end.Add(-5 * day); at.Before(end); at = at.Add(30 * time.Minute) {
+			f.listings = append(f.listings, &client.Listing{Source: "hourly", Created: at})
+			want[at.Format(time.DateOnly)]++
+		}
+		r, err := Make(t.Context(), f, DefaultWindow, zone)
+		require.NoError(t, err)
+		for _, d := range r.Days {
+			require.Equal(t, want[d.Date], d.Backups, "%s in %s", d.Date, name)
+		}
+	}
+}
+
+func FuzzNamesStayTextInCSV(f *testing.F) {
+	for _, name := range []string{"plain", "=1+1", "+1", "-1", "@SUM(A1)", " =1", "\t=1", "\r=1", `"=1"`, "a;=1", "a,=1", "a\n=1", "＝1", `\x3d`, "\xff"} {
+		f.Add(name)
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		var out strings.Builder
+		require.NoError(t, (&Report{Missed: []Source{{Name: name}}, Erasures: []Erasure{{Reference: name}}}).WriteCSV(&out))
+		rows, err := csv.NewReader(strings.NewReader(out.String())).ReadAll()
+		require.NoError(t, err)
+		for _, row := range rows[len(rows)-2:] {
+			require.NotRegexp(t, `^[-=+@"＝\s]|[;\r\n\t]`, row[1])
+			back, err := show.ParseName(row[1])
+			require.NoError(t, err)
+			require.Equal(t, name, back)
+		}
+	})
+}

@@ -1,0 +1,169 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// lateSlack admits backups that commit while the report is made. One dated later than
+// that came from wrong clocks, and must not stand for every night until its date.
+const lateSlack = time.Hour
+
+type tally struct {
+	Report
+	sources   map[string]*history
+	dayStarts []time.Time // one more than Days
+}
+
+// history is all that is kept about a source.
+type history struct {
+	newest, before, damaged *client.Listing // before is the newest that is older than the window
+	inWindow, complete      bool
+	credited, revoked       bool // it has a credential that works; one that was revoked
+}
+
+func newTally(now time.Time, window time.Duration) *tally {
+	t := &tally{sources: map[string]*history{}}
+	t.Window.From, t.Window.To = now.Add(-window).UTC(), now.UTC()
+	year, month, today := now.Date()
+	for day := today - growthDays + 1; day <= today+1; day++ {
+		date := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+		start := time.Date(year, month, day, 0, 0, 0, 0, now.Location())
+		if start.Day() != date.Day() { // summer time skipped this midnight
+			_, start = start.ZoneBounds()
+		}
+		t.dayStarts, t.Days = append(t.dayStarts, start), append(t.Days, Day{Date: date.Format(time.DateOnly)})
+	}
+	t.Days = t.Days[:growthDays]
+	return t
+}
+
+func (t *tally) source(name string) *history {
+	h := t.sources[name]
+	if h == nil {
+		h = new(history)
+		t.sources[name] = h
+	}
+	return h
+}
+
+// expect notes the sources that have credentials, so that one which has never backed up is missed too.
+func (t *tally) expect(credentials []client.Credential) {
+	for _, c := range credentials {
+		if c.Source != "" && c.Source != vault.AnySource {
+			h, revoked := t.source(c.Source), c.State == "revoked"
+			h.credited, h.revoked = h.credited || !revoked, h.revoked || revoked
+		}
+	}
+}
+
+func later(kept, l *client.Listing) *client.Listing {
+	if kept != nil && kept.Created.After(l.Created) {
+		return kept
+	}
+	return l
+}
+
+func (t *tally) add(l *client.Listing) {
+	h := t.source(l.Source)
+	t.Space.Backups++
+	t.Space.LogicalBytes += l.LogicalBytes
+	t.Locks.add(l, t.Window.To)
+	if l.Damaged {
+		h.damaged = later(h.damaged, l)
+	}
+	// An unconfirmed backup may not be at both sites.
+	if l.Unconfirmed || l.Created.After(t.Window.To.Add(lateSlack)) {
+		return
+	}
+	h.newest = later(h.newest, l)
+	if day := sort.Search(len(t.dayStarts), func(i int) bool { return t.dayStarts[i].After(l.Created) }) - 1; day >= 0 && day < growthDays {
+		t.Days[day].Backups++
+		t.Days[day].LogicalBytes += l.LogicalBytes
+	}
+	if l.Created.Before(t.Window.From) {
+		h.before = later(h.before, l)
+		return
+	}
+	h.inWindow, h.complete = true, h.complete || !l.Incomplete
+	t.Window.add(l)
+}
+
+func (w *Window) add(l *client.Listing) {
+	if w.Backups == 0 || l.Created.Before(w.First) {
+		w.First = l.Created
+	}
+	if l.Created.After(w.Last) {
+		w.Last = l.Created
+	}
+	w.Backups++
+	w.LogicalBytes += l.LogicalBytes
+	w.Slices[min(l.Created.Sub(w.From)/w.Slice(), windowSlices-1)]++
+}
+
+// Slice is the length of each of Slices.
+func (w *Window) Slice() time.Duration { return w.To.Sub(w.From) / windowSlices }
+
+func (k *Locks) add(l *client.Listing, now time.Time) {
+	if len(l.Holds) > 0 {
+		k.Held++
+	}
+	if !l.LockedUntil.After(now) {
+		return
+	}
+	k.Locked++
+	if l.LockedUntil.Sub(now) <= Near {
+		k.EndingSoon++
+	}
+	if l.LockedUntil.After(k.LastEnds) {
+		k.LastEnds = l.LockedUntil
+	}
+}
+
+func describe(name string, l *client.Listing) Source {
+	if l == nil {
+		return Source{Name: name}
+	}
+	return Source{Name: name, Backup: l.ID.String(), Created: l.Created, LogicalBytes: l.LogicalBytes}
+}
+
+func (t *tally) finish() *Report {
+	r := t.Report
+	r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Growers = []Source{}, []Source{}, []Source{}, []Source{}, []Source{}
+	for name, h := range t.sources {
+		s := describe(name, h.newest)
+		if h.damaged != nil {
+			r.Damaged = append(r.Damaged, describe(name, h.damaged))
+		}
+		if h.before != nil {
+			s.GrowthBytes = int64(h.newest.LogicalBytes - h.before.LogicalBytes)
+		}
+		if s.GrowthBytes > 0 {
+			r.Growers = append(r.Growers, s)
+		}
+		switch {
+		case !h.inWindow && h.revoked && !h.credited:
+			r.Retired = append(r.Retired, s)
+			continue
+		case !h.inWindow:
+			r.Missed = append(r.Missed, s)
+		case !h.complete:
+			r.Incomplete = append(r.Incomplete, s)
+		}
+		r.Sources++
+	}
+	// The longest without a backup comes first.
+	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired} {
+		slices.SortFunc(list, func(a, b Source) int { return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.Name, b.Name)) })
+	}
+	slices.SortFunc(r.Growers, func(a, b Source) int {
+		return cmp.Or(cmp.Compare(b.GrowthBytes, a.GrowthBytes), cmp.Compare(a.Name, b.Name))
+	})
+	r.Growers = slices.Clone(r.Growers[:min(len(r.Growers), maxGrowers)])
+	return &r
+}

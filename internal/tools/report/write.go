@@ -1,0 +1,128 @@
+package report
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lockvault/lockvault/internal/protocol/show"
+)
+
+// WriteText writes the report as tables, with at most limit sources in each. w keeps its own errors.
+func (r *Report) WriteText(w io.Writer, limit int) {
+	show.Printf(w, "From %s to %s\n", show.Time(r.Window.From), show.Time(r.Window.To))
+	show.Table(w, []string{"Sources", fmt.Sprintf("%s: %s missed, %s incomplete", comma(r.Sources), comma(len(r.Missed)), comma(len(r.Incomplete)))}, [][]string{
+		{"In the window", show.Count(r.Window.Backups, "backup") + " of " + show.Bytes(r.Window.LogicalBytes)},
+		{"In all", show.Count(r.Space.Backups, "backup") + " of " + show.Bytes(r.Space.LogicalBytes)},
+		{"Deduplication", r.Space.Saving()},
+		{"Protected", fmt.Sprintf("%s locked (%s ending within 7 days), %s held", comma(r.Locks.Locked), comma(r.Locks.EndingSoon), comma(r.Locks.Held))},
+	})
+	var rows [][]string
+	for _, e := range r.Erasures {
+		rows = append(rows, []string{e.Reference, show.Time(e.Deadline), e.State})
+	}
+	section(w, "Open erasure requests", []string{"CASE", "DEADLINE", "STATE"}, rows)
+	for _, finding := range r.Findings() {
+		rows = nil
+		for _, s := range finding.Sources[:min(len(finding.Sources), limit)] {
+			if s.Backup == "" {
+				rows = append(rows, []string{s.Name, "none", "-", "-", "-"})
+			} else {
+				rows = append(rows, []string{s.Name, s.Backup, show.Time(s.Created), show.Bytes(s.LogicalBytes), s.Growth()})
+			}
+		}
+		section(w, finding.Title, []string{"SOURCE", "BACKUP", "CREATED", "SIZE", "GROWTH"}, rows)
+		if more := len(finding.Sources) - limit; more > 0 {
+			show.Printf(w, "and %s more: --all lists them\n", comma(more))
+		}
+	}
+	rows = nil
+	for _, day := range r.Days {
+		if day.Backups > 0 || len(rows) > 0 {
+			rows = append(rows, []string{day.Date, comma(day.Backups), show.Bytes(day.LogicalBytes)})
+		}
+	}
+	section(w, "Backups kept, by day", []string{"DAY", "BACKUPS", "SIZE"}, rows)
+}
+
+func section(w io.Writer, title string, header []string, rows [][]string) {
+	if len(rows) > 0 {
+		show.Printf(w, "\n%s\n", title)
+		show.Table(w, header, rows)
+	}
+}
+
+func comma(n int) string { return humanize.Comma(int64(n)) }
+
+// Saving puts the deduplication into words.
+func (s Space) Saving() string {
+	if s.ChunkBytes == 0 {
+		return "not known"
+	}
+	return fmt.Sprintf("%.1f to 1, in %s of chunks", s.Ratio, show.Bytes(s.ChunkBytes))
+}
+
+// Growth prints GrowthBytes with its sign.
+func (s Source) Growth() string {
+	switch {
+	case s.GrowthBytes > 0:
+		return "+" + show.Bytes(s.GrowthBytes)
+	case s.GrowthBytes < 0:
+		return "-" + show.Bytes(-s.GrowthBytes)
+	}
+	return "-"
+}
+
+// WriteCSV writes the whole report as one table, whose first column says what each row is.
+func (r *Report) WriteCSV(w io.Writer) error {
+	rows := [][]string{{"kind", "name", "date", "backup", "count", "bytes", "growth_bytes"}}
+	total := func(kind, date string, count int, bytes any) {
+		rows = append(rows, []string{kind, "", date, "", strconv.Itoa(count), fmt.Sprint(bytes), ""})
+	}
+	total("window", stamp(r.Window.From), r.Window.Backups, r.Window.LogicalBytes)
+	total("sources", "", r.Sources, "")
+	total("backups", stamp(r.Window.To), r.Space.Backups, r.Space.LogicalBytes)
+	rows = append(rows, []string{"chunks", "", "", "", "", fmt.Sprint(r.Space.ChunkBytes), ""})
+	total("locked", stamp(r.Locks.LastEnds), r.Locks.Locked, "")
+	total("held", "", r.Locks.Held, "")
+	for _, e := range r.Erasures {
+		rows = append(rows, []string{"erasure-" + e.State, cell(e.Reference), stamp(e.Deadline), "", "", "", ""})
+	}
+	for _, finding := range r.Findings() {
+		for _, s := range finding.Sources {
+			rows = append(rows, []string{finding.Kind, cell(s.Name), stamp(s.Created), s.Backup, "", fmt.Sprint(s.LogicalBytes), fmt.Sprint(s.GrowthBytes)})
+		}
+	}
+	for _, day := range r.Days {
+		total("day", day.Date, day.Backups, day.LogicalBytes)
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+func stamp(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format(time.RFC3339)
+}
+
+// cell escapes a name so that no spreadsheet finds a formula in it, and show.ParseName still undoes it.
+// In many countries a spreadsheet splits at semicolons, where a new cell could begin.
+func cell(name string) string {
+	text := strings.ReplaceAll(show.Name(name), ";", `\x3b`)
+	for _, start := range []string{"=", "+", "-", "@", " ", `"`, "'", "＝", "＋", "－", "＠"} {
+		if strings.HasPrefix(text, start) {
+			var escaped strings.Builder
+			for _, b := range []byte(start) {
+				fmt.Fprintf(&escaped, `\x%02x`, b)
+			}
+			return escaped.String() + text[len(start):]
+		}
+	}
+	return text
+}

@@ -1,0 +1,253 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/cleanup"
+)
+
+// This file restates the order of steps in twin's chores and in packages cleanup and rebuild.
+
+const (
+	maxIntents = 64
+	// Chores run at random gaps of up to these. The calm needs no haste.
+	stormGap = time.Second
+	calmGap  = 4 * time.Second
+)
+
+var errNotLeader = vault.Errorf(vault.Unavailable, "the node does not lead its cell")
+
+// tenure is what a leader holds in memory for one term.
+type tenure struct {
+	term     uint64
+	since    time.Duration
+	measured time.Duration
+	leases   map[vault.BackupID]time.Duration
+
+	unions cleanup.Unions
+	marked vault.Cycle
+	marks  cleanup.Marks
+}
+
+func (w *world) lead(n *node) {
+	l := &tenure{term: n.cell.term, since: w.now, measured: w.stopwatch(n), leases: map[vault.BackupID]time.Duration{}}
+	n.tenure = l
+	// A chore that fails runs again, and reads where things stand.
+	chores := []func(*task){
+		func(t *task) { t.tick(l) }, (*task).timeOutUploads, (*task).pursueIntents, (*task).expire, (*task).examineShards, (*task).trim,
+	}
+	if n.cell.id == 0 {
+		chores = append(chores, func(t *task) { _ = t.runCycle() })
+	}
+	if w.chance(0.3) {
+		w.spawn(n, func(t *task) { _ = t.compare() })
+	}
+	for _, chore := range chores {
+		w.spawn(n, func(t *task) {
+			for n.tenure == l {
+				chore(t)
+				if t.now < stormFor {
+					t.sleep(t.upTo(stormGap))
+				} else {
+					t.sleep(t.upTo(calmGap))
+				}
+			}
+		})
+	}
+}
+
+func (t *task) askLeader(serve func(*task, *tenure) error) error {
+	return t.tell(t.node.cell.believedLeader(), func(t *task) error {
+		if t.node.tenure == nil {
+			return errNotLeader
+		}
+		return serve(t, t.node.tenure)
+	})
+}
+
+// believedLeader is sometimes one that has been deposed.
+func (c *cell) believedLeader() *node {
+	if n := c.anyNode(); n.tenure != nil {
+		return n
+	}
+	return c.leader
+}
+
+func (t *task) confirm(l *tenure) error {
+	_, err := t.atLog(func() ([]byte, error) {
+		if t.node.cell.term != l.term {
+			return nil, errNotLeader
+		}
+		return nil, nil
+	})
+	return err
+}
+
+func (w *world) stopwatch(n *node) time.Duration {
+	if w.Bug == WallClockTicks {
+		return w.now + n.offset
+	}
+	return w.now
+}
+
+func (t *task) tick(l *tenure) {
+	now := t.stopwatch(t.node)
+	tick := &catalog.Tick{Term: l.term, After: catalog.Now(t.view()).Ticks, Elapsed: int64(now - l.measured), Date: t.readClocks().Reached}
+	l.measured = now
+	_, _ = t.propose(&catalog.Command{Op: &catalog.Command_Tick{Tick: tick}})
+}
+
+func (t *task) timeOutUploads() {
+	if aborts, _ := catalog.Silent(t.view(), t.node.cell.site, uploadTimeout); len(aborts) > 0 {
+		t.Counts["timeouts"] += len(aborts)
+		_, _ = t.propose(catalog.BatchOf(aborts))
+	}
+}
+
+// pursueIntents gives drivers no grace, so it also cancels changes that are going well.
+func (t *task) pursueIntents() {
+	for _, o := range catalog.Intents(t.view(), maxIntents) {
+		t.spawn(t.node, func(t *task) {
+			if o.Intent.Decided {
+				_ = t.finish(o.ID)
+			} else {
+				_ = t.decide(o.ID, o.Intent.Sequence, true)
+			}
+		})
+	}
+}
+
+func (t *task) expire() {
+	stamped := &catalog.Intent{Action: catalog.Action_EXPIRE}
+	if left, some := catalog.NextDue(t.view()); !some || left > 0 || t.stamp(stamped) != nil {
+		return
+	}
+	due, _ := catalog.Due(t.view(), slices.Min(stamped.Passed))
+	for _, id := range due {
+		if progress := catalog.Advance(t.view(), id, nil); progress.Step == catalog.StepIntend {
+			in := stamped.CloneVT()
+			in.Sequence = progress.Sequence
+			_, _ = t.propose(&catalog.Command{Id: id[:], Op: &catalog.Command_Intend{Intend: in}})
+			_ = t.decide(id, in.Sequence, false)
+		}
+	}
+}
+
+// compare adopts all in which the twin is ahead, as a cell does when all of its nodes have restarted (R16).
+func (t *task) compare() error {
+	there, err := call(t, t.node.cell.twin().anyNode(), func(t *task) (kv.Reader, error) {
+		err := t.barrier()
+		return t.view(), err
+	})
+	if err != nil {
+		return err
+	}
+	for u := range catalog.Uploads(there) {
+		if mine := catalog.GetUpload(t.view(), u.ID()); !catalog.Ended(t.view(), u.ID()) && (mine == nil || mine.Checkpoints < u.Checkpoints) {
+			if err := t.tell(t.cells[u.ID().Home()][u.ID().Cell()].anyNode(), func(t *task) error {
+				_, err := t.propose(catalog.ToAbandon(u.ID()))
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	for summary := range slices.Chunk(catalog.Summaries(there, nil, len(t.stories)), catalog.SummarySize) {
+		if catalog.Behind(t.view(), summary) {
+			t.Counts["records adopted"]++
+			if _, err := t.propose(catalog.BatchOf(catalog.ToAdopt(there, vault.BackupID(summary)))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *task) runCycle() error {
+	cells := t.cells[t.node.cell.site]
+	if last := cleanup.Newest(t.view()); last.Finished {
+		if _, err := t.proposeRaw(rsm.Cleanup, (&cleanup.Record{Cycle: last.Cycle + 1, Cells: uint32(len(cells))}).Encode()); err != nil {
+			return err
+		}
+	}
+	record := cleanup.Newest(t.view())
+	for _, i := range t.random.Perm(len(cells)) {
+		if err := t.tell(cells[i].believedLeader(), func(t *task) error { return t.sweep(vault.Cycle(record.Cycle)) }); err != nil {
+			return err
+		}
+	}
+	t.Counts["cycles"]++
+	_, err := t.proposeRaw(rsm.Cleanup, (&cleanup.Record{Cycle: record.Cycle, Cells: record.Cells, Finished: true}).Encode())
+	return err
+}
+
+func (t *task) sweep(cycle vault.Cycle) error {
+	own, marks := t.node.cell, refset.Set{}
+	if packdir.Cycle(t.view()) >= cycle {
+		return nil
+	}
+	for _, c := range t.cells[own.site] {
+		all, err := call(t, c.believedLeader(), func(t *task) (cleanup.Marks, error) { return t.mark(cycle) })
+		if err != nil {
+			return err
+		}
+		marks.Merge(must(catalog.Union(all[own.id])))
+	}
+	for command := range packdir.Sweeps(t.view(), cycle, marks, t.node.clock()) {
+		// Two commands, as for a large directory, so that other things can come between them.
+		half := command.CloneVT()
+		half.Sweep.Packs, half.Sweep.Last = half.Sweep.Packs[:len(half.Sweep.Packs)/2], false
+		if command.Sweep.Packs = command.Sweep.Packs[len(half.Sweep.Packs):]; len(half.Sweep.Packs) > 0 {
+			if _, err := t.proposePacks(half); err != nil {
+				return err
+			}
+		}
+		if _, err := t.proposePacks(command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *task) mark(cycle vault.Cycle) (cleanup.Marks, error) {
+	l := t.node.tenure
+	if l == nil {
+		return nil, errNotLeader
+	}
+	if l.marked >= cycle {
+		return l.marks, nil
+	}
+	if _, err := t.proposeRaw(rsm.Catalog, catalog.EpochCommand(cycle-1)); err != nil {
+		return nil, err
+	}
+	if oldest, _ := catalog.OldestEpoch(t.view()); oldest < cycle-1 {
+		return nil, vault.Errorf(vault.Busy, "an upload holds epoch %d", oldest)
+	}
+	l.marks, l.marked = must(l.unions.Mark(context.Background(), t.view(), new(atomic.Uint64))), cycle
+	return l.marks, nil
+}
+
+// trim takes reclaimed chunks off the disks.
+func (t *task) trim() {
+	trim := new(packdir.Trim)
+	for p := range packdir.Dead(t.view()) {
+		trim.Packs = append(trim.Packs, &packdir.Trimmed{Pack: p.Id, Slots: p.Reclaimed})
+		for slot := range p.ReclaimedSlots().All() {
+			if disks, ref := t.chunks[t.node.cell.site], (vault.Ref{Pack: p.PackID(), Slot: slot}); disks[ref].begun < p.Stripe.Begun {
+				delete(disks, ref)
+			}
+		}
+	}
+	if len(trim.Packs) > 0 {
+		_, _ = t.proposePacks(&packdir.Command{Trim: trim})
+	}
+}

@@ -1,0 +1,92 @@
+package testnet
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// sharedLog is one cell's state, which all of its nodes see at once.
+type sharedLog struct {
+	machines map[rsm.Machine]rsm.Apply
+	site     vault.Site
+	cell     vault.CellID
+	leader   vault.NodeID
+	voters   []vault.NodeID
+
+	mu       sync.RWMutex
+	store    kv.Mem
+	index    uint64
+	watchers [256][]func([]byte)
+}
+
+type replica struct {
+	*sharedLog
+	ctx  context.Context
+	self vault.NodeID
+}
+
+func (l *sharedLog) Propose(_ context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
+	var events [][]byte
+	l.mu.Lock()
+	l.index++
+	at := &rsm.Entry{Index: l.index, Term: 1, Site: l.site, Cell: l.cell, Emit: func(e []byte) { events = append(events, bytes.Clone(e)) }}
+	result, err := l.machines[machine](&l.store, at, command)
+	watchers := l.watchers[machine]
+	l.mu.Unlock()
+	for _, event := range events {
+		for _, see := range watchers {
+			see(event)
+		}
+	}
+	return result, err
+}
+
+func (l *sharedLog) View(read func(kv.Reader)) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	read(&l.store)
+}
+
+func (l *sharedLog) Snapshot() (kv.Reader, func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.store.Clone(), func() {}
+}
+
+func (l *sharedLog) Applied() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.index
+}
+
+func (l *sharedLog) Watch(machine rsm.Machine, see func([]byte)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.watchers[machine] = append(l.watchers[machine], see)
+}
+
+func (l *sharedLog) Barrier(context.Context) error  { return nil }
+func (l *sharedLog) Voters() []vault.NodeID         { return l.voters }
+func (l *sharedLog) Leader() (vault.NodeID, uint64) { return l.leader, 1 }
+
+func (l *sharedLog) WaitApplied(ctx context.Context, index uint64) error {
+	for l.Applied() < index {
+		if !retry.Sleep(ctx, time.Millisecond) {
+			return vault.Errorf(vault.Unavailable, "wait for entry %d: %w", index, context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+func (r *replica) Lead(job func(context.Context, uint64)) {
+	if r.self == r.leader {
+		go job(r.ctx, 1)
+	}
+}
