@@ -16,7 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
-	"github.com/lockvault/lockvault/internal/tools/testnet" //nolint:depguard // this benchmark's cells are in memory by design
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 const (
