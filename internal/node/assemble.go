@@ -129,7 +129,6 @@ func (n *node) openStorage() (err error) {
 	n.cell.Watch(rsm.Catalog, func(event []byte) {
 		if _, isNew := catalog.NewBackupIn(event); isNew {
 			n.clients.Served()
-			n.clients.Bursty.Store(n.peers.Map().Wide())
 		}
 	})
 	if n.packs, err = packs.New(packs.Config{

@@ -19,10 +19,8 @@ const (
 	busyEcho  = 500 * time.Millisecond
 	// lull is the pause in such a load that AwaitLull takes for its end.
 	lull = 100 * time.Millisecond
-	// A step waits for one up to longestWait, times its weight. Convoys add burstyWeight: they come to
-	// very many nodes, which with a step or two each would all be done within the rush.
-	longestWait  = 8 * time.Second
-	burstyWeight = 7
+	// A step waits for one up to longestWait, times its weight.
+	longestWait = 8 * time.Second
 	// On a busy node a step is followed by a rest restFactor times as long, up to longestRest.
 	restFactor  = 16
 	longestRest = 5 * time.Second
@@ -33,8 +31,6 @@ type Meter struct {
 	quiet *rate.Limiter
 	began time.Time
 	until atomic.Int64 // from began
-	// Bursty is set while requests come in convoys, between which a lull means nothing.
-	Bursty atomic.Bool
 }
 
 // NewMeter returns the meter of a node that is not busy.
@@ -52,9 +48,6 @@ func (m *Meter) Served() {
 // AwaitLull comes before a heavy step that someone may be waiting for, and so does not sit out
 // the echo. It returns once the node is not busy, has been for long, or the step cannot wait.
 func (m *Meter) AwaitLull(ctx context.Context, weight float64, canWait func() bool) {
-	if m.Bursty.Load() {
-		weight += burstyWeight
-	}
 	// At random, or every node's steps would start together and hold up the logs' syncs.
 	patience := time.Duration(weight * float64(longestWait/4+rand.N(longestWait*3/4)))
 	for patience > 0 && m.busy() && canWait() && retry.Sleep(ctx, lull) {
@@ -64,7 +57,7 @@ func (m *Meter) AwaitLull(ctx context.Context, weight float64, canWait func() bo
 
 func (m *Meter) busy() bool {
 	left := time.Duration(m.until.Load()) - time.Since(m.began)
-	return left > busyEcho-lull || left > 0 && m.Bursty.Load()
+	return left > busyEcho-lull
 }
 
 // Rest follows a step of upkeep that took so long. It ends as soon as the node is not busy.

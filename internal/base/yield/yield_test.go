@@ -50,10 +50,9 @@ func TestANodeIsBusyOnlyUntilTheFirstLull(t *testing.T) {
 }
 
 func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
-	wait := func(weight float64, bursty, canWait bool) (waited time.Duration) {
+	wait := func(weight float64, canWait bool) (waited time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
 			m := NewMeter()
-			m.Bursty.Store(bursty)
 			load, stop := context.WithCancel(t.Context())
 			defer stop()
 			go func() {
@@ -68,9 +67,9 @@ func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
 		})
 		return waited
 	}
-	assert.Zero(t, wait(1, false, false))
+	assert.Zero(t, wait(1, false))
 	for weight, waited := range map[int]time.Duration{
-		1: wait(1, false, true), 4: wait(4, false, true), 4 + burstyWeight: wait(4, true, true),
+		1: wait(1, true), 4: wait(4, true),
 	} {
 		assert.GreaterOrEqual(t, waited, time.Duration(weight)*longestWait/4)
 		assert.LessOrEqual(t, waited, time.Duration(weight)*longestWait+lull)

@@ -73,7 +73,6 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 			return nil, nil, vault.Errorf(vault.Failed, "begin a backup: the answer is malformed: %v", err)
 		}
 		u.route = route.At(u.id.Home())
-		route.NoteFronts(reply.Fronts)
 		if reply.MapVersion > known.Version {
 			// Cells may have been added. The source's next backup would look for this one in its new cell.
 			if newer, _ := job.Cluster.RefreshFrom(ctx, u.route); newer.CellFor(job.Source) != cell {

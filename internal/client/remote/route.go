@@ -39,7 +39,7 @@ type Route struct {
 	queuing  time.Duration // replaces a shorter patience once a node has been mute
 	harmless bool
 	ranked   bool // sites is in the order to try, whatever other calls have found
-	fronts   int  // if not 0, lane 0 starts at one of the cell's first so many nodes
+	entry    bool // lane 0 starts at one of the cell's entry nodes
 }
 
 // At returns a route to one site only.

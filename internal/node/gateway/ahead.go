@@ -38,11 +38,7 @@ func (g *Gateway) putAhead(ctx context.Context, u *upload, chunks []pack.Chunk, 
 			chunks, ids, reply.Found = slices.Delete(chunks, i, i+1), slices.Delete(ids, i, i+1), append(reply.Found, uint32(i))
 		}
 	}
-	var hold time.Duration
-	if u.seat.keepStep(ctx, atPut, len(request.Sealed)) {
-		hold = u.seat.patience * 3 / 2 // so that the convoy's roots share the pack
-	}
-	pending, err := g.Packs.AppendWithin(chunks, hold)
+	pending, err := g.Packs.Append(chunks)
 	if err != nil {
 		return nil, harmless(err)
 	}

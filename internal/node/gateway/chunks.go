@@ -50,7 +50,6 @@ func (g *Gateway) query(ctx context.Context, from *vault.Identity, request *api.
 
 // find returns a claimed ref for each chunk that is stored and zero for the others, or no refs if none is.
 func (g *Gateway) find(ctx context.Context, u *upload, ids []vault.ChunkID) (refs []vault.Ref, grant []byte, err error) {
-	u.seat.keepStep(ctx, atQuery, len(ids)*idSize)
 	refs = g.Index.Lookup(ctx, ids)
 	hits := refset.Of(refs...)
 	if len(hits) == 0 {
@@ -111,7 +110,6 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if request.Ahead {
 		return g.putAhead(ctx, u, chunks, request)
 	}
-	u.seat.keepStep(ctx, atPut, len(request.Sealed))
 	pending, err := g.Packs.Append(chunks)
 	if err != nil {
 		return nil, harmless(err)

@@ -19,8 +19,6 @@ const maxManifestBytes = 64 << 10
 
 // commit fails as NotFound only if the upload has made no backup and never will (R5).
 func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
-	g.serving.Add(1)
-	defer g.serving.Add(-1)
 	reply, err := g.commitOpen(ctx, from, request)
 	// A client in doubt ends its upload and asks again, and this replica may not have heard of that.
 	if vault.KindOf(err) == vault.Stale && g.Log.Barrier(ctx) == nil && !g.isOpen(vault.BackupID(request.Upload)) {
@@ -38,8 +36,6 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, err
 	}
-	u.seat.keepStep(ctx, atCommit, 0)
-	defer u.seat.leave()
 	commit, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied && request.RefsAhead {
 		// The Put may have been repeated, and this node may remember the try whose answer was lost.
@@ -50,13 +46,11 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, harmless(err)
 	}
-	u.seat.keepStep(ctx, atLog, 0)
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {
 		return nil, err
 	}
 	g.sessions.Remove(u.id)
-	g.noteBackupTime(u.began)
 	return &api.CommitReply{Backup: backup}, nil
 }
 

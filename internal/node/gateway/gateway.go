@@ -7,8 +7,6 @@ package gateway
 
 import (
 	"log/slog"
-	"runtime"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -56,28 +54,21 @@ type Config struct {
 // Gateway is one node's door for clients.
 type Gateway struct {
 	Config
-	codec      *chunk.Codec
-	grants     *GrantSigner
-	sessions   *lru.Cache[vault.BackupID, *session]
-	refsets    *lru.Cache[vault.BackupID, refset.Set]
-	traffic    traffic
-	serving    atomic.Int64 // Begins and Commits under way
-	backupTime atomic.Int64 // a time.Duration
-	commits    tally        // of the backups that begin in this cell
-	threads    int
+	codec    *chunk.Codec
+	grants   *GrantSigner
+	sessions *lru.Cache[vault.BackupID, *session]
+	refsets  *lru.Cache[vault.BackupID, refset.Set]
 }
 
 // New registers the gateway's calls.
 func New(config Config) (g *Gateway, err error) {
 	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: NewGrantSigner(config.GrantSecret)}
-	g.threads = runtime.GOMAXPROCS(0)
 	if g.sessions, err = lru.New[vault.BackupID, *session](maxSessions); err != nil {
 		return nil, err
 	}
 	if g.refsets, err = lru.New[vault.BackupID, refset.Set](maxRefsets); err != nil {
 		return nil, err
 	}
-	g.Log.Watch(rsm.Catalog, g.countCommit)
 	api.Begin.Handle(g.Server, g.begin)
 	api.Query.Handle(g.Server, g.query)
 	api.Put.BorrowFrom(borrowedPutBytes, g.Server, g.put)

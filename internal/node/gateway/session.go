@@ -38,8 +38,6 @@ type session struct {
 
 	ahead atomic.Pointer[aheadRefs]
 	visit atomic.Pointer[visit]
-	seat  *seat     // set before the session is shared
-	began time.Time // likewise, if the upload began here
 }
 
 func newSession() *session { return &session{turn: make(chan struct{}, 1)} }

@@ -22,9 +22,6 @@ const (
 )
 
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
-	g.serving.Add(1)
-	defer g.serving.Add(-1)
-	seat := g.admit(ctx)
 	// The parent's key is fetched while the log is written.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
@@ -33,22 +30,17 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 			parentKey = g.Keys.StartRead(parent)
 		}
 	}
-	asked := time.Now()
 	record, err := g.Twin.Begin(ctx, from, request)
 	if err != nil {
-		seat.leave()
 		return nil, harmless(err)
 	}
-	g.traffic.observe(time.Since(asked))
 	u := &upload{record, newSession(), vault.BackupID(record.Id)}
 	current := g.Peers.Map()
 	reply := &api.BeginReply{
 		Upload:     record.Id,
 		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
 		MapVersion: g.MapVersion(),
-		Fronts:     uint32(g.fronts()),
 	}
-	u.seat, u.began = seat, asked
 	go g.prepare(u)
 	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
 		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {

@@ -119,9 +119,7 @@ type BeginReply struct {
 	// Call Renew this often, in nanoseconds.
 	RenewEvery int64 `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
 	// A client with an older map should fetch the newest.
-	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// The source's next small backup should begin at one of this many nodes, from the cell's first.
-	Fronts        uint32 `protobuf:"varint,16,opt,name=fronts,proto3" json:"fronts,omitempty"`
+	MapVersion    uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,13 +185,6 @@ func (x *BeginReply) GetRenewEvery() int64 {
 func (x *BeginReply) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
-	}
-	return 0
-}
-
-func (x *BeginReply) GetFronts() uint32 {
-	if x != nil {
-		return x.Fronts
 	}
 	return 0
 }
@@ -806,7 +797,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04keep\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04keep\x12'\n" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xde\x01\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xcc\x01\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -815,8 +806,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\vrenew_every\x18\x04 \x01(\x03R\n" +
 	"renewEvery\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
-	"mapVersion\x12\x16\n" +
-	"\x06fronts\x18\x10 \x01(\rR\x06frontsJ\x04\b\x06\x10\a\"8\n" +
+	"mapVersionJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +

@@ -51,7 +51,6 @@ func (m *BeginReply) CloneVT() *BeginReply {
 	r.ParentManifest = m.ParentManifest.CloneVT()
 	r.RenewEvery = m.RenewEvery
 	r.MapVersion = m.MapVersion
-	r.Fronts = m.Fronts
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -446,13 +445,6 @@ func (m *BeginReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Fronts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fronts))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -1125,9 +1117,6 @@ func (m *BeginReply) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
-	if m.Fronts != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fronts))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1714,25 +1703,6 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fronts", wireType)
-			}
-			m.Fronts = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Fronts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3544,25 +3514,6 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fronts", wireType)
-			}
-			m.Fronts = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Fronts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

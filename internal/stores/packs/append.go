@@ -58,7 +58,6 @@ type newPack struct {
 	chunks []pack.Chunk
 	bytes  int
 	sum    uint32
-	slots  map[vault.ChunkID]uint16 // of the chunks that came with a hold
 
 	done   chan struct{}
 	cycles vault.Cycles
@@ -78,26 +77,6 @@ func (p *newPack) add(chunks []pack.Chunk, to *Pending) {
 	p.chunks, to.packs = append(p.chunks, chunks...), append(to.packs, p)
 }
 
-// addOnce is add, but gives a chunk that the pack has already the slot that it has. It returns the weight that this spares.
-func (p *newPack) addOnce(chunks []pack.Chunk, to *Pending) (spared int64) {
-	if p.slots == nil {
-		p.slots = make(map[vault.ChunkID]uint16, len(chunks))
-	}
-	first := len(p.chunks)
-	for _, chunk := range chunks {
-		slot, had := p.slots[chunk.ID]
-		if had {
-			spared += weight(len(chunk.Sealed), 1)
-		} else {
-			slot = uint16(len(p.chunks))
-			p.slots[chunk.ID], p.chunks, p.bytes = slot, append(p.chunks, chunk), p.bytes+len(chunk.Sealed)
-		}
-		to.Refs = append(to.Refs, vault.Ref{Pack: p.id, Slot: slot})
-	}
-	p.sum, to.packs = pack.Sum(p.sum, p.chunks[first:]), append(to.packs, p)
-	return spared
-}
-
 func weight(bytes, chunks int) int64 { return int64(bytes + chunks*chunkOverhead) }
 
 // sharing holds the pack that small appends share, however long their backups are kept: each further
@@ -107,13 +86,12 @@ type sharing struct {
 	flushing  int
 	open      *newPack
 	timer     *time.Timer // flushes open
-	held      bool        // open waits for an append that has no hold
 	lastStart time.Time
 }
 
-// hurry flushes the open pack now, unless it is held. The caller holds mu.
+// hurry flushes the open pack now. The caller holds mu.
 func (g *sharing) hurry() {
-	if g.open != nil && !g.held && g.timer.Stop() {
+	if g.open != nil && g.timer.Stop() {
 		g.timer.Reset(0)
 	}
 }
@@ -121,13 +99,6 @@ func (g *sharing) hurry() {
 // Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
 // It gives Busy while too much is under way.
 func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) {
-	return s.AppendWithin(chunks, 0)
-}
-
-// AppendWithin is Append for a caller that expects another soon. A shared pack that
-// it opens waits for that one, but no longer than hold. Such callers come in crowds, so those
-// that bring the same chunk to one pack get the same ref, and do not race for it.
-func (s *Service) AppendWithin(chunks []pack.Chunk, hold time.Duration) (*Pending, error) {
 	s.clients.Served()
 	total := 0
 	for i := range chunks {
@@ -147,7 +118,7 @@ func (s *Service) AppendWithin(chunks []pack.Chunk, hold time.Duration) (*Pendin
 	case total >= ownPackBytes || len(chunks) > vault.MaxSlots/4:
 		s.appendOwn(chunks, total, pending)
 	case len(chunks) > 0:
-		s.appendShared(chunks, hold, pending)
+		s.appendShared(chunks, pending)
 	}
 	return pending, nil
 }
@@ -168,7 +139,7 @@ func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
 }
 
 // appendShared adds to the open pack. It leaves as soon as nothing is being flushed, or after the gap.
-func (s *Service) appendShared(chunks []pack.Chunk, hold time.Duration, pending *Pending) {
+func (s *Service) appendShared(chunks []pack.Chunk, pending *Pending) {
 	g := &s.shared
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -177,17 +148,9 @@ func (s *Service) appendShared(chunks []pack.Chunk, hold time.Duration, pending 
 		if g.flushing > 0 {
 			wait = sharedGap - time.Since(g.lastStart)
 		}
-		g.open, g.timer = p, time.AfterFunc(max(wait, hold), func() { s.flushShared(p) })
-		g.held = hold > 0
-	} else if g.held && hold == 0 {
-		g.held = false
-		g.hurry()
+		g.open, g.timer = p, time.AfterFunc(wait, func() { s.flushShared(p) })
 	}
-	if hold > 0 {
-		s.sending.Release(g.open.addOnce(chunks, pending))
-	} else {
-		g.open.add(chunks, pending)
-	}
+	g.open.add(chunks, pending)
 	if g.open.bytes >= enoughBytes {
 		g.hurry()
 	}
@@ -219,6 +182,6 @@ func (s *Service) flush(p *newPack) {
 
 func (s *Service) finish(p *newPack) {
 	s.sending.Release(weight(p.bytes, len(p.chunks)))
-	p.chunks, p.slots = nil, nil
+	p.chunks = nil
 	close(p.done)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
@@ -64,47 +63,6 @@ func TestSmallAppendsSharePacks(t *testing.T) {
 			_, err := pending.Wait(t.Context())
 			require.NoError(t, err)
 		}
-	})
-}
-
-func TestAHeldPackLeavesWithTheNextAppendOrWhenItsTimeIsUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const hold = time.Minute
-		n := newCluster(t, 1).nodes[0]
-		for _, followed := range []bool{true, false} {
-			began := time.Now()
-			first, err := n.AppendWithin(randomChunks(2, 100), hold)
-			require.NoError(t, err)
-			if time.Sleep(time.Second); followed {
-				second, err := n.Append(randomChunks(1, 100))
-				require.NoError(t, err)
-				require.Equal(t, first.Refs[0].Pack, second.Refs[0].Pack)
-			}
-			_, err = first.Wait(t.Context())
-			require.NoError(t, err)
-			require.Equal(t, followed, time.Since(began) < hold)
-		}
-	})
-}
-
-func TestHeldAppendsOfOneChunkShareItsSlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, chunks := newCluster(t, 1), randomChunks(5, 100)
-		var all []stored
-		var last *Pending
-		for _, some := range [][]pack.Chunk{chunks[:3], chunks[1:], chunks[2:3]} {
-			var err error
-			last, err = c.nodes[0].AppendWithin(some, time.Second)
-			require.NoError(t, err)
-			all = append(all, stored{some, last.Refs})
-		}
-		_, err := last.Wait(t.Context())
-		require.NoError(t, err)
-		for _, s := range all {
-			c.mustRead(0, s)
-		}
-		require.EqualValues(t, len(chunks), c.nodes[0].record(last.Refs[0].Pack).Slots)
-		require.True(t, c.nodes[0].sending.TryAcquire(maxFlushBytes), "room was not given back")
 	})
 }
 

@@ -82,7 +82,6 @@ func (s *Service) serveChange(ctx context.Context, _ *vault.Identity, change *Ch
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	defer s.gather(ctx)()
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, unavailable(err)
 	}
@@ -100,16 +99,6 @@ func (s *Service) serveChange(ctx context.Context, _ *vault.Identity, change *Ch
 		return nil, vault.Errorf(vault.Unknown, "the change to backup %s may or may not take effect: %v", id, err.Error())
 	}
 	return reply, nil
-}
-
-// gather makes a wide cluster's changes start on a beat while several are under way, so that they
-// share their many calls. Its result ends the change.
-func (s *Service) gather(ctx context.Context) (done func()) {
-	const beat = 700 * time.Millisecond
-	if s.changing.Add(1) > 2 && s.config.Peers.Map().Wide() {
-		retry.Sleep(ctx, beat-time.Duration(time.Now().UnixNano())%beat)
-	}
-	return func() { s.changing.Add(-1) }
 }
 
 // step does the next thing that the request needs, and returns its answer if it has one.

@@ -82,7 +82,6 @@ type Service struct {
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
 	calendar    calendar
-	changing    atomic.Int64
 	denials     denials
 	leading     atomic.Pointer[leader]
 }

@@ -1,0 +1,46 @@
+package remote
+
+import "crypto/sha256"
+
+// entryNodes is how many of a cell's nodes take its small backups. The fewer share them, the larger
+// every batch is. They follow the first node, which tends to lead.
+const entryNodes = 4
+
+const largePurpose = "large source v1 "
+
+// Together returns a route whose lane 0 starts at one of the cell's entry nodes, unless the source is large.
+func (r Route) Together(source string) Route {
+	r.entry = !r.cluster.isLarge(source)
+	return r
+}
+
+// Gathered returns a route whose lane 0 starts at one of the cell's entry nodes.
+func (r Route) Gathered() Route {
+	r.entry = true
+	return r
+}
+
+// start returns where in a cell's list of nodes the route begins.
+func (r Route) start(nodes int) int {
+	if r.lane == 0 && r.entry && nodes > 1 {
+		return 1 + r.cluster.spread%min(entryNodes, nodes-1)
+	}
+	return (r.cluster.spread + r.lane) % nodes
+}
+
+func (c *Cluster) cacheKey(purpose, of string) [32]byte {
+	return sha256.Sum256(append(append([]byte(purpose), c.first.ClusterId...), of...))
+}
+
+func (c *Cluster) isLarge(source string) bool {
+	return len(c.cache.Get(c.cacheKey(largePurpose, source))) > 0
+}
+
+// NoteSize remembers a source whose backups are large, and so gain nothing from entry nodes.
+func (c *Cluster) NoteSize(source string, large bool) {
+	if large {
+		c.cache.Put(c.cacheKey(largePurpose, source), []byte{1})
+	} else if c.isLarge(source) {
+		c.cache.Put(c.cacheKey(largePurpose, source), []byte{})
+	}
+}
