@@ -24,6 +24,7 @@ const (
 	Enrol    Machine = 'e'
 	Cases    Machine = 'x'
 	Rebuild  Machine = 'r'
+	Rehearse Machine = 'h'
 )
 
 // MaxCommandBytes bounds a command.

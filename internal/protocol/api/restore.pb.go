@@ -367,6 +367,144 @@ func (x *ReadReply) GetSealed() []byte {
 	return nil
 }
 
+// Rehearsal is the result of reading all that a recovery plan names, from one site.
+type Rehearsal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are set by the node that takes it. The date is in Unix milliseconds.
+	Finished int64  `protobuf:"varint,1,opt,name=finished,proto3" json:"finished,omitempty"`
+	By       string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	// The name of the plan's file, and of the site that was read.
+	Plan            string `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	Site            string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
+	Sources         uint32 `protobuf:"varint,6,opt,name=sources,proto3" json:"sources,omitempty"`
+	CriticalSources uint32 `protobuf:"varint,7,opt,name=critical_sources,json=criticalSources,proto3" json:"critical_sources,omitempty"`
+	// The sources that had no backup, or could not be read whole.
+	Failed uint32 `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
+	Bytes  uint64 `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// In nanoseconds: the time for all, the time for the sources that the deadline covers, and that deadline.
+	Took     int64 `protobuf:"varint,10,opt,name=took,proto3" json:"took,omitempty"`
+	DueTook  int64 `protobuf:"varint,11,opt,name=due_took,json=dueTook,proto3" json:"due_took,omitempty"`
+	Deadline int64 `protobuf:"varint,12,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// What limited the speed, as a sentence for an operator.
+	Limit         string `protobuf:"bytes,13,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rehearsal) Reset() {
+	*x = Rehearsal{}
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rehearsal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rehearsal) ProtoMessage() {}
+
+func (x *Rehearsal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rehearsal.ProtoReflect.Descriptor instead.
+func (*Rehearsal) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Rehearsal) GetFinished() int64 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Rehearsal) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *Rehearsal) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Rehearsal) GetSources() uint32 {
+	if x != nil {
+		return x.Sources
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetCriticalSources() uint32 {
+	if x != nil {
+		return x.CriticalSources
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetFailed() uint32 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetDueTook() int64 {
+	if x != nil {
+		return x.DueTook
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
 var File_internal_protocol_api_restore_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_restore_proto_rawDesc = "" +
@@ -393,7 +531,21 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\bcritical\x18\x03 \x01(\bR\bcritical\"=\n" +
 	"\tReadReply\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\rR\alengths\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xb3\x02\n" +
+	"\tRehearsal\x12\x1a\n" +
+	"\bfinished\x18\x01 \x01(\x03R\bfinished\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
+	"\x04plan\x18\x04 \x01(\tR\x04plan\x12\x12\n" +
+	"\x04site\x18\x05 \x01(\tR\x04site\x12\x18\n" +
+	"\asources\x18\x06 \x01(\rR\asources\x12)\n" +
+	"\x10critical_sources\x18\a \x01(\rR\x0fcriticalSources\x12\x16\n" +
+	"\x06failed\x18\b \x01(\rR\x06failed\x12\x14\n" +
+	"\x05bytes\x18\t \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04took\x18\n" +
+	" \x01(\x03R\x04took\x12\x19\n" +
+	"\bdue_took\x18\v \x01(\x03R\adueTook\x12\x1a\n" +
+	"\bdeadline\x18\f \x01(\x03R\bdeadline\x12\x14\n" +
+	"\x05limit\x18\r \x01(\tR\x05limitB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_restore_proto_rawDescOnce sync.Once
@@ -407,7 +559,7 @@ func file_internal_protocol_api_restore_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_restore_proto_rawDescData
 }
 
-var file_internal_protocol_api_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_api_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_api_restore_proto_goTypes = []any{
 	(*OpenRequest)(nil),  // 0: lockvault.api.OpenRequest
 	(*OpenReply)(nil),    // 1: lockvault.api.OpenReply
@@ -415,12 +567,13 @@ var file_internal_protocol_api_restore_proto_goTypes = []any{
 	(*LeaseReply)(nil),   // 3: lockvault.api.LeaseReply
 	(*ReadRequest)(nil),  // 4: lockvault.api.ReadRequest
 	(*ReadReply)(nil),    // 5: lockvault.api.ReadReply
-	(*Backup)(nil),       // 6: lockvault.api.Backup
-	(*Manifest)(nil),     // 7: lockvault.api.Manifest
+	(*Rehearsal)(nil),    // 6: lockvault.api.Rehearsal
+	(*Backup)(nil),       // 7: lockvault.api.Backup
+	(*Manifest)(nil),     // 8: lockvault.api.Manifest
 }
 var file_internal_protocol_api_restore_proto_depIdxs = []int32{
-	6, // 0: lockvault.api.OpenReply.backup:type_name -> lockvault.api.Backup
-	7, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
+	7, // 0: lockvault.api.OpenReply.backup:type_name -> lockvault.api.Backup
+	8, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -440,7 +593,7 @@ func file_internal_protocol_api_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_restore_proto_rawDesc), len(file_internal_protocol_api_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -249,6 +249,10 @@ type CellReport struct {
 	RemovedBackups  uint64 `protobuf:"varint,15,opt,name=removed_backups,json=removedBackups,proto3" json:"removed_backups,omitempty"`
 	// How long the oldest reclaimed byte has waited on disk, in nanoseconds.
 	OldestDeadByteAge int64 `protobuf:"varint,16,opt,name=oldest_dead_byte_age,json=oldestDeadByteAge,proto3" json:"oldest_dead_byte_age,omitempty"`
+	// The reads of its backups that hold a lease now.
+	Restores uint64 `protobuf:"varint,70,opt,name=restores,proto3" json:"restores,omitempty"`
+	// Only from cell 0: the last that this site was told of.
+	Rehearsal *Rehearsal `protobuf:"bytes,71,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	// Only from cell 0: the site's cleanup cycle is failing or overdue. An idle site runs none, so age alone does not say.
 	CycleHeldUp   bool `protobuf:"varint,40,opt,name=cycle_held_up,json=cycleHeldUp,proto3" json:"cycle_held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -397,6 +401,20 @@ func (x *CellReport) GetOldestDeadByteAge() int64 {
 	return 0
 }
 
+func (x *CellReport) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
+}
+
+func (x *CellReport) GetRehearsal() *Rehearsal {
+	if x != nil {
+		return x.Rehearsal
+	}
+	return nil
+}
+
 func (x *CellReport) GetCycleHeldUp() bool {
 	if x != nil {
 		return x.CycleHeldUp
@@ -408,7 +426,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\"\x96\x05\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x96\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -436,7 +454,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"shardReads\x12(\n" +
 	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\x12\x1d\n" +
 	"\n" +
-	"slow_nodes\x18< \x03(\rR\tslowNodes\"\xd9\x04\n" +
+	"slow_nodes\x18< \x03(\rR\tslowNodes\"\xad\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -458,7 +476,9 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\x10reclaimed_chunks\x18\r \x01(\x04R\x0freclaimedChunks\x12%\n" +
 	"\x0erescued_chunks\x18\x0e \x01(\x04R\rrescuedChunks\x12'\n" +
 	"\x0fremoved_backups\x18\x0f \x01(\x04R\x0eremovedBackups\x12/\n" +
-	"\x14oldest_dead_byte_age\x18\x10 \x01(\x03R\x11oldestDeadByteAge\x12\"\n" +
+	"\x14oldest_dead_byte_age\x18\x10 \x01(\x03R\x11oldestDeadByteAge\x12\x1a\n" +
+	"\brestores\x18F \x01(\x04R\brestores\x126\n" +
+	"\trehearsal\x18G \x01(\v2\x18.lockvault.api.RehearsalR\trehearsal\x12\"\n" +
 	"\rcycle_held_up\x18( \x01(\bR\vcycleHeldUpB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
@@ -477,14 +497,16 @@ var file_internal_protocol_api_status_proto_msgTypes = make([]protoimpl.MessageI
 var file_internal_protocol_api_status_proto_goTypes = []any{
 	(*NodeReport)(nil), // 0: lockvault.api.NodeReport
 	(*CellReport)(nil), // 1: lockvault.api.CellReport
+	(*Rehearsal)(nil),  // 2: lockvault.api.Rehearsal
 }
 var file_internal_protocol_api_status_proto_depIdxs = []int32{
 	1, // 0: lockvault.api.NodeReport.cell:type_name -> lockvault.api.CellReport
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: lockvault.api.CellReport.rehearsal:type_name -> lockvault.api.Rehearsal
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_status_proto_init() }
@@ -492,6 +514,7 @@ func file_internal_protocol_api_status_proto_init() {
 	if File_internal_protocol_api_status_proto != nil {
 		return
 	}
+	file_internal_protocol_api_restore_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

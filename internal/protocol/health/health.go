@@ -18,6 +18,8 @@ type Cluster struct {
 	Sites    []Site `json:"sites"`
 	// Time is the median of the clocks that answered.
 	Time time.Time `json:"time"`
+	// Rehearsal is the last rehearsal of a recovery, or nil if there has been none.
+	Rehearsal *Rehearsal `json:"rehearsal"`
 	// Problems say why the cluster is not healthy, the gravest first.
 	Problems []string `json:"problems"`
 	// Warnings need attention, and endanger no data.
@@ -47,6 +49,7 @@ type Site struct {
 
 	Backups     uint64 `json:"backups"`
 	OpenUploads uint64 `json:"open_uploads"`
+	Restores    uint64 `json:"restores"` // under way
 	Packs       uint64 `json:"packs"`
 	// Chunks and ChunkBytes are stored and not reclaimed, before erasure coding.
 	Chunks          uint64 `json:"chunks"`
@@ -102,6 +105,7 @@ func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 		j.Sites = append(j.Sites, j.site(site))
 	}
 	j.Time = time.UnixMilli(j.trueTime).UTC()
+	j.Rehearsal = lastRehearsal(reply)
 	j.explain(now)
 	j.Healthy = len(j.Problems) == 0
 	return &j.Cluster

@@ -126,6 +126,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 func (s *Site) addCell(c *api.CellReport, nodes int) {
 	s.Backups += c.Backups
 	s.OpenUploads += c.OpenUploads
+	s.Restores += c.Restores
 	s.Packs += c.Packs
 	s.Chunks += c.Chunks
 	s.ChunkBytes += c.ChunkBytes

@@ -147,3 +147,14 @@ func (l *leases) held(id vault.BackupID) bool {
 	defer l.mu.Unlock()
 	return len(l.byBackup[id]) > 0
 }
+
+// ReportRestores counts, on a leader, the reads that hold a lease.
+func (s *Service) ReportRestores(report *api.NodeReport) {
+	if l, err := s.leader(); err == nil && report.Cell != nil {
+		l.leases.mu.Lock()
+		defer l.leases.mu.Unlock()
+		for _, held := range l.leases.byBackup {
+			report.Cell.Restores += uint64(len(held))
+		}
+	}
+}

@@ -1,0 +1,57 @@
+// Package rehearsal keeps the result of the last rehearsal of a recovery, in cell 0 of each
+// site that was told of it. The log's order decides which is last, so a wrong clock cannot pin one.
+package rehearsal
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// formatVersion is the first byte of the stored result.
+	formatVersion = 1
+	// maxBytes bounds a result, which every status carries.
+	maxBytes = 2 << 10
+)
+
+var lastKey = []byte{byte(rsm.Rehearse), 'l'}
+
+// Apply is the rsm.Apply of rehearsals. A command is an api.Rehearsal.
+func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+	store.Set(lastKey, append([]byte{formatVersion}, command...))
+	return nil, nil
+}
+
+func last(r kv.Reader) *api.Rehearsal {
+	raw, result := r.Get(lastKey), new(api.Rehearsal)
+	if len(raw) == 0 || raw[0] != formatVersion || result.UnmarshalVT(raw[1:]) != nil {
+		return nil
+	}
+	return result
+}
+
+// Serve takes results, and returns the function that adds the last one to a leader's report.
+func Serve(server wire.Registrar, log rsm.Log, wall *clock.Wall) func(*api.NodeReport) {
+	api.RecordRehearsal.Handle(server, func(ctx context.Context, from *vault.Identity, result *api.Rehearsal) (*api.Empty, error) {
+		if result.SizeVT() > maxBytes {
+			return nil, vault.Errorf(vault.Invalid, "a rehearsal's result has %d bytes at most", maxBytes)
+		}
+		result.Finished, result.By = wall.Now().UnixMilli(), from.Name
+		command, err := result.MarshalVT()
+		if err == nil {
+			_, err = log.Propose(ctx, rsm.Rehearse, command)
+		}
+		return new(api.Empty), err
+	})
+	return func(report *api.NodeReport) {
+		if report.Cell != nil {
+			log.View(func(r kv.Reader) { report.Cell.Rehearsal = last(r) })
+		}
+	}
+}

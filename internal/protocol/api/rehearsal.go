@@ -1,0 +1,12 @@
+package api
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// RecordRehearsal tells one site's cell 0 the result of a rehearsal. It may be repeated.
+var RecordRehearsal = wire.NewMethod[Rehearsal, Empty]("rehearsal.record", vault.RoleRestore)
+
+// Passed reports whether every source was read whole, and those that the deadline covers in time.
+func (r *Rehearsal) Passed() bool { return r.Failed == 0 && r.DueTook <= r.Deadline }
