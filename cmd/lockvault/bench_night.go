@@ -88,6 +88,7 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			})
 		})
 	}
+	a.addRealNight(cmd, target, &options.Seed, &options.Scale, &options.Nights, &profileNight)
 	return cmd
 }
 

@@ -1,0 +1,210 @@
+// Package realnight plays nights of large backups at the default chunk size against a cluster
+// on this machine, thins them as they age, and compares all that is left with its source.
+//
+// The workload is frozen: a seed gives the same bytes in every release, and a golden test holds it to that.
+package realnight
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/health"
+	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+)
+
+const (
+	// Nights is how many are played by default. The last is the one that counts.
+	Nights = 30
+	// CleanupInterval is the cluster's, so that routine cleanup fits between two nights.
+	CleanupInterval = 250 * time.Millisecond
+
+	// Thinning keeps the last dailies nights, and the first of each week.
+	dailies, week   = 5, 7
+	cleanupPatience = 5 * time.Minute
+	// Two whole cycles reclaim a chunk.
+	cyclesADay = 2
+)
+
+// Options describe a run.
+type Options struct {
+	Seed uint64
+	// Scale multiplies each machine's size.
+	Scale  float64
+	Nights int
+	// Around, if set, is called just before and just after each window.
+	Around func(ctx context.Context, night int, starting bool) error
+	// Report gets each night's figures as they come.
+	Report func(*Figures)
+}
+
+// Figures describe one night and the day after it. Durations are in seconds.
+type Figures struct {
+	Night   int     `json:"night"`
+	Backups int     `json:"backups"`
+	Window  float64 `json:"window_seconds"`
+	// These count what happened inside the window. Packs are one site's.
+	NodeCPU      float64 `json:"node_cpu_seconds"`
+	ClientCPU    float64 `json:"client_cpu_seconds"`
+	LogicalBytes uint64  `json:"logical_bytes"`
+	SentBytes    uint64  `json:"sent_bytes"`
+	PacksMade    uint64  `json:"packs_made"`
+
+	// These are from after the day's cleanup: one site's packs and chunks, and all the nodes' shard files.
+	Packs          uint64 `json:"packs"`
+	ChunkBytes     uint64 `json:"chunk_bytes"`
+	RewrittenBytes uint64 `json:"rewritten_bytes"`
+	FreedBytes     uint64 `json:"freed_bytes"`
+}
+
+// Result is a run that passed its checks.
+type Result struct {
+	Nights        []*Figures `json:"nights"`
+	Restored      int        `json:"restored_backups"`
+	RestoredBytes int64      `json:"restored_bytes"`
+	RestoreTime   float64    `json:"restore_seconds"`
+}
+
+// saved is an acknowledged backup, and what it must restore to.
+type saved struct {
+	id    client.BackupID
+	night int
+	*machine
+}
+
+type run struct {
+	*stage.Stage
+	Options
+	machines []*machine
+	configs  []*config.Client
+	caches   string
+	kept     []saved
+	shards   shardFiles
+}
+
+// Run plays every night, then checks both sites.
+func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result, error) {
+	s, err := stage.New(ctx, cluster, &fleet.Fleet{})
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	r, result := &run{Stage: s, Options: options, machines: newMachines(options.Seed, options.Scale)}, &Result{}
+	if r.caches, err = os.MkdirTemp(cluster.Dev.Dir, "caches-"); err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(r.caches) }()
+	for _, m := range r.machines {
+		issued, err := cluster.Issue(ctx, m.name)
+		if err != nil {
+			return nil, err
+		}
+		r.configs = append(r.configs, issued)
+	}
+	pool() // not inside the first window
+	if _, _, err := r.shards.scan(cluster.Dev); err != nil {
+		return nil, err
+	}
+	for night := 1; night <= r.Nights; night++ {
+		for i := 0; night > 1 && i < len(r.machines); i++ {
+			r.machines[i] = r.machines[i].next(r.Seed, night)
+		}
+		figures := &Figures{Night: night, Backups: len(r.machines)}
+		if err = r.window(ctx, figures); err == nil {
+			err = r.day(ctx, figures)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("night %d: %w", night, err)
+		}
+		r.Report(figures)
+		result.Nights = append(result.Nights, figures)
+	}
+	return result, r.verify(ctx, result)
+}
+
+func (r *run) around(ctx context.Context, night int, starting bool) (stage.Usage, error) {
+	if r.Around != nil {
+		if err := r.Around(ctx, night, starting); err != nil {
+			return stage.Usage{}, err
+		}
+	}
+	return r.Usage(ctx)
+}
+
+// window backs up every machine at once, each with its own credential, cache and connections.
+func (r *run) window(ctx context.Context, figures *Figures) error {
+	before, err := r.around(ctx, figures.Night, true)
+	if err != nil {
+		return err
+	}
+	var logical, sent atomic.Uint64
+	made, opened := make([]saved, len(r.machines)), time.Now()
+	if err := stage.Each(ctx, r.machines, len(r.machines), func(ctx context.Context, i int, m *machine) error {
+		folder := cache.Folder{Path: filepath.Join(r.caches, m.name), Bytes: cache.DefaultBytes}
+		c, err := client.New(r.configs[i], client.Options{Site: r.SiteName(i % len(r.Sites)), Cache: folder})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		result, err := c.Backup(ctx, m.input(), client.BackupOptions{Source: m.name})
+		if err != nil {
+			return fmt.Errorf("back up %s: %w", m.name, err)
+		}
+		made[i] = saved{result.ID, figures.Night, m}
+		logical.Add(result.LogicalBytes)
+		sent.Add(result.SentBytes)
+		return nil
+	}); err != nil {
+		return err
+	}
+	figures.Window, r.kept = time.Since(opened).Seconds(), append(r.kept, made...)
+	after, err := r.around(ctx, figures.Night, false)
+	if err != nil {
+		return err
+	}
+	figures.LogicalBytes, figures.SentBytes = logical.Load(), sent.Load()
+	figures.NodeCPU, figures.ClientCPU = (after.NodeCPU - before.NodeCPU).Seconds(), (after.OwnCPU - before.OwnCPU).Seconds()
+	figures.PacksMade = after.Sites[0].Packs - min(before.Sites[0].Packs, after.Sites[0].Packs)
+	return nil
+}
+
+// day thins the backups, and waits for routine cleanup to reclaim their chunks. Compaction takes its own time.
+func (r *run) day(ctx context.Context, figures *Figures) error {
+	thinned := func(s saved) bool { return s.night <= figures.Night-dailies && s.night%week != 1 }
+	if err := stage.Each(ctx, r.kept, len(r.machines), func(ctx context.Context, i int, s saved) (err error) {
+		if thinned(s) {
+			_, err = r.Sites[i%len(r.Sites)].Erase(ctx, s.id)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	now, err := r.Usage(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(r.kept, thinned) {
+		r.kept = slices.DeleteFunc(r.kept, thinned)
+		if err := r.Dev.Wait(ctx, cleanupPatience, func(c *health.Cluster) bool {
+			return c.Sites[0].CleanupCycle >= now.Sites[0].CleanupCycle+cyclesADay && c.Sites[1].CleanupCycle >= now.Sites[1].CleanupCycle+cyclesADay
+		}); err != nil {
+			return fmt.Errorf("routine cleanup: %w", err)
+		}
+		if now, err = r.Usage(ctx); err != nil {
+			return err
+		}
+	}
+	figures.Packs, figures.ChunkBytes = now.Sites[0].Packs, now.Sites[0].ChunkBytes
+	written, removed, err := r.shards.scan(r.Dev)
+	figures.RewrittenBytes = written - min(written, storedBytes(figures.SentBytes))
+	figures.FreedBytes = removed - min(removed, figures.RewrittenBytes)
+	return err
+}
