@@ -125,8 +125,6 @@ func TestASlowNodeIsUsedWhenNoOtherCanBe(t *testing.T) {
 		c.cutPower(c.site(0)[:spareNodes], 0, rand.New(rand.NewPCG(1, 0)))
 		time.Sleep(2 * outage)
 		load.finish()
-		victim.process.ailing.Store(nil)
-		time.Sleep(outage) // a node that stops waits for its disk under a lock, which stops simulated time
 	})
 }
 

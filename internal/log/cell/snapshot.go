@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
-	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/cell/state"
 )
 
@@ -17,7 +17,7 @@ const pieceBytes = 1 << 20
 
 // incomingSnapshot is the transfer that this node is receiving.
 type incomingSnapshot struct {
-	mu       sync.Mutex
+	mu       wake.Lock
 	transfer uint64
 	pieces   uint64
 	stage    *state.Stage

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
 )
 
 const (
@@ -30,8 +31,8 @@ var freeSlot [SlotSize]byte
 // (R14). The file is never copied, shrunk or renamed: that could leave old bytes behind.
 type slotFile struct {
 	file vfs.File
-	// writing holds a token from choosing slots until they are synced. Unlike a mutex, it lets simulated time pass.
-	writing chan struct{}
+	// writing is held from choosing slots until they are synced.
+	writing wake.Lock
 	closed  bool // guarded by writing
 	barred  *bar // guarded by writing
 
@@ -60,7 +61,7 @@ func openSlotFile(fs vfs.FS, dir string, barred *bar) (*slotFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &slotFile{writing: make(chan struct{}, 1), file: file, barred: barred}
+	f := &slotFile{file: file, barred: barred}
 	if err := errors.Join(folder.Sync(fs, dir), folder.Sync(fs, fs.PathDir(dir)), f.load()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open key slots in %s: %w", dir, err), file.Close())
 	}
@@ -69,8 +70,8 @@ func openSlotFile(fs vfs.FS, dir string, barred *bar) (*slotFile, error) {
 
 // load reads every slot anew. It wipes rotted ones, which may still hold most of a shard.
 func (f *slotFile) load() error {
-	f.writing <- struct{}{}
-	defer func() { <-f.writing }()
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	loaded := slotFile{first: map[vault.BackupID]uint32{}}
 	reader := bufio.NewReaderSize(io.NewSectionReader(f.file, 0, math.MaxInt64), growSlots*SlotSize)
 	for at := uint32(0); ; at++ {
@@ -145,8 +146,8 @@ func (f *slotFile) unlink(name secretName) {
 
 // close waits for the write under way. A batch may outlive its callers, and is then refused.
 func (f *slotFile) close() error {
-	f.writing <- struct{}{}
-	defer func() { <-f.writing }()
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	f.closed = true
 	return f.file.Close()
 }
@@ -161,8 +162,8 @@ func (f *slotFile) writeAt(raw []byte, at uint32) error {
 
 // destroy wipes the named secrets' slots, durably. It needs no free space.
 func (f *slotFile) destroy(names []secretName) error {
-	f.writing <- struct{}{}
-	defer func() { <-f.writing }()
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	wiped := false
 	for _, name := range names {
 		for _, at := range f.find(name) {
@@ -188,16 +189,16 @@ func (f *slotFile) destroy(names []secretName) error {
 
 // bar makes store leave out the shards of backups that are removed for good, as if it had wiped them at once.
 func (f *slotFile) bar(names []secretName) error {
-	f.writing <- struct{}{}
-	defer func() { <-f.writing }()
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	return f.barred.add(names)
 }
 
 // store writes the shards, durably. Even if it fails, it returns the backups that may have
 // gained one, each with its secret unless this node holds another shard of it too. It changes slots.
 func (f *slotFile) store(slots []Slot) (gained []secretName, _ error) {
-	f.writing <- struct{}{}
-	defer func() { <-f.writing }()
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	slots = f.barred.sift(slots)
 	if err := f.reserve(len(slots)); err != nil {
 		return nil, err
@@ -269,7 +270,7 @@ func (f *slotFile) inspect() (held []secretName, whole bool) {
 	held, whole = make([]secretName, 0, f.used()), true
 	piece := make([]byte, inspectSlots*SlotSize)
 	for from, more := 0, true; more; from += inspectSlots {
-		f.writing <- struct{}{}
+		f.writing.Lock()
 		links := f.links[min(from, len(f.links)):]
 		clear(piece)
 		if !f.closed {
@@ -286,7 +287,7 @@ func (f *slotFile) inspect() (held []secretName, whole bool) {
 			}
 		}
 		more = len(links) > inspectSlots
-		<-f.writing
+		f.writing.Unlock()
 	}
 	return held, whole
 }

@@ -8,7 +8,6 @@ package settings
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +41,7 @@ type Service struct {
 
 	clientsNeed atomic.Uint64
 
-	taking sync.Mutex
+	taking wake.Lock
 	saved  uint64 // the version that a restart would find
 }
 

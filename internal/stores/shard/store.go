@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/base/yield"
 )
 
@@ -45,9 +46,9 @@ type Store struct {
 	hurried            atomic.Int32 // thorough rewrites waiting for their turn
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
-	rewriting          sync.Mutex     // one rewrite at a time
-	patching           sync.Mutex     // and one patch
-	writing            sync.RWMutex   // shared by writers, so that Close can wait for them
+	rewriting          wake.Lock      // one rewrite at a time
+	patching           wake.Lock      // and one patch
+	writing            wake.Lock      // shared by writers, so that Close can wait for them
 	warnings           rate.Sometimes // a bad file can hold thousands of shards
 
 	mu       sync.RWMutex

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 )
 
@@ -43,7 +44,7 @@ type lane struct {
 	store   *Store
 	batcher *batch.Batcher[put, struct{}]
 
-	busy sync.RWMutex // shared by groups under way
+	busy wake.Lock // shared by groups under way
 	mu   sync.Mutex
 	idle []*writer
 }

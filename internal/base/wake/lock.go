@@ -1,0 +1,35 @@
+package wake
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Lock is a sync.RWMutex for a holder that waits for a disk or another node. Those who wait for a mutex
+// stop simulated time, so the holder would never wake. The zero value is unlocked.
+type Lock struct {
+	once   sync.Once
+	shares *semaphore.Weighted
+}
+
+const allShares = math.MaxInt64
+
+func (l *Lock) acquire(shares int64) {
+	l.once.Do(func() { l.shares = semaphore.NewWeighted(allShares) })
+	_ = l.shares.Acquire(context.Background(), shares) // it fails only when its context ends
+}
+
+// Lock waits until nobody else holds the lock.
+func (l *Lock) Lock() { l.acquire(allShares) }
+
+// Unlock undoes Lock.
+func (l *Lock) Unlock() { l.shares.Release(allShares) }
+
+// RLock shares the lock with other callers of RLock.
+func (l *Lock) RLock() { l.acquire(1) }
+
+// RUnlock undoes RLock.
+func (l *Lock) RUnlock() { l.shares.Release(1) }
