@@ -35,6 +35,9 @@ type slotFile struct {
 	writing wake.Lock
 	closed  bool // guarded by writing
 	barred  *bar // guarded by writing
+	// stored, guarded by writing, is false while the page cache may differ from the disk for good:
+	// after a sync that failed, here or in an earlier process, the kernel takes the pages for written.
+	stored bool
 
 	mu    sync.RWMutex
 	first map[vault.BackupID]uint32 // heads a list of the backup's slots
@@ -72,6 +75,12 @@ func openSlotFile(fs vfs.FS, dir string, barred *bar) (*slotFile, error) {
 func (f *slotFile) load() error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
+	if !f.stored {
+		if _, err := io.Copy(io.NewOffsetWriter(f.file, 0), io.NewSectionReader(f.file, 0, math.MaxInt64)); err != nil {
+			return err
+		}
+		f.stored = true
+	}
 	loaded := slotFile{first: map[vault.BackupID]uint32{}}
 	reader := bufio.NewReaderSize(io.NewSectionReader(f.file, 0, math.MaxInt64), growSlots*SlotSize)
 	for at := uint32(0); ; at++ {
@@ -96,12 +105,21 @@ func (f *slotFile) load() error {
 		}
 		loaded.free = append(loaded.free, at)
 	}
+	// A wipe that has not reached the disk must not be taken as done.
+	if err := f.sync(); err != nil {
+		return err
+	}
 	slices.Reverse(loaded.free)
 	f.mu.Lock()
 	f.first, f.links, f.free = loaded.first, loaded.links, loaded.free
 	f.mu.Unlock()
-	// A wipe by a process that died before its sync must not be taken as done.
-	return f.file.SyncData()
+	return nil
+}
+
+func (f *slotFile) sync() error {
+	err := f.file.SyncData()
+	f.stored = f.stored && err == nil
+	return err
 }
 
 func (f *slotFile) link(slot *Slot, at uint32) {
@@ -176,7 +194,7 @@ func (f *slotFile) destroy(names []secretName) error {
 	if !wiped {
 		return nil
 	}
-	if err := f.file.SyncData(); err != nil {
+	if err := f.sync(); err != nil {
 		return err
 	}
 	f.mu.Lock()
@@ -227,7 +245,7 @@ func (f *slotFile) store(slots []Slot) (gained []secretName, _ error) {
 			run = run[:0]
 		}
 	}
-	return gained, f.file.SyncData()
+	return gained, f.sync()
 }
 
 // reserve grows the file until count slots are free.

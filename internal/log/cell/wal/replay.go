@@ -30,12 +30,14 @@ func Open(fs vfs.FS, dir string, replay Replay) (*Log, error) {
 	}
 	slices.Sort(names)
 	l := &Log{fs: fs, dir: dir, next: 1}
+	var numbers []uint64
 	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 63)
-		if err != nil || l.path(number) != fs.PathJoin(dir, name) {
-			continue
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 63); err == nil && l.path(number) == fs.PathJoin(dir, name) {
+			numbers = append(numbers, number)
 		}
-		raw, err := l.read(number)
+	}
+	for i, number := range numbers {
+		raw, err := l.read(number, i == len(numbers)-1)
 		if err == nil {
 			err = l.replay(number, raw, replay)
 		}
@@ -47,8 +49,9 @@ func Open(fs vfs.FS, dir string, replay Replay) (*Log, error) {
 	return l, nil
 }
 
-// read also syncs: a killed process may have left records that only the kernel holds.
-func (l *Log) read(number uint64) (_ []byte, err error) {
+// read makes the last segment durable, since only the kernel may hold its end. Each earlier one
+// was durable before the next was begun.
+func (l *Log) read(number uint64, last bool) (_ []byte, err error) {
 	file, err := l.fs.OpenReadWrite(l.path(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -59,7 +62,11 @@ func (l *Log) read(number uint64) (_ []byte, err error) {
 		return nil, err
 	}
 	raw := make([]byte, min(info.Size(), maxFileBytes))
-	if _, err := io.ReadFull(file, raw); err != nil {
+	if _, err := io.ReadFull(file, raw); err != nil || !last {
+		return raw, err
+	}
+	// A sync alone would not do: after one that failed, the kernel takes the pages for written.
+	if _, err := file.WriteAt(raw, 0); err != nil {
 		return nil, err
 	}
 	return raw, file.SyncData()

@@ -118,3 +118,20 @@ func BenchmarkAppend(b *testing.B) {
 		require.NoError(b, log.Trim(1))
 	}
 }
+
+func TestWhatIsReplayedAfterAFailedSyncSurvivesPowerLoss(t *testing.T) {
+	disk := disktest.NewCached()
+	log, _ := reopen(t, disk)
+	require.NoError(t, log.Append(1, numbered(1, 100)))
+	disk.Failing.Store(true)
+	require.Error(t, log.Append(2, numbered(2, 100)))
+	_, err := Open(disk, "/", func([]byte, bool) (uint64, error) { return 0, nil })
+	require.Error(t, err, "it opened on a disk that stores nothing")
+	disk.Failing.Store(false)
+
+	log, replayed := reopen(t, disk)
+	require.Equal(t, []uint64{1, 2}, replayed)
+	require.NoError(t, log.Append(3, numbered(3, 100)))
+	_, kept := reopen(t, disk.Medium)
+	require.Equal(t, []uint64{1, 2, 3}, kept)
+}
