@@ -13,10 +13,12 @@ import (
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/node/check"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
+	"github.com/lockvault/lockvault/internal/node/details"
 	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/node/rehearsal"
 	"github.com/lockvault/lockvault/internal/node/reshape"
 	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -83,7 +85,7 @@ func (n *node) openCell() (err error) {
 		Uses:               catalog.Uses(),
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
-			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply,
+			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: rehearsal.Apply,
 		},
 	})
 	if err == nil {
@@ -178,7 +180,7 @@ func (n *node) openCatalog() (err error) {
 	})
 	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)
-	n.reporters = append(n.reporters, n.twin.Report, cleaner.Report)
+	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, rehearsal.Serve(wary{n}, n.cell, &n.clock))
 	return nil
 }
 
@@ -221,6 +223,7 @@ func (n *node) openGateway() error {
 		Peers: n.gated, Server: wary{n}, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),
 	})
+	details.Register(details.Config{Server: wary{n}, Log: n.cell, Keys: n.keys, MapVersion: func() uint64 { return n.peers.Map().Version }})
 	check.Register(check.Config{
 		Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background),

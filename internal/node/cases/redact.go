@@ -133,7 +133,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 	if err != nil {
 		return nil, err
 	}
-	places := originOf(manifest).places(paths)
+	places := manifest.Origin().Places(paths)
 	builder, removed, everything := tree.NewBuilder(out), false, slices.Contains(places, "")
 	for {
 		entry, err := reader.Next()

@@ -75,9 +75,9 @@ func (s *service) searchOne(ctx context.Context, b *catalog.Backup, paths []stri
 	manifest, reader, err := s.read(ctx, b)
 	holds, heldAs := false, ""
 	if err == nil && elsewhere {
-		heldAs, err = heldElsewhere(reader, originOf(manifest), paths)
+		heldAs, err = heldElsewhere(reader, manifest.Origin(), paths)
 	} else if err == nil {
-		holds, err = holdsAny(reader, originOf(manifest).places(paths))
+		holds, err = holdsAny(reader, manifest.Origin().Places(paths))
 	}
 	switch {
 	case holds || heldAs != "":
@@ -118,8 +118,8 @@ func holdsAny(reader *tree.Reader, paths []string) (bool, error) {
 }
 
 // heldElsewhere returns the absolute path of what a relative one would have named under another top, if the paths miss it.
-func heldElsewhere(reader *tree.Reader, o origin, paths []string) (string, error) {
-	places := o.places(paths)
+func heldElsewhere(reader *tree.Reader, o api.Origin, paths []string) (string, error) {
+	places := o.Places(paths)
 	for _, path := range paths {
 		if strings.HasPrefix(path, "/") {
 			continue
@@ -129,8 +129,8 @@ func heldElsewhere(reader *tree.Reader, o origin, paths []string) (string, error
 		} else if holds {
 			continue
 		}
-		for _, absolute := range o.readings(path) {
-			place, possible := o.place(absolute)
+		for _, absolute := range o.Readings(path) {
+			place, possible := o.Place(absolute)
 			if !possible || slices.ContainsFunc(places, func(given string) bool { return tree.Within(place, given) }) {
 				continue
 			}

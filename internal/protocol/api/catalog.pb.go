@@ -36,7 +36,12 @@ type ListRequest struct {
 	// Only the newest backup of the source, or of the cell.
 	Newest bool `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
 	// With id_prefix: in place of backups, the bare IDs of those that were erased.
-	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Only backups whose source's name matches this glob.
+	SourcePattern string `protobuf:"bytes,20,opt,name=source_pattern,json=sourcePattern,proto3" json:"source_pattern,omitempty"`
+	// Only backups made from and up to these dates, in Unix milliseconds; 0 is no bound.
+	Since         int64 `protobuf:"varint,21,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64 `protobuf:"varint,22,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +116,27 @@ func (x *ListRequest) GetErased() bool {
 		return x.Erased
 	}
 	return false
+}
+
+func (x *ListRequest) GetSourcePattern() string {
+	if x != nil {
+		return x.SourcePattern
+	}
+	return ""
+}
+
+func (x *ListRequest) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ListRequest) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
 }
 
 type ListReply struct {
@@ -627,14 +653,17 @@ var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\x9e\x01\n" +
+	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xf1\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tid_prefix\x18\x04 \x01(\tR\bidPrefix\x12\x16\n" +
 	"\x06newest\x18\x05 \x01(\bR\x06newest\x12\x16\n" +
-	"\x06erased\x18\x06 \x01(\bR\x06erased\"\x8f\x01\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\x12%\n" +
+	"\x0esource_pattern\x18\x14 \x01(\tR\rsourcePattern\x12\x14\n" +
+	"\x05since\x18\x15 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x16 \x01(\x03R\x05until\"\x8f\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +

@@ -505,6 +505,275 @@ func (x *Rehearsal) GetLimit() string {
 	return ""
 }
 
+// DetailsRequest asks what the manifests of some backups of the answering node's cell say.
+type DetailsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// MaxListPage at most.
+	Backups       [][]byte `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DetailsRequest) Reset() {
+	*x = DetailsRequest{}
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetailsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetailsRequest) ProtoMessage() {}
+
+func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
+func (*DetailsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DetailsRequest) GetBackups() [][]byte {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+type DetailsReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each backup.
+	Details       []*Details `protobuf:"bytes,1,rep,name=details,proto3" json:"details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DetailsReply) Reset() {
+	*x = DetailsReply{}
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetailsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetailsReply) ProtoMessage() {}
+
+func (x *DetailsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetailsReply.ProtoReflect.Descriptor instead.
+func (*DetailsReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DetailsReply) GetDetails() []*Details {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+// Details is empty for a backup that is gone, or that the caller may not read.
+type Details struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With only its paths and labels.
+	Manifest *Manifest `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// In place of the manifest: why its key cannot be read now.
+	Failure       string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Details) Reset() {
+	*x = Details{}
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Details) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Details) ProtoMessage() {}
+
+func (x *Details) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Details.ProtoReflect.Descriptor instead.
+func (*Details) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Details) GetManifest() *Manifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *Details) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// StreamRequest asks for a source's newest backup of a stream with this name, in the answering node's cell.
+type StreamRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// As in a ListRequest.
+	Until         int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamRequest) Reset() {
+	*x = StreamRequest{}
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamRequest) ProtoMessage() {}
+
+func (x *StreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
+func (*StreamRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StreamRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *StreamRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *StreamRequest) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type StreamReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if there is none.
+	Backup        *Backup `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Position      []byte  `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	MapVersion    uint64  `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamReply) Reset() {
+	*x = StreamReply{}
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamReply) ProtoMessage() {}
+
+func (x *StreamReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
+func (*StreamReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StreamReply) GetBackup() *Backup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *StreamReply) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *StreamReply) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 var File_internal_protocol_api_restore_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_restore_proto_rawDesc = "" +
@@ -545,7 +814,23 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	" \x01(\x03R\x04took\x12\x19\n" +
 	"\bdue_took\x18\v \x01(\x03R\adueTook\x12\x1a\n" +
 	"\bdeadline\x18\f \x01(\x03R\bdeadline\x12\x14\n" +
-	"\x05limit\x18\r \x01(\tR\x05limitB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05limit\x18\r \x01(\tR\x05limit\"*\n" +
+	"\x0eDetailsRequest\x12\x18\n" +
+	"\abackups\x18\x01 \x03(\fR\abackups\"@\n" +
+	"\fDetailsReply\x120\n" +
+	"\adetails\x18\x01 \x03(\v2\x16.lockvault.api.DetailsR\adetails\"X\n" +
+	"\aDetails\x123\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\"Q\n" +
+	"\rStreamRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"y\n" +
+	"\vStreamReply\x12-\n" +
+	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersionB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_restore_proto_rawDescOnce sync.Once
@@ -559,26 +844,34 @@ func file_internal_protocol_api_restore_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_restore_proto_rawDescData
 }
 
-var file_internal_protocol_api_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_api_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_api_restore_proto_goTypes = []any{
-	(*OpenRequest)(nil),  // 0: lockvault.api.OpenRequest
-	(*OpenReply)(nil),    // 1: lockvault.api.OpenReply
-	(*LeaseRequest)(nil), // 2: lockvault.api.LeaseRequest
-	(*LeaseReply)(nil),   // 3: lockvault.api.LeaseReply
-	(*ReadRequest)(nil),  // 4: lockvault.api.ReadRequest
-	(*ReadReply)(nil),    // 5: lockvault.api.ReadReply
-	(*Rehearsal)(nil),    // 6: lockvault.api.Rehearsal
-	(*Backup)(nil),       // 7: lockvault.api.Backup
-	(*Manifest)(nil),     // 8: lockvault.api.Manifest
+	(*OpenRequest)(nil),    // 0: lockvault.api.OpenRequest
+	(*OpenReply)(nil),      // 1: lockvault.api.OpenReply
+	(*LeaseRequest)(nil),   // 2: lockvault.api.LeaseRequest
+	(*LeaseReply)(nil),     // 3: lockvault.api.LeaseReply
+	(*ReadRequest)(nil),    // 4: lockvault.api.ReadRequest
+	(*ReadReply)(nil),      // 5: lockvault.api.ReadReply
+	(*Rehearsal)(nil),      // 6: lockvault.api.Rehearsal
+	(*DetailsRequest)(nil), // 7: lockvault.api.DetailsRequest
+	(*DetailsReply)(nil),   // 8: lockvault.api.DetailsReply
+	(*Details)(nil),        // 9: lockvault.api.Details
+	(*StreamRequest)(nil),  // 10: lockvault.api.StreamRequest
+	(*StreamReply)(nil),    // 11: lockvault.api.StreamReply
+	(*Backup)(nil),         // 12: lockvault.api.Backup
+	(*Manifest)(nil),       // 13: lockvault.api.Manifest
 }
 var file_internal_protocol_api_restore_proto_depIdxs = []int32{
-	7, // 0: lockvault.api.OpenReply.backup:type_name -> lockvault.api.Backup
-	8, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	12, // 0: lockvault.api.OpenReply.backup:type_name -> lockvault.api.Backup
+	13, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
+	9,  // 2: lockvault.api.DetailsReply.details:type_name -> lockvault.api.Details
+	13, // 3: lockvault.api.Details.manifest:type_name -> lockvault.api.Manifest
+	12, // 4: lockvault.api.StreamReply.backup:type_name -> lockvault.api.Backup
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_restore_proto_init() }
@@ -593,7 +886,7 @@ func file_internal_protocol_api_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_restore_proto_rawDesc), len(file_internal_protocol_api_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

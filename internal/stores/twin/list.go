@@ -18,6 +18,9 @@ const maxPageBytes = 2 << 20
 
 func (s *Service) serveList(ctx context.Context, from *vault.Identity, request *api.ListRequest) (*api.ListReply, error) {
 	source, err := visibleSource(from, request.Source)
+	if err == nil && request.SourcePattern != "" {
+		err = api.CheckSourcePattern(request.SourcePattern)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +50,8 @@ func matching(r kv.Reader, source string, request *api.ListRequest) iter.Seq[*ca
 	named := func(id vault.BackupID) bool { return request.IdPrefix == "" || printedWith(id, request.IdPrefix) }
 	whole, notWhole := vault.ParseBackupID(request.IdPrefix)
 	switch {
+	case request.Newest && request.Until != 0:
+		return only(newestAdmitted(r, source, request), source)
 	case request.Newest:
 		return only(newest(r, source), source)
 	case request.Erased:
@@ -63,7 +68,10 @@ func matching(r kv.Reader, source string, request *api.ListRequest) iter.Seq[*ca
 	}
 	return func(yield func(*catalog.Backup) bool) {
 		for id := range catalog.Listed(r, source, request.After) {
-			if named(id) && !yield(catalog.GetBackup(r, id)) {
+			if !named(id) {
+				continue
+			}
+			if b := catalog.GetBackup(r, id); request.Admits(b.Source, b.Created) && !yield(b) {
 				return
 			}
 		}
@@ -102,6 +110,15 @@ func newest(r kv.Reader, source string) *catalog.Backup {
 	for last = range catalog.Listed(r, "", nil) {
 	}
 	return catalog.GetBackup(r, last)
+}
+
+func newestAdmitted(r kv.Reader, source string, request *api.ListRequest) *catalog.Backup {
+	for _, id := range slices.Backward(slices.Collect(catalog.Listed(r, source, nil))) {
+		if b := catalog.GetBackup(r, id); request.Admits(b.Source, b.Created) {
+			return b
+		}
+	}
+	return nil
 }
 
 // printedWith reports whether id.String() starts with prefix, without allocating.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/planfile"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -20,7 +21,7 @@ type Hardware struct {
 
 // ReadHardware reads such a file.
 func ReadHardware(file string) (*Hardware, error) {
-	plan, err := readPlan(file, (&parser{partial: true}).parse)
+	plan, err := planfile.Read(file, (&parser{partial: true}).parse)
 	if err == nil && plan.settings != (config.Settings{}) {
 		err = vault.Errorf(vault.Invalid, "%s: new hardware takes the cluster's settings, so leave them out", file)
 	}

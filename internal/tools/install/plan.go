@@ -3,12 +3,7 @@
 package install
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
-	"io"
-	"maps"
 	"net/netip"
 	"path"
 	"slices"
@@ -21,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/planfile"
 	"github.com/lockvault/lockvault/internal/protocol/units"
 )
 
@@ -51,24 +47,8 @@ type disk struct {
 	line              int
 }
 
-func wrong(at *yaml.Node, format string, args ...any) error {
-	return fmt.Errorf("line %d: %s", at.Line, fmt.Sprintf(format, args...))
-}
-
 // ReadPlan reads a plan's file.
-func ReadPlan(file string) (*Plan, error) { return readPlan(file, parsePlan) }
-
-func readPlan(file string, parse func([]byte) (*Plan, error)) (*Plan, error) {
-	raw, err := config.ReadFile(file)
-	if err != nil {
-		return nil, vault.Errorf(vault.Invalid, "read %q: %v", file, err)
-	}
-	plan, err := parse(raw)
-	if err != nil {
-		return nil, vault.Errorf(vault.Invalid, "%s: %s", file, strings.TrimPrefix(err.Error(), "yaml: "))
-	}
-	return plan, nil
-}
+func ReadPlan(file string) (*Plan, error) { return planfile.Read(file, parsePlan) }
 
 // parser holds what one host's entry needs to know of the rest of the file.
 type parser struct {
@@ -81,21 +61,13 @@ type parser struct {
 func parsePlan(raw []byte) (*Plan, error) { return new(parser).parse(raw) }
 
 func (p *parser) parse(raw []byte) (*Plan, error) {
-	var document, extra yaml.Node
-	decoder := yaml.NewDecoder(bytes.NewReader(raw))
-	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-		return nil, errors.New("line 1: the file is empty")
-	} else if err != nil {
-		return nil, locate(err, raw)
-	}
-	if err := decoder.Decode(&extra); err == nil {
-		return nil, wrong(&extra, "a second document starts here")
-	} else if !errors.Is(err, io.EOF) {
-		return nil, locate(err, raw)
+	top, err := planfile.Parse(raw)
+	if err != nil {
+		return nil, err
 	}
 	p.port, p.disksOn = defaultPort, map[string][]disk{}
 	var sites *yaml.Node
-	err := readFields(document.Content[0], map[string]func(*yaml.Node) error{
+	err = planfile.Fields(top, map[string]func(*yaml.Node) error{
 		"sites":               func(n *yaml.Node) error { sites = n; return nil },
 		"port":                readPort(&p.port),
 		"metrics-port":        readPort(&p.metricsPort),
@@ -112,32 +84,20 @@ func (p *parser) parse(raw []byte) (*Plan, error) {
 		return nil, err
 	}
 	if sites == nil {
-		return nil, wrong(document.Content[0], `"sites" is missing`)
+		return nil, planfile.Wrong(top, `"sites" is missing`)
 	}
 	return &p.Plan, p.readSites(sites)
 }
 
-// locate mends two of the YAML library's messages: it leaves out the line if that is
-// the first, and blames a later line for a space that was pasted from a web page.
-func locate(err error, raw []byte) error {
-	if at := bytes.Index(raw, []byte(":\u00a0")); at >= 0 {
-		return fmt.Errorf("line %d: the space after the colon is a non-breaking one: type it again", config.LineAt(raw, at))
-	}
-	if text := strings.TrimPrefix(err.Error(), "yaml: "); strings.HasPrefix(text, "found ") {
-		return errors.New("line 1: " + text)
-	}
-	return err
-}
-
 func (p *parser) readSites(sites *yaml.Node) error {
-	if err := eachPair(sites, p.readSite); err != nil || p.partial {
+	if err := planfile.Pairs(sites, p.readSite); err != nil || p.partial {
 		return err
 	}
 	if len(p.sites) != vault.Sites {
-		return wrong(sites, "a cluster has exactly %d sites, not %d", vault.Sites, len(p.sites))
+		return planfile.Wrong(sites, "a cluster has exactly %d sites, not %d", vault.Sites, len(p.sites))
 	}
 	if a, b := len(p.sites[0].disks), len(p.sites[1].disks); p.cells()*config.MaxCellNodes < max(a, b) {
-		return wrong(sites, "the sites hold the same data, so %d disks at one and %d at the other is too uneven", a, b)
+		return planfile.Wrong(sites, "the sites hold the same data, so %d disks at one and %d at the other is too uneven", a, b)
 	}
 	return nil
 }
@@ -157,25 +117,25 @@ func isHost(text string) bool {
 
 func (p *parser) readSite(name, hosts *yaml.Node) error {
 	if !isName(name.Value) {
-		return wrong(name, "a site's name is letters, digits, - and _, not %q", name.Value)
+		return planfile.Wrong(name, "a site's name is letters, digits, - and _, not %q", name.Value)
 	}
 	if len(p.sites) == vault.Sites {
-		return wrong(name, "a cluster has exactly %d sites, and %q is a third", vault.Sites, name.Value)
+		return planfile.Wrong(name, "a cluster has exactly %d sites, and %q is a third", vault.Sites, name.Value)
 	}
 	if hosts.Kind != yaml.SequenceNode {
-		return wrong(name, "site %s needs a list of hosts, each like: - {host: NAME, rack: NAME, disks: [PATH]}", name.Value)
+		return planfile.Wrong(name, "site %s needs a list of hosts, each like: - {host: NAME, rack: NAME, disks: [PATH]}", name.Value)
 	}
 	s := sitePlan{name: name.Value}
 	for _, host := range hosts.Content {
-		if err := p.readHost(&s, resolve(host)); err != nil {
+		if err := p.readHost(&s, planfile.Resolve(host)); err != nil {
 			return err
 		}
 		if len(s.disks) > maxSiteNodes {
-			return wrong(host, "a site has at most %d disks", maxSiteNodes)
+			return planfile.Wrong(host, "a site has at most %d disks", maxSiteNodes)
 		}
 	}
 	if len(s.disks) < config.MinCellNodes && !p.partial {
-		return wrong(name, "site %s has %d disks, and needs at least %d", s.name, len(s.disks), config.MinCellNodes)
+		return planfile.Wrong(name, "site %s has %d disks, and needs at least %d", s.name, len(s.disks), config.MinCellNodes)
 	}
 	p.sites = append(p.sites, s)
 	return nil
@@ -184,18 +144,18 @@ func (p *parser) readSite(name, hosts *yaml.Node) error {
 func (p *parser) readHost(s *sitePlan, entry *yaml.Node) error {
 	var d disk
 	var dirs *yaml.Node
-	err := readFields(entry, map[string]func(*yaml.Node) error{
+	err := planfile.Fields(entry, map[string]func(*yaml.Node) error{
 		"disks": func(n *yaml.Node) error { dirs = n; return nil },
 		"rack": func(n *yaml.Node) error {
 			if d.rack = n.Value; !isName(d.rack) {
-				return wrong(n, "a rack's name is letters, digits, - and _, not %q", n.Value)
+				return planfile.Wrong(n, "a rack's name is letters, digits, - and _, not %q", n.Value)
 			}
 			return nil
 		},
 		"host": func(n *yaml.Node) error {
 			d.host = strings.ToLower(n.Value)
 			if !isHost(d.host) {
-				return wrong(n, "%q is not a host name or an IP address that others can reach (leave out any port)", n.Value)
+				return planfile.Wrong(n, "%q is not a host name or an IP address that others can reach (leave out any port)", n.Value)
 			}
 			return nil
 		},
@@ -204,12 +164,12 @@ func (p *parser) readHost(s *sitePlan, entry *yaml.Node) error {
 	case err != nil:
 		return err
 	case d.host == "":
-		return wrong(entry, `"host" is missing`)
+		return planfile.Wrong(entry, `"host" is missing`)
 	case dirs == nil || dirs.Kind != yaml.SequenceNode || len(dirs.Content) == 0:
-		return wrong(entry, "host %s needs a list of disks, like: disks: [/srv/lockvault/0]", d.host)
+		return planfile.Wrong(entry, "host %s needs a list of disks, like: disks: [/srv/lockvault/0]", d.host)
 	}
 	for _, dir := range dirs.Content {
-		if err := p.addDisk(s, d, resolve(dir)); err != nil {
+		if err := p.addDisk(s, d, planfile.Resolve(dir)); err != nil {
 			return err
 		}
 	}
@@ -220,19 +180,19 @@ func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) error {
 	d.dir, d.line = path.Clean(dir.Value), dir.Line
 	// A missing comma would join two paths with a space.
 	if !path.IsAbs(d.dir) || d.dir == "/" || strings.ContainsFunc(d.dir, func(r rune) bool { return r <= ' ' || r > '~' || r == ';' }) {
-		return wrong(dir, "a disk is the absolute path of a folder, in ASCII with no spaces, not %q", dir.Value)
+		return planfile.Wrong(dir, "a disk is the absolute path of a folder, in ASCII with no spaces, not %q", dir.Value)
 	}
 	others := p.disksOn[d.host]
 	for _, other := range others {
 		if strings.HasPrefix(d.dir+"/", other.dir+"/") || strings.HasPrefix(other.dir, d.dir+"/") {
-			return wrong(dir, "%s on %s overlaps %s on line %d", d.dir, d.host, other.dir, other.line)
+			return planfile.Wrong(dir, "%s on %s overlaps %s on line %d", d.dir, d.host, other.dir, other.line)
 		}
 	}
 	if d.port = p.port + len(others); p.metricsPort != 0 {
 		d.metricsPort = p.metricsPort + len(others)
 	}
 	if max(d.port, d.metricsPort) > maxPort || d.port == p.metricsPort || d.metricsPort == p.port {
-		return wrong(dir, "%s runs out of ports: each disk takes the next one after port and after metrics-port", d.host)
+		return planfile.Wrong(dir, "%s runs out of ports: each disk takes the next one after port and after metrics-port", d.host)
 	}
 	p.disksOn[d.host], s.disks = append(others, d), append(s.disks, d)
 	return nil
@@ -241,7 +201,7 @@ func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) error {
 func readPort(into *int) func(*yaml.Node) error {
 	return func(n *yaml.Node) (err error) {
 		if *into, err = strconv.Atoi(n.Value); err != nil || *into < firstPort || *into > maxPort {
-			return wrong(n, "a port is a number from %d to %d, not %q", firstPort, maxPort, n.Value)
+			return planfile.Wrong(n, "a port is a number from %d to %d, not %q", firstPort, maxPort, n.Value)
 		}
 		return nil
 	}
@@ -254,7 +214,7 @@ func (p *parser) readChunkSize(n *yaml.Node) error {
 		err = chunk.CheckAverage(uint64(size))
 	}
 	if err != nil {
-		return wrong(n, "%q: %v", n.Value, err)
+		return planfile.Wrong(n, "%q: %v", n.Value, err)
 	}
 	return nil
 }
@@ -268,39 +228,8 @@ func (p *parser) readDuration(into *time.Duration) func(*yaml.Node) error {
 			err = p.settings.Check()
 		}
 		if err != nil {
-			return wrong(n, "%q: %v", n.Value, err)
+			return planfile.Wrong(n, "%q: %v", n.Value, err)
 		}
 		return nil
 	}
 }
-
-// readFields hands each value of a mapping to the reader for its key.
-func readFields(mapping *yaml.Node, readers map[string]func(*yaml.Node) error) error {
-	return eachPair(mapping, func(key, value *yaml.Node) error {
-		read, known := readers[key.Value]
-		if !known {
-			return wrong(key, "unknown key %q: here the keys are %s", key.Value, strings.Join(slices.Sorted(maps.Keys(readers)), ", "))
-		}
-		return read(value)
-	})
-}
-
-func eachPair(mapping *yaml.Node, visit func(key, value *yaml.Node) error) error {
-	if mapping.Kind != yaml.MappingNode {
-		return wrong(mapping, `expected "key: value" pairs here`)
-	}
-	lines := map[string]int{}
-	for pair := range slices.Chunk(mapping.Content, 2) {
-		key := pair[0]
-		if first, repeated := lines[key.Value]; repeated {
-			return wrong(key, "%q is already given on line %d", key.Value, first)
-		}
-		lines[key.Value] = key.Line
-		if err := visit(key, resolve(pair[1])); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func resolve(n *yaml.Node) *yaml.Node { return cmp.Or(n.Alias, n) }

@@ -1,0 +1,137 @@
+// Package details answers questions about what manifests say: a backup's paths and labels, and
+// which backup holds a stream. Only those who may read a backup learn any of it, and no answer
+// holds the way into a tree.
+package details
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+const (
+	// A search reads this many keys at once: few at first, since it mostly wants a recent backup.
+	firstKeys, mostKeys = 64, 4096
+	// maxKnownNames bounds the cache, whose entries take about 150 bytes each.
+	maxKnownNames = 1 << 17
+	// maxReplyBytes is where a reply takes no further manifest.
+	maxReplyBytes = 2 << 20
+)
+
+// Config is what the calls need.
+type Config struct {
+	Server     wire.Registrar
+	Log        rsm.Log
+	Keys       *keys.Service
+	MapVersion func() uint64
+}
+
+type service struct {
+	Config
+	// names holds a hash of what each backup was saved as, so that a search opens a manifest once.
+	// It is too short to tell the name of a backup that has been erased since.
+	names *lru.Cache[vault.BackupID, uint16]
+	seed  maphash.Seed
+}
+
+// Register starts answering.
+func Register(config Config) {
+	s := &service{Config: config, seed: maphash.MakeSeed()}
+	s.names, _ = lru.New[vault.BackupID, uint16](maxKnownNames) // it fails only for a size below one
+	api.GetDetails.Handle(config.Server, s.details)
+	api.FindStream.Handle(config.Server, s.findStream)
+}
+
+func mayRead(from *vault.Identity, source string) bool {
+	return from.Has(vault.RoleRestore) || from.Owns(source)
+}
+
+func (s *service) details(ctx context.Context, from *vault.Identity, request *api.DetailsRequest) (*api.DetailsReply, error) {
+	if len(request.Backups) > api.MaxListPage {
+		return nil, vault.Errorf(vault.Invalid, "ask for the details of %d backups at most", api.MaxListPage)
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, vault.Rekind(vault.Unavailable, err)
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	readings := make([]*keys.Reading, len(request.Backups))
+	for i, raw := range request.Backups {
+		id, err := vault.ID16[vault.BackupID](raw)
+		if err != nil {
+			return nil, err
+		}
+		if b := catalog.GetBackup(state, id); b != nil && mayRead(from, b.Source) {
+			readings[i] = new(s.Keys.StartRead(b))
+		}
+	}
+	reply := new(api.DetailsReply)
+	for i, size := 0, 0; i < len(readings) && size < maxReplyBytes; i++ {
+		one := new(api.Details)
+		if readings[i] != nil {
+			if manifest, err := readings[i].Manifest(ctx); err != nil {
+				one.Failure = err.Error()
+			} else {
+				one.Manifest = &api.Manifest{Paths: manifest.Paths, Labels: manifest.Labels}
+			}
+		}
+		reply.Details, size = append(reply.Details, one), size+one.SizeVT()
+	}
+	return reply, nil
+}
+
+// findStream says that there is none only after it has ruled out every backup of the source.
+func (s *service) findStream(ctx context.Context, from *vault.Identity, request *api.StreamRequest) (*api.StreamReply, error) {
+	if err := catalog.CheckName("source", request.Source); err != nil {
+		return nil, err
+	}
+	if !mayRead(from, request.Source) {
+		return nil, vault.Errorf(vault.Denied, "this credential may not read the backups of source %q", request.Source)
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, vault.Rekind(vault.Unavailable, err)
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	ids, wanted := slices.Collect(catalog.Listed(state, request.Source, nil)), s.hash(request.Name)
+	reply := &api.StreamReply{MapVersion: s.MapVersion()}
+	for most := firstKeys; len(ids) > 0; most = min(2*most, mostKeys) {
+		var backups []*catalog.Backup
+		var readings []keys.Reading
+		for ; len(ids) > 0 && len(backups) < most; ids = ids[:len(ids)-1] {
+			id := ids[len(ids)-1]
+			if name, known := s.names.Get(id); known && name != wanted {
+				continue
+			}
+			if b := catalog.GetBackup(state, id); request.Until == 0 || b.Created <= request.Until {
+				backups, readings = append(backups, b), append(readings, s.Keys.StartRead(b))
+			}
+		}
+		for i, b := range backups {
+			manifest, err := readings[i].Manifest(ctx)
+			if err != nil { // it may have been erased meanwhile, which the next try will see
+				return nil, vault.Errorf(vault.Unavailable, "read the name of backup %s: %v", b.ID(), err)
+			}
+			var name []byte
+			if len(manifest.Paths) == 1 {
+				name = manifest.Paths[0]
+			}
+			if s.names.Add(b.ID(), s.hash(name)); slices.Equal(name, request.Name) {
+				reply.Backup, reply.Position = b.Listing(), b.Position()
+				return reply, nil
+			}
+		}
+	}
+	return reply, nil
+}
+
+func (s *service) hash(name []byte) uint16 { return uint16(maphash.Bytes(s.seed, name)) }

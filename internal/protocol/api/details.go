@@ -1,0 +1,43 @@
+package api
+
+import (
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// The calls that look into manifests. They give no way into a backup's tree, so they take no lease.
+var (
+	GetDetails = wire.NewMethod[DetailsRequest, DetailsReply]("catalog.details", Readers)
+	FindStream = wire.NewMethod[StreamRequest, StreamReply]("catalog.stream", Readers)
+)
+
+// The limits of a pattern keep its matching cheap.
+const maxPatternBytes, maxPatternStars, maxPatternChoices = 1024, 8, 4
+
+// IsSourcePattern reports whether text could match another name than itself.
+func IsSourcePattern(text string) bool { return strings.ContainsAny(text, "*?[{") }
+
+// CheckSourcePattern accepts a glob with *, ?, [a-z] and {a,b}.
+func CheckSourcePattern(pattern string) error {
+	if len(pattern) > maxPatternBytes || strings.Count(pattern, "*") > maxPatternStars || strings.Count(pattern, "{") > maxPatternChoices {
+		return vault.Errorf(vault.Invalid, "a pattern of sources has at most %d bytes, %d * and %d {...}", maxPatternBytes, maxPatternStars, maxPatternChoices)
+	}
+	if !doublestar.ValidatePattern(pattern) {
+		return vault.Errorf(vault.Invalid, "%q is not a valid pattern", pattern)
+	}
+	return nil
+}
+
+// MatchSource takes a pattern that has been checked. A slash in a name is a character like any other.
+func MatchSource(pattern, source string) bool {
+	return doublestar.MatchUnvalidated(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(source, "/", "\x00"))
+}
+
+// Admits reports whether a backup passes the request's pattern and dates.
+func (r *ListRequest) Admits(source string, created int64) bool {
+	return (r.Since == 0 || created >= r.Since) && (r.Until == 0 || created <= r.Until) && (r.SourcePattern == "" || MatchSource(r.SourcePattern, source))
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// Origin is where a backup's files lay on their source. Its paths lack the first slash. A stream has none.
+type Origin struct {
+	Named []string
+	Top   string
+}
+
+// Origin returns where the backup's files lay.
+func (m *Manifest) Origin() (o Origin) {
+	for _, raw := range m.GetPaths() {
+		named, absolute := strings.CutPrefix(Slashed(raw), "/")
+		if !absolute {
+			continue
+		}
+		if named = strings.TrimSuffix(named, "/"); o.Named == nil {
+			o.Top = named
+		}
+		for o.Named = append(o.Named, named); !tree.Within(named, o.Top); {
+			o.Top, _ = tree.Split(o.Top)
+		}
+	}
+	return o
+}
+
+// Slashed turns C:\Users into /C:/Users.
+func Slashed(named []byte) string {
+	if len(named) >= 2 && named[1] == ':' && named[0] != '/' {
+		return "/" + strings.ReplaceAll(string(named), `\`, "/")
+	}
+	return string(named)
+}
+
+// Place returns where a path would be in the backup's tree. "" is all of it.
+func (o Origin) Place(path string) (inTree string, possible bool) {
+	path, absolute := strings.CutPrefix(path, "/")
+	switch {
+	case !absolute:
+		return path, true
+	case o.Named == nil:
+		return "", false
+	case tree.Within(o.Top, path):
+		return "", true
+	}
+	return strings.TrimPrefix(strings.TrimPrefix(path, o.Top), "/"), tree.Within(path, o.Top)
+}
+
+// Places returns the places of those paths that the backup may hold, in the order of a tree.
+func (o Origin) Places(paths []string) (places []string) {
+	for _, path := range paths {
+		if place, possible := o.Place(path); possible {
+			places = append(places, place)
+		}
+	}
+	slices.SortFunc(places, tree.Compare)
+	return places
+}
+
+// Readings returns the absolute paths that a relative one would be, had the top been a named folder or one above.
+func (o Origin) Readings(path string) (absolute []string) {
+	for _, folder := range o.Named {
+		for more := true; more; folder, _ = tree.Split(folder) {
+			absolute, more = append(absolute, "/"+tree.Join(folder, path)), folder != ""
+		}
+	}
+	slices.Sort(absolute)
+	return slices.Compact(absolute)
+}
