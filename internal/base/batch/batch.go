@@ -23,16 +23,9 @@ type Limits struct {
 	Gap time.Duration
 	// Enough requests need not wait for the gap: they already share a batch's cost widely. Zero means no such number.
 	Enough int
-	// Linger is the longest that a batch which is not full waits for company, if there has been any
-	// lately. It waits lingerRuns times as long as the last one ran, so only under load.
-	// It suits requests that come in bursts, further apart than Gap.
-	Linger time.Duration
 }
 
 const (
-	// lately is how long after a shared batch the next ones linger.
-	lately     = 2 * time.Second
-	lingerRuns = 4
 	// calmYields is how many yields in a row must bring a batch no request before it leaves.
 	calmYields = 2
 )
@@ -49,14 +42,11 @@ type Batcher[In, Out any] struct {
 	queued    int             // weight in queue
 	running   int
 	lastStart time.Time
-	lastRun   time.Duration
-	lastShare time.Time // when the last batch of several requests started
-	shared    bool      // the last batch held several requests
-	waking    bool      // a timer will call start
+	shared    bool // the last batch held several requests
+	waking    bool // a timer will call start
 }
 
 type group[In, Out any] struct {
-	opened time.Time // set only with a Linger
 	ins    []In
 	weight int
 	outs   []Out
@@ -92,14 +82,11 @@ func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 	}
 	if g := b.leaving; g != nil && len(b.queue) == 0 && g.weight+weight <= b.limits.BatchWeight {
 		g.ins, g.weight = append(g.ins, in), g.weight+weight
-		b.shared, b.lastShare = true, b.lastStart
+		b.shared = true
 		return Ticket[In, Out]{group: g, at: len(g.ins) - 1}
 	}
 	if n := len(b.queue); n == 0 || b.queue[n-1].weight+weight > b.limits.BatchWeight {
 		b.queue = append(b.queue, &group[In, Out]{done: make(chan struct{})})
-		if b.limits.Linger > 0 {
-			b.queue[n].opened = time.Now()
-		}
 	}
 	g := b.queue[len(b.queue)-1]
 	g.ins = append(g.ins, in)
@@ -135,17 +122,11 @@ func (b *Batcher[In, Out]) start() {
 			b.wakeAfter(wait)
 			return
 		}
-		if wait := min(b.limits.Linger, lingerRuns*b.lastRun) - time.Since(g.opened); wait > 0 && time.Since(b.lastShare) < lately && !full {
-			b.wakeAfter(wait)
-			return
-		}
 		b.queue[0] = nil
 		b.queue = b.queue[1:]
 		b.queued -= g.weight
 		b.running++
-		if b.lastStart, b.shared = time.Now(), len(g.ins) > 1; b.shared {
-			b.lastShare = b.lastStart
-		}
+		b.lastStart, b.shared = time.Now(), len(g.ins) > 1
 		b.leaving = g
 		go b.finish(g)
 	}
@@ -181,7 +162,6 @@ func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 		b.leaving = nil
 	}
 	b.mu.Unlock()
-	began := time.Now()
 	g.outs, g.err = b.run(g.ins)
 	if g.err == nil && len(g.outs) != len(g.ins) {
 		g.err = vault.Errorf(vault.Unknown, "%d answers came back for %d requests", len(g.outs), len(g.ins))
@@ -190,6 +170,5 @@ func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.running--
-	b.lastRun = time.Since(began)
 	b.start()
 }

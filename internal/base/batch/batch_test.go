@@ -40,27 +40,3 @@ func TestAShortAnswerFailsTheBatch(t *testing.T) {
 	_, err := b.Do(t.Context(), 1, 1)
 	require.ErrorIs(t, err, vault.Unknown)
 }
-
-func TestABatchLingersOnlyAfterCompany(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const linger = 50 * time.Millisecond
-		b := batch.New(batch.Limits{InFlight: 1, BatchWeight: 9, QueueWeight: 9, Linger: linger}, func(ins []int) ([]int, error) {
-			time.Sleep(linger / 2)
-			return ins, nil
-		})
-		took := func() time.Duration {
-			time.Sleep(4 * linger)
-			began := time.Now()
-			_, err := b.Do(t.Context(), 0, 1)
-			require.NoError(t, err)
-			return time.Since(began)
-		}
-		require.Less(t, took(), linger)
-		for i := range 3 {
-			b.Add(i, 1)
-		}
-		require.Greater(t, took(), linger)
-		time.Sleep(2 * time.Second)
-		require.Less(t, took(), linger)
-	})
-}

@@ -131,11 +131,7 @@ func Open(config Config) (*Cell, error) {
 	c.leader.Store(&leadership{})
 	c.advanced.Store(new(make(chan struct{})))
 	c.commands = batch.New(commandLimits, c.proposeBatch)
-	limits := barrierLimits
-	if config.Peers.Map().Wide() {
-		limits.Linger = wideBarrierLinger
-	}
-	c.barriers = batch.New(limits, c.barrierBatch)
+	c.barriers = batch.New(barrierLimits, c.barrierBatch)
 	exchangeMethod.Handle(config.Server, c.serveExchange)
 	pollMethod.Handle(config.Server, c.servePoll)
 	snapshotMethod.Handle(config.Server, c.serveSnapshot)

@@ -89,9 +89,7 @@ func (c *cluster) load() (stop func()) {
 }
 
 // The seed fixes the faults. Goroutines and Raft's timeouts still vary from run to run.
-func TestR16_RandomFaultsLoseNothing(t *testing.T) { randomFaults(t, nil) }
-
-func randomFaults(t *testing.T, tune func(*Config)) {
+func TestR16_RandomFaultsLoseNothing(t *testing.T) {
 	all := []uint64{71, 163, 214} // these once failed
 	for seed := range uint64(*seeds) {
 		all = append(all, seed)
@@ -99,7 +97,7 @@ func randomFaults(t *testing.T, tune func(*Config)) {
 	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			scenario(t, []int{8, 8, 6, 10}[seed%4], tune, func(t *testing.T, c *cluster) {
+			scenario(t, []int{8, 8, 6, 10}[seed%4], nil, func(t *testing.T, c *cluster) {
 				n := &nemesis{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), backups: map[*host]*disktest.Disk{}}
 				defer c.load()()
 				for range 40 {

@@ -20,13 +20,9 @@ const (
 	// An outbox drops what is past these. Raft and the proposers send it again.
 	maxOutboxMessages = 4096
 	maxOutboxBytes    = 10 << 20
-	// Appends that nobody waits for are kept back for shortLazyDelay, or in a wide cluster lazyDelay,
-	// up to lazyBytes. A node counts as waiting for askerLife after it proposes or reads.
-	shortLazyDelay = 4 * roundGap
-	lazyDelay      = 800 * time.Millisecond
-	lazyBytes      = 64 << 10
-	askerLife      = time.Second
-	// While no more than fewAskers have asked within shortLazyDelay, a commit is worth a call to each.
+	// A node counts as waiting for askerLife after it proposes or reads. While no more than
+	// fewAskers wait, a commit is worth a call to each.
+	askerLife = 4 * roundGap
 	fewAskers = 3
 )
 
@@ -43,8 +39,6 @@ type link struct {
 
 	raftID      uint64    // the last one heard from it
 	silentSince time.Time // when a heartbeat first went unanswered
-	carried     uint64    // the last entry that this leader has sent it
-	failed      bool      // the last call got no reply
 	refused     bool      // the last call never reached it
 	sending     bool      // a snapshot is on its way
 }
@@ -59,7 +53,7 @@ func (r *replica) linkTo(node vault.NodeID) *link {
 }
 
 func (l *link) heardFrom(id uint64) {
-	l.raftID, l.silentSince, l.failed, l.refused = id, time.Time{}, false, false
+	l.raftID, l.silentSince, l.refused = id, time.Time{}, false
 }
 
 func (l *link) open() *Envelope {
@@ -126,7 +120,7 @@ func (r *replica) send(m *raftpb.Message) {
 func (r *replica) take(l *link) *Envelope {
 	out := l.open()
 	out.Lineage, out.From = r.lineage, r.id
-	l.outbox, l.bytes, l.carried = nil, 0, max(l.carried, out.lastEntry())
+	l.outbox, l.bytes = nil, 0
 	return out
 }
 
@@ -144,51 +138,14 @@ func (r *replica) flushLinks() {
 		switch {
 		case l.outbox == nil || l.calling || l.held != nil:
 		case r.roundTimerSet && !l.urgent() && (askers > fewAskers || !l.asking()):
-		case !r.lazyDue && r.canWait(l):
-			r.setLazyTimer()
 		default:
-			r.startCall(l, r.takeHeartbeat(l))
+			l.calling = true
+			go r.call(l, r.take(l))
 		}
 	}
-	r.lazyDue = false
-	r.callMajority()
 }
 
-// startCall sends the envelope, or else the whole outbox.
-func (r *replica) startCall(l *link, out *Envelope) {
-	if l.calling = true; out == nil {
-		out = r.take(l)
-	}
-	go r.call(l, out)
-}
-
-// canWait reports whether the outbox holds only what no commit depends on: entries for a
-// learner or a spare voter, and news of commits. Such a node lags, as any may, until it asks for something.
-func (r *replica) canWait(l *link) bool {
-	out := l.outbox
-	if len(out.Messages) != 1 || out.Doubt || len(out.Proposals) > 0 || l.bytes > lazyBytes {
-		return false
-	}
-	m := out.Messages[0]
-	return m.kind() == raftpb.MsgApp && time.Since(l.asked) > askerLife &&
-		(len(m.Entries) == 0 || !r.roster.votes(m.To) || r.thrifty() && out.lastEntry() >= r.lastIndex)
-}
-
-func (r *replica) setLazyTimer() {
-	if !r.lazyTimerSet {
-		r.lazyTimerSet = true
-		r.lazyTimer.Reset(r.lazyDelay())
-	}
-}
-
-func (r *replica) lazyDelay() time.Duration {
-	if r.config.Peers.Map().Wide() {
-		return lazyDelay
-	}
-	return shortLazyDelay
-}
-
-func (l *link) asking() bool { return time.Since(l.asked) < shortLazyDelay }
+func (l *link) asking() bool { return time.Since(l.asked) < askerLife }
 
 func (l *link) urgent() bool {
 	messages := l.outbox.Messages
@@ -205,7 +162,7 @@ func (r *replica) call(l *link, out *Envelope) {
 			r.receive(reply)
 			return
 		}
-		l.outbox, l.bytes, l.failed, l.refused = nil, 0, true, vault.KindOf(err) == vault.Unavailable
+		l.outbox, l.bytes, l.refused = nil, 0, vault.KindOf(err) == vault.Unavailable
 		for _, id := range r.roster.all() {
 			if nodeOf(id) == l.node {
 				r.raft.ReportUnreachable(id)

@@ -21,9 +21,7 @@ type pacer struct {
 	queuedBytes int
 	seen, older map[uint64]struct{}
 
-	roundEnd      uint64    // the last round's last index
-	roundBegan    time.Time // zero once it is committed
-	usualRound    time.Duration
+	roundEnd      uint64 // the last round's last index
 	nextRound     time.Time
 	roundTimer    *time.Timer
 	roundTimerSet bool
@@ -69,9 +67,8 @@ func (r *replica) startRound() {
 	if r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id), Entries: entries}) != nil {
 		return // too much is uncommitted, or the leadership is moving
 	}
-	r.timeRound()
-	if r.roundBegan = time.Now(); len(entries) > 1 {
-		r.nextRound = r.roundBegan.Add(roundGap)
+	if len(entries) > 1 {
+		r.nextRound = time.Now().Add(roundGap)
 	}
 	r.queue, r.queuedBytes, r.roundEnd, r.roundTimerSet = nil, 0, r.lastIndex+uint64(len(entries)), false
 }

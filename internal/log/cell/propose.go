@@ -25,8 +25,6 @@ const (
 	commitPatience = 30 * time.Second
 	// resendTicks pass before a request that may have been dropped is sent again.
 	resendTicks = 3
-	// wideBarrierLinger gathers a wide cluster's scattered reads, since each barrier calls every voter.
-	wideBarrierLinger = 60 * time.Millisecond
 )
 
 var (

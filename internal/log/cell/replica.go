@@ -51,9 +51,6 @@ type replica struct {
 	links       map[vault.NodeID]*link
 	staged      *stagedSnapshot
 
-	lazyTimer             *time.Timer // sends what canWait kept back
-	lazyTimerSet, lazyDue bool
-
 	proposer
 	pacer
 	watch
@@ -85,7 +82,6 @@ func newReplica(c *Cell, floor *Position) (*replica, error) {
 	}
 	r.tickTimer = time.AfterFunc(idleTick, func() { r.do(r.tick) })
 	r.roundTimer = time.AfterFunc(idleTick, func() { r.do(func() { r.roundTimerSet = false }) })
-	r.lazyTimer = time.AfterFunc(idleTick, func() { r.do(func() { r.lazyTimerSet, r.lazyDue = false, true }) })
 	r.nextID.Store(rand.Uint64())
 	r.lowerFloor(floor)
 	return r, nil
@@ -124,7 +120,6 @@ func (r *replica) end() {
 	r.stopped = true
 	r.tickTimer.Stop()
 	r.roundTimer.Stop()
-	r.lazyTimer.Stop()
 	r.leader.Store(&leadership{term: r.term})
 	r.setReign(0)
 }
@@ -173,7 +168,7 @@ func (r *replica) leaderChanged() {
 		r.heardLeader()
 	}
 	for _, l := range r.links {
-		l.silentSince, l.carried = time.Time{}, 0
+		l.silentSince = time.Time{}
 	}
 	r.resend(false)
 }
@@ -193,8 +188,7 @@ func (r *replica) receive(envelope *Envelope) {
 			r.lost.Ring()
 			continue
 		}
-		// The answer to a read takes along what was kept back, which is all that a rare reader needs.
-		if m.kind() == raftpb.MsgReadIndex && !r.config.Peers.Map().Wide() {
+		if m.kind() == raftpb.MsgReadIndex {
 			l.asked = time.Now()
 		}
 		if r.screen(envelope.From, m) {

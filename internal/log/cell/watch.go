@@ -13,8 +13,6 @@ import (
 const (
 	busyTick = 100 * time.Millisecond
 	idleTick = 2 * time.Second
-	// flowingBeat is the longest between a wide cluster's heartbeats while its log moves on.
-	flowingBeat = 500 * time.Millisecond
 	// idleSilence is how long a follower that needs nothing goes without its leader.
 	idleSilence = 5 * time.Second
 
@@ -43,7 +41,6 @@ type watch struct {
 	campaignTicks int // until the next
 
 	lastBeat     time.Time
-	commitAtTick uint64
 	beating      bool // the next heartbeats are for everyone
 	beatProgress map[uint64]tracker.Progress
 }
@@ -84,25 +81,11 @@ func (r *replica) tick() {
 	r.resend(true)
 	switch {
 	case r.leading():
-		if !r.flowing() {
-			r.tickLeader()
-		}
+		r.tickLeader()
 		r.watchDisk()
 	case r.waits() || time.Since(r.lastHeard) > idleSilence:
 		r.tickFollower()
 	}
-}
-
-// flowing reports whether a wide cluster's leader can skip a tick, because its appends do a
-// heartbeat's work. Another tick is then sure to follow soon.
-func (r *replica) flowing() bool {
-	gap := flowingBeat / 2 // a round that is late is most likely waiting for a processor
-	if r.commit > r.commitAtTick {
-		gap = flowingBeat
-	}
-	r.commitAtTick = r.commit
-	r.doubted = r.doubted || r.commit < r.lastIndex
-	return r.doubted && len(r.reads) == 0 && time.Since(r.lastBeat) < gap && r.config.Peers.Map().Wide()
 }
 
 func (r *replica) tickLeader() {
@@ -110,10 +93,7 @@ func (r *replica) tickLeader() {
 	behind, answering := false, 0
 	for id, p := range r.beatProgress {
 		alive := r.healthOf(id, p) != dead
-		// Appends that are kept back have a timer of their own.
-		l := r.linkTo(nodeOf(id))
-		keptBack := l.outbox != nil && !l.calling && r.canWait(l)
-		behind = behind || alive && (p.Match < r.lastIndex && !keptBack || p.State != tracker.StateReplicate)
+		behind = behind || alive && (p.Match < r.lastIndex || p.State != tracker.StateReplicate)
 		if alive && !p.IsLearner {
 			answering++
 		}

@@ -59,20 +59,6 @@ func (m *Map) Members(s vault.Site, cell vault.CellID) (members []*Node) {
 	return append(members[first:], members[:first]...)
 }
 
-// mostNarrowCells is the most cells at which each still gets enough traffic to fill its batches unaided.
-const mostNarrowCells = 8
-
-// Wide reports whether the cluster has so many cells that small requests must be brought together on purpose.
-func (m *Map) Wide() bool { return len(m.Cells) > mostNarrowCells }
-
-// Thinning returns how long a batch for one cell should wait for company under load, where gap suits
-// a site of one cell. Each gateway deals its requests over all cells, so each batch fills more slowly.
-// Past a few gaps, the wait would cost a backup more than the fuller batches save.
-func (m *Map) Thinning(gap time.Duration) time.Duration {
-	const mostGaps = 3
-	return gap * time.Duration(min(len(m.Cells)-1, mostGaps))
-}
-
 // SiteNamed finds a site by its name.
 func (m *Map) SiteNamed(name string) (vault.Site, error) {
 	for s, info := range m.Sites {

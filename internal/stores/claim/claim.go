@@ -27,7 +27,7 @@ const (
 )
 
 // Weights are bytes of encoded refs. Enough batches overlap to fill a link of some tens of milliseconds.
-var limits = batch.Limits{InFlight: 16, BatchWeight: 2 * partBytes, QueueWeight: 128 << 20, Gap: 8 * time.Millisecond}
+var limits = batch.Limits{InFlight: 16, BatchWeight: 2 * partBytes, QueueWeight: 128 << 20}
 
 var method = wire.NewMethod[Request, Reply]("claim.claim", vault.RoleNode)
 
@@ -48,7 +48,6 @@ type Service struct {
 
 	mu       sync.Mutex
 	batchers map[target]*batch.Batcher[part, refset.Set]
-	routes   map[way]*batch.Batcher[part, routed]
 }
 
 // target is one cell at one site.
@@ -66,38 +65,25 @@ type part struct {
 // New starts answering claims.
 func New(config Config) (*Service, error) {
 	s := &Service{peers: config.Peers, log: config.Log, complete: config.Complete, batchers: map[target]*batch.Batcher[part, refset.Set]{}}
-	s.routes = map[way]*batch.Batcher[part, routed]{}
 	method.Handle(config.Server, s.answer)
-	routeMethod.Handle(config.Server, s.serveRoute)
 	return s, nil
 }
 
 // Claim claims the refs at both sites, and returns those that either site lacks:
 // their chunks must be sent again. An error is Unavailable or Busy if trying again may help.
 func (s *Service) Claim(ctx context.Context, refs refset.Set, epochs vault.Cycles) (refset.Set, error) {
-	missed, near, far := refset.Set{}, refset.Set{}, refset.Set{}
-	m := s.peers.Map()
+	missed, known := refset.Set{}, refset.Set{}
+	cells := len(s.peers.Map().Cells)
 	for id, slots := range refs {
-		switch cell := id.Cell(); {
-		case int(cell) >= len(m.Cells):
+		if int(id.Cell()) < cells {
+			known[id] = slots
+		} else {
 			missed[id] = slices.Clone(slots)
-		case m.Wide() && cell != s.peers.Self().CellID():
-			far[id] = slots
-		default:
-			near[id] = slots
 		}
 	}
 	var asked []question
-	var viaRouter []func(context.Context) routed // by site
 	for at := range vault.Site(vault.Sites) {
-		if asked = append(asked, s.askCells(at, near, epochs[at])...); len(far) > 0 {
-			viaRouter = append(viaRouter, s.route(way{at, site.Ordinal(s.peers) != 0}, far, epochs[at]))
-		}
-	}
-	for at, wait := range viaRouter {
-		got := wait(ctx)
-		missed.Merge(got.missed)
-		asked = append(asked, s.askCells(vault.Site(at), got.unanswered, epochs[at])...)
+		asked = append(asked, s.askCells(at, known, epochs[at])...)
 	}
 	for _, q := range asked {
 		if err := q.wait(ctx, missed); err != nil {
@@ -153,8 +139,6 @@ func (s *Service) batcher(to target) *batch.Batcher[part, refset.Set] {
 	defer s.mu.Unlock()
 	b := s.batchers[to]
 	if b == nil {
-		limits := limits
-		limits.Linger = s.peers.Map().Thinning(limits.Gap)
 		b = batch.New(limits, func(parts []part) ([]refset.Set, error) { return s.send(to, parts) })
 		s.batchers[to] = b
 	}

@@ -121,113 +121,6 @@ func (x *Reply) GetMissed() []byte {
 	return nil
 }
 
-// RouteRequest carries claims on any cells of the receiver's site.
-type RouteRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Claims *Request               `protobuf:"bytes,1,opt,name=claims,proto3" json:"claims,omitempty"`
-	// The receiver is to pass them to the site's router, and not to the cells.
-	PassOn        bool `protobuf:"varint,2,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RouteRequest) Reset() {
-	*x = RouteRequest{}
-	mi := &file_internal_stores_claim_claim_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RouteRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RouteRequest) ProtoMessage() {}
-
-func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_claim_claim_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
-func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_claim_claim_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RouteRequest) GetClaims() *Request {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-func (x *RouteRequest) GetPassOn() bool {
-	if x != nil {
-		return x.PassOn
-	}
-	return false
-}
-
-// RouteReply holds encoded refsets. Every ref in neither is claimed.
-type RouteReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Missed        []byte                 `protobuf:"bytes,1,opt,name=missed,proto3" json:"missed,omitempty"`
-	Unanswered    []byte                 `protobuf:"bytes,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RouteReply) Reset() {
-	*x = RouteReply{}
-	mi := &file_internal_stores_claim_claim_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RouteReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RouteReply) ProtoMessage() {}
-
-func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_claim_claim_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
-func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_claim_claim_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *RouteReply) GetMissed() []byte {
-	if x != nil {
-		return x.Missed
-	}
-	return nil
-}
-
-func (x *RouteReply) GetUnanswered() []byte {
-	if x != nil {
-		return x.Unanswered
-	}
-	return nil
-}
-
 var File_internal_stores_claim_claim_proto protoreflect.FileDescriptor
 
 const file_internal_stores_claim_claim_proto_rawDesc = "" +
@@ -237,16 +130,7 @@ const file_internal_stores_claim_claim_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04refs\x18\x02 \x03(\fR\x04refs\"\x1f\n" +
 	"\x05Reply\x12\x16\n" +
-	"\x06missed\x18\x01 \x01(\fR\x06missed\"Y\n" +
-	"\fRouteRequest\x120\n" +
-	"\x06claims\x18\x01 \x01(\v2\x18.lockvault.claim.RequestR\x06claims\x12\x17\n" +
-	"\apass_on\x18\x02 \x01(\bR\x06passOn\"D\n" +
-	"\n" +
-	"RouteReply\x12\x16\n" +
-	"\x06missed\x18\x01 \x01(\fR\x06missed\x12\x1e\n" +
-	"\n" +
-	"unanswered\x18\x02 \x01(\fR\n" +
-	"unansweredB6Z4github.com/lockvault/lockvault/internal/stores/claimb\x06proto3"
+	"\x06missed\x18\x01 \x01(\fR\x06missedB6Z4github.com/lockvault/lockvault/internal/stores/claimb\x06proto3"
 
 var (
 	file_internal_stores_claim_claim_proto_rawDescOnce sync.Once
@@ -260,20 +144,17 @@ func file_internal_stores_claim_claim_proto_rawDescGZIP() []byte {
 	return file_internal_stores_claim_claim_proto_rawDescData
 }
 
-var file_internal_stores_claim_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_stores_claim_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_stores_claim_claim_proto_goTypes = []any{
-	(*Request)(nil),      // 0: lockvault.claim.Request
-	(*Reply)(nil),        // 1: lockvault.claim.Reply
-	(*RouteRequest)(nil), // 2: lockvault.claim.RouteRequest
-	(*RouteReply)(nil),   // 3: lockvault.claim.RouteReply
+	(*Request)(nil), // 0: lockvault.claim.Request
+	(*Reply)(nil),   // 1: lockvault.claim.Reply
 }
 var file_internal_stores_claim_claim_proto_depIdxs = []int32{
-	0, // 0: lockvault.claim.RouteRequest.claims:type_name -> lockvault.claim.Request
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_claim_claim_proto_init() }
@@ -287,7 +168,7 @@ func file_internal_stores_claim_claim_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_claim_claim_proto_rawDesc), len(file_internal_stores_claim_claim_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,8 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// askTimeout ends the wait for an index that is stuck in a way that no stage's own timeout covers.
-const askTimeout = 4 * stageTimeout
+// askTimeout ends the wait for an index that is stuck in a way that ownerTimeout does not cover.
+const askTimeout = 4 * ownerTimeout
 
 // ask overwrites each of refs for which the index has an answer.
 func ask(ctx context.Context, run func(context.Context, op, []byte) answers, o op, rows []byte, refs []vault.Ref) []vault.Ref {

@@ -5,16 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -22,9 +19,6 @@ const (
 	gonePartBytes = 1 << 20
 	goneCells     = 8 // asked at once
 )
-
-// Weights are bytes of encoded refs. Nothing waits for these checks, so a router gathers many.
-var goneLimits = batch.Limits{InFlight: 1, BatchWeight: 2 * gonePartBytes, QueueWeight: 64 << 20, Gap: 5 * time.Second}
 
 var goneMethod = wire.NewMethod[GoneRequest, GoneReply]("index.gone", vault.RoleNode)
 
@@ -37,9 +31,6 @@ type fate struct {
 func newFate() *fate { return &fate{reclaimed: refset.Set{}, unregistered: refset.Set{}} }
 
 func (f *fate) add(reply *GoneReply, err error) {
-	if reply.GetFailure() != "" {
-		err = vault.Errorf(vault.Unavailable, "%s", reply.Failure)
-	}
 	f.failure = cmp.Or(err, f.reclaimed.MergeEncoded(reply.GetReclaimed()), f.unregistered.MergeEncoded(reply.GetUnregistered()), f.failure)
 }
 
@@ -54,26 +45,13 @@ func (f *fate) reply(refs refset.Set) *GoneReply {
 		}
 		return common.Encode()
 	}
-	reply := &GoneReply{Reclaimed: among(f.reclaimed), Unregistered: among(f.unregistered)}
-	if f.failure != nil {
-		reply.Failure = f.failure.Error()
-	}
-	return reply
+	return &GoneReply{Reclaimed: among(f.reclaimed), Unregistered: among(f.unregistered)}
 }
 
 // gone returns those of the refs that this site does not store and will not. With
 // an error, it still returns what the other cells said.
 func (s *Service) gone(ctx context.Context, refs refset.Set) (refset.Set, error) {
-	found := newFate()
-	if !s.peers.Map().Wide() {
-		found = s.askCells(ctx, refs)
-	} else {
-		// Every node asks, so those of each ordinal have a router of their own.
-		router := s.caller(hop{stage: atRouter, site: s.peers.Self().SiteID(), cell: vault.CellID(max(site.Ordinal(s.peers), 0))})
-		for _, part := range refs.EncodeParts(gonePartBytes) {
-			found.add(goneMethod.Call(ctx, router, &GoneRequest{Refs: part, Stage: uint32(atRouter)}))
-		}
-	}
+	found := s.askCells(ctx, refs)
 	s.recent.spare(found.unregistered)
 	found.reclaimed.Merge(found.unregistered)
 	return found.reclaimed, found.failure
@@ -87,10 +65,10 @@ func (s *Service) askCells(ctx context.Context, refs refset.Set) *fate {
 	)
 	all.SetLimit(goneCells)
 	for cell, share := range refs.ByCell() {
-		hub := s.caller(hop{stage: atHub, site: s.peers.Self().SiteID(), cell: cell})
+		to := s.peers.Cell(s.peers.Self().SiteID(), cell)
 		for _, part := range share.EncodeParts(gonePartBytes) {
 			all.Go(func() error {
-				reply, err := goneMethod.Call(ctx, hub, &GoneRequest{Refs: part, Stage: uint32(atHub)})
+				reply, err := goneMethod.Call(ctx, to, &GoneRequest{Refs: part})
 				mu.Lock()
 				defer mu.Unlock()
 				found.add(reply, err)
@@ -102,26 +80,10 @@ func (s *Service) askCells(ctx context.Context, refs refset.Set) *fate {
 	return found
 }
 
-// askCellsOnce answers many owners at a router.
-func (s *Service) askCellsOnce(asked []refset.Set) ([]*fate, error) {
-	union := refset.Set{}
-	for _, refs := range asked {
-		union.Merge(refs)
-	}
-	return slices.Repeat([]*fate{s.askCells(s.life, union)}, len(asked)), nil
-}
-
 func (s *Service) serveGone(ctx context.Context, _ *vault.Identity, request *GoneRequest) (*GoneReply, error) {
 	refs, err := refset.Decode(request.Refs)
 	if err != nil {
 		return nil, err
-	}
-	if stage(request.Stage) == atRouter {
-		found, err := s.goneChecks.Do(ctx, refs, len(request.Refs))
-		if err != nil {
-			return nil, err
-		}
-		return found.reply(refs), nil
 	}
 	if err := s.log.Barrier(ctx); err != nil {
 		return nil, err

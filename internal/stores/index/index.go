@@ -21,7 +21,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/base/yield"
-	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -57,13 +56,11 @@ type Service struct {
 	tables    atomic.Pointer[Tables]
 
 	lanes                    sync.Map // of *lane, by hop
-	goneChecks               *batch.Batcher[refset.Set, *fate]
 	rebuildSite, rebuildCell *batch.Batcher[int64, struct{}]
 
-	gaps    gaps
-	debts   debts
-	recent  recent
-	popular popular
+	gaps   gaps
+	debts  debts
+	recent recent
 
 	dirty, brimming wake.Bell // the store has changes; it has many
 	life            context.Context
@@ -89,7 +86,6 @@ func New(config Config) (*Service, error) {
 	s.life, s.end = context.WithCancel(context.Background())
 	s.gaps.init(gap{since: wholeUntil, kept: s.store.wasClosed})
 	s.debts.wake, s.recent.wake = wake.NewBell(), wake.NewBell()
-	s.goneChecks = batch.New(goneLimits, s.askCellsOnce)
 	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
 	rowsMethod.Handle(config.Server, s.serveRows)
 	pullMethod.Handle(config.Server, s.servePull)

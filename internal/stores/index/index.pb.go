@@ -21,16 +21,12 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Rows asks for one operation on many entries, at the receiver's site.
+// Rows asks for one operation on many entries that the receiver owns.
 type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Op    uint32                 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
 	// Of a fixed size for each operation. Each starts with a chunk ID.
-	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	// 0: the receiver owns the rows. 1: it passes them to its cell's members. 2: to other cells.
-	Stage uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	// At stage 2: the receiver may leave that to the site's router.
-	PassOn        bool `protobuf:"varint,4,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	Rows          []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,20 +73,6 @@ func (x *Rows) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
-}
-
-func (x *Rows) GetStage() uint32 {
-	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
-func (x *Rows) GetPassOn() bool {
-	if x != nil {
-		return x.PassOn
-	}
-	return false
 }
 
 type Answers struct {
@@ -292,9 +274,7 @@ func (x *PullReply) GetKept() bool {
 type GoneRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded refset, as are the reply's fields.
-	Refs []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
-	// As in Rows: a router asks each cell, and a hub answers for its own.
-	Stage         uint32 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,19 +316,10 @@ func (x *GoneRequest) GetRefs() []byte {
 	return nil
 }
 
-func (x *GoneRequest) GetStage() uint32 {
-	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
 type GoneReply struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Reclaimed    []byte                 `protobuf:"bytes,1,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
-	Unregistered []byte                 `protobuf:"bytes,2,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
-	// Why some cell's refs are left out.
-	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reclaimed     []byte                 `protobuf:"bytes,1,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
+	Unregistered  []byte                 `protobuf:"bytes,2,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,13 +366,6 @@ func (x *GoneReply) GetUnregistered() []byte {
 		return x.Unregistered
 	}
 	return nil
-}
-
-func (x *GoneReply) GetFailure() string {
-	if x != nil {
-		return x.Failure
-	}
-	return ""
 }
 
 // RebuildRequest asks for the entries of packs to be published again from their tables.
@@ -499,12 +463,10 @@ var File_internal_stores_index_index_proto protoreflect.FileDescriptor
 
 const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/index/index.proto\x12\x0flockvault.index\"Y\n" +
+	"!internal/stores/index/index.proto\x12\x0flockvault.index\"*\n" +
 	"\x04Rows\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\rR\x05stage\x12\x17\n" +
-	"\apass_on\x18\x04 \x01(\bR\x06passOn\"#\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\"#\n" +
 	"\aAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\"s\n" +
 	"\vPullRequest\x12\x14\n" +
@@ -520,14 +482,12 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x1f\n" +
 	"\vwhole_until\x18\x04 \x01(\x03R\n" +
 	"wholeUntil\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"7\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"!\n" +
 	"\vGoneRequest\x12\x12\n" +
-	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05stage\x18\x02 \x01(\rR\x05stage\"g\n" +
+	"\x04refs\x18\x01 \x01(\fR\x04refs\"M\n" +
 	"\tGoneReply\x12\x1c\n" +
 	"\treclaimed\x18\x01 \x01(\fR\treclaimed\x12\"\n" +
-	"\funregistered\x18\x02 \x01(\fR\funregistered\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"E\n" +
+	"\funregistered\x18\x02 \x01(\fR\funregistered\"E\n" +
 	"\x0eRebuildRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x1d\n" +
 	"\n" +

@@ -396,11 +396,11 @@ func TestPartitionsFollowTheMap(t *testing.T) {
 	})
 }
 
-func TestALargeSiteRoutesAroundDeadRoutersAndHubs(t *testing.T) {
+func TestALargeSiteGoesOnWithoutAWholeCell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 9, 2)
 		synctest.Wait()
-		for _, dead := range []int{4, 5, 13} { // the first node's router and all of its cell, and a hub
+		for _, dead := range []int{4, 5, 13} { // all of one cell, and half of another
 			c.nodes[dead].Down.Store(true)
 		}
 		ids, refs := c.store(2000)
@@ -412,37 +412,6 @@ func TestALargeSiteRoutesAroundDeadRoutersAndHubs(t *testing.T) {
 		c.nodes[7].index.Publish(t.Context(), orphans, c.pack(3, orphans))
 		settle()
 		c.requireCounts(2000, 0)
-	})
-}
-
-func TestARouterAnswersEveryLookupOfAPopularChunk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 9, 2)
-		settle()
-		ids, refs := c.store(20)
-		ids, refs = append(ids, randomIDs(1)...), append(refs, vault.Ref{})
-		c.requireFound(slices.Repeat(ids, 3), slices.Repeat(refs, 3))
-	})
-}
-
-func TestARouterSparesThePopularChunksOwnerAndForgetsWhatIsDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 9, 2)
-		settle()
-		ids, refs := c.store(20)
-		time.Sleep(3 * time.Second)
-		asker := c.nodes[0].index
-		require.Equal(t, refs, asker.Lookup(t.Context(), ids))
-		require.NoError(t, asker.Drop(t.Context(), ids[10:15], refs[10:15]))
-		require.NoError(t, c.nodes[1].index.Drop(t.Context(), ids[15:], refs[15:]))
-		require.Equal(t, make([]vault.Ref, 10), asker.Lookup(t.Context(), ids[10:]))
-
-		for _, n := range c.nodes[8:] { // all but the asker's cell and the router's
-			n.stop()
-		}
-		require.Equal(t, refs[:10], asker.Lookup(t.Context(), ids[:10]))
-		time.Sleep(5 * time.Second)
-		require.Contains(t, asker.Lookup(t.Context(), ids[:10]), vault.Ref{})
 	})
 }
 

@@ -2,7 +2,6 @@ package index
 
 import (
 	"encoding/binary"
-	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -41,37 +40,48 @@ func (p partition) end() []byte {
 type layout struct {
 	siteMap *site.Map
 	self    *site.Node
-	members [vault.Sites][][]vault.NodeID // by cell
-	cells   [partitions]vault.CellID
-	owners  [partitions]vault.NodeID // 0 outside this cell
+	owners  [vault.Sites]*owners
 	owned   [partitions]bool
-	callers sync.Map // of wire.Caller, by hop
+}
+
+// owners is one site's. A cell without nodes there has node 0 as its owner, which nothing reaches.
+type owners struct {
+	nodes  []vault.NodeID
+	places [partitions]uint16 // in nodes
 }
 
 func newLayout(m *site.Map, self *site.Node) *layout {
-	l := &layout{siteMap: m, self: self}
-	for s := range l.members {
-		l.members[s] = make([][]vault.NodeID, len(m.Cells))
+	l := &layout{siteMap: m, self: self, owners: [vault.Sites]*owners{{}, {}}}
+	var members [vault.Sites][][]vault.NodeID // by cell
+	for s := range members {
+		members[s] = make([][]vault.NodeID, len(m.Cells))
 	}
 	for _, n := range m.Nodes {
 		if !n.Leaving {
-			l.members[n.Site][n.Cell] = append(l.members[n.Site][n.Cell], n.NodeID())
+			members[n.Site][n.Cell] = append(members[n.Site][n.Cell], n.NodeID())
 		}
 	}
-	open := m.OpenCells()
+	cells := m.OpenCells()
+	places := [vault.Sites]map[vault.NodeID]uint16{{}, {}}
 	for p := range partition(partitions) {
-		l.cells[p] = highest(uint64(p), open)
-		if l.cells[p] == self.CellID() {
-			l.owners[p] = l.owner(self.SiteID(), p)
+		cell := highest(uint64(p), cells)
+		for s, o := range l.owners {
+			node := highest(partitions+uint64(p), members[s][cell])
+			place, known := places[s][node]
+			if !known {
+				place, o.nodes = uint16(len(o.nodes)), append(o.nodes, node)
+				places[s][node] = place
+			}
+			o.places[p] = place
 		}
-		l.owned[p] = l.owners[p] == self.NodeID()
+		l.owned[p] = l.owner(self.SiteID(), p) == self.NodeID()
 	}
 	return l
 }
 
 // owner returns 0 if the partition's cell has no node at the site.
 func (l *layout) owner(s vault.Site, p partition) vault.NodeID {
-	return highest(partitions+uint64(p), l.members[s][l.cells[p]])
+	return l.owners[s].nodes[l.owners[s].places[p]]
 }
 
 func highest[T vault.CellID | vault.NodeID](key uint64, candidates []T) (best T) {

@@ -30,9 +30,3 @@ func TestNoOwnerAmongAThousandNodesHasTwiceTheMeanShare(t *testing.T) {
 	require.Len(t, owned, len(m.Nodes))
 	require.Less(t, most, 2*partitions/(cells*members))
 }
-
-func TestAPopularChunkIsAskedForOnce(t *testing.T) {
-	once, places := distinct(encodeRows([]vault.ChunkID{{1}, {2}, {1}, {1}}), idBytes)
-	require.Equal(t, encodeRows([]vault.ChunkID{{1}, {2}}), once)
-	require.Equal(t, []int{0, 1, 0, 0}, places)
-}

@@ -80,7 +80,7 @@ func (s *Service) restorePacks(ctx context.Context, since int64) error {
 	var (
 		all  errgroup.Group
 		mu   sync.Mutex
-		rows []byte // of many packs, since each message waits its turn at every stage
+		rows []byte // of many packs, so that few calls carry them
 	)
 	all.SetLimit(rebuildReaders)
 	for pack := range packdir.All(state) {

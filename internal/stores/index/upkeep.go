@@ -11,10 +11,8 @@ import (
 
 const (
 	// Changes go to disk once none has come for quietTime, or the first is maxFlushAge old.
-	quietTime = 500 * time.Millisecond
-	// wideQuietTime outlasts the pauses between a wide cluster's bursts.
-	wideQuietTime = 5 * time.Second
-	maxFlushAge   = 30 * time.Second
+	quietTime   = 500 * time.Millisecond
+	maxFlushAge = 30 * time.Second
 
 	// Mending pauses between rounds, and for longer while it fails.
 	firstMendPause   = 100 * time.Millisecond
@@ -50,17 +48,13 @@ func (s *Service) keepFlushed(ctx context.Context) {
 }
 
 func (s *Service) awaitLull(ctx context.Context) bool {
-	lull := quietTime
-	if s.peers.Map().Wide() {
-		lull = wideQuietTime
-	}
 	for began := time.Now(); time.Since(began) < maxFlushAge && s.store.damage.Load() == nil; {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-s.brimming:
 			return true
-		case <-time.After(lull):
+		case <-time.After(quietTime):
 		}
 		select {
 		case <-s.dirty:

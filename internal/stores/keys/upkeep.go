@@ -17,9 +17,6 @@ import (
 const (
 	// examinePause lets notices gather, so that a backup is mostly examined once.
 	examinePause = 500 * time.Millisecond
-	// wideLag outlasts the time by which a wide cluster's log may lag here. A new shard would
-	// look closed before that, and each node would take a Barrier to find that it is not.
-	wideLag = time.Second
 	// examineShare is how many backups one View examines.
 	examineShare = 128
 	// maxNoticed bounds the notices; past it, everything is examined.
@@ -115,9 +112,6 @@ func (s *Service) Run(ctx context.Context) {
 		case <-s.noticed.wake:
 			retry.Sleep(ctx, examinePause)
 			ids := s.noticed.take()
-			if s.Peers.Map().Wide() {
-				retry.Sleep(ctx, wideLag)
-			}
 			if err = s.examine(ctx, ids); err != nil {
 				s.noticed.add(ids...)
 			}

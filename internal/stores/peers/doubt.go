@@ -2,7 +2,6 @@ package peers
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -33,7 +32,7 @@ func (p *Peers) doubt(request *api.DoubtRequest, hearsay bool) {
 		return
 	}
 	// Among very many starved nodes, forty handshakes for each doubt of a stranger would starve them further.
-	if v.siteMap.Wide() && suspect.Cell != v.self.Cell {
+	if suspect.Cell != v.self.Cell {
 		return
 	}
 	news := false
@@ -59,13 +58,7 @@ func (p *Peers) doubt(request *api.DoubtRequest, hearsay bool) {
 		}
 	}
 	if request.Spread >= api.DoubtRequest_CELLS {
-		for _, cell := range slices.Compact([]vault.CellID{v.self.CellID(), suspect.CellID()}) {
-			for at := range vault.Site(vault.Sites) {
-				if at != v.self.SiteID() || cell != v.self.CellID() {
-					tell(wire.Failover(p.membersBut(id, at, cell)...), api.DoubtRequest_CELL)
-				}
-			}
-		}
+		tell(wire.Failover(p.membersBut(id, v.self.SiteID().Other(), v.self.CellID())...), api.DoubtRequest_CELL)
 	}
 }
 

@@ -64,14 +64,13 @@ type Peers struct {
 	view     atomic.Pointer[view]
 	setting  sync.Mutex // orders SetMap
 
-	life                  context.Context
-	stop                  context.CancelFunc
-	slowness              *Slowness
-	court                 court
-	lateness              lateness
-	pleas                 rate.Sometimes
-	wideTrials, widePleas *rate.Limiter
-	judging               sync.Mutex // orders verdicts
+	life     context.Context
+	stop     context.CancelFunc
+	slowness *Slowness
+	court    court
+	lateness lateness
+	pleas    rate.Sometimes
+	judging  sync.Mutex // orders verdicts
 }
 
 // view is what follows from one map. Routes are worked out when first used.
@@ -103,7 +102,6 @@ func New(config Config) *Peers {
 	p.life, p.stop = context.WithCancel(context.Background())
 	if p.slowness = config.Slowness; p.slowness != nil {
 		p.pleas.Interval = trialGap
-		p.wideTrials, p.widePleas = rate.NewLimiter(rate.Every(wideTrialGap), 1), rate.NewLimiter(rate.Every(wideTrialGap), 1)
 		plead.Handle(config.Server, p.servePlea)
 		p.court.lagged, p.court.pleaded, p.court.accusers = recent{}, recent{}, map[vault.NodeID]recent{}
 		p.serveProbes(p.slowness.TryDisk)

@@ -22,10 +22,6 @@ const (
 	lagMemory = time.Second
 	// trialGap is the least time between two trials of one node.
 	trialGap = 500 * time.Millisecond
-	// When a wide cluster is short of processors every call lags, and trials would starve it for good.
-	// There a node starts one, and pleads for one to widePleaded cellmates, once in wideTrialGap.
-	wideTrialGap = 30 * time.Second
-	widePleaded  = 2
 
 	// Twelve probes meet a loss of 30% in 99 trials of 100. The first also tries the disk.
 	probesPerTrial = 12
@@ -74,7 +70,7 @@ func (p *Peers) lagged(id vault.NodeID) {
 	}
 	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
 	p.plead()
-	if p.court.standsOut(p.court.lagged, id) && (!p.Map().Wide() || p.wideTrials.Allow()) {
+	if p.court.standsOut(p.court.lagged, id) {
 		p.prosecute(id)
 	}
 }
@@ -88,15 +84,7 @@ func (p *Peers) plead() {
 		return
 	}
 	p.pleas.Do(func() {
-		members := p.membersBut(0, p.Self().SiteID(), p.Self().CellID())
-		if p.Map().Wide() { // only a front goes unseen, and one accusation starts the others' trials
-			if site.Ordinal(p) != 0 || !p.widePleas.Allow() {
-				return
-			}
-			members = slices.DeleteFunc(members, wire.Down)
-			members = members[:min(len(members), widePleaded)]
-		}
-		for _, member := range members {
+		for _, member := range p.membersBut(0, p.Self().SiteID(), p.Self().CellID()) {
 			go func() { _, _ = plead.Call(p.life, member, &Ping{}) }()
 		}
 	})

@@ -20,8 +20,6 @@ const (
 	// reading past calendarRenewal, so that a commit seldom waits for one.
 	calendarLife    = 2 * time.Second
 	calendarRenewal = 250 * time.Millisecond
-	// wideRenewal replaces it in a wide cluster, where few commits share a reading.
-	wideRenewal = time.Second
 )
 
 var (
@@ -186,11 +184,7 @@ func (s *Service) refreshCalendar(waiting []struct{}) ([]*dating, error) {
 
 // renewCalendar starts a reading if one is due, without waiting for it.
 func (s *Service) renewCalendar() {
-	renewal := calendarRenewal
-	if s.config.Peers.Map().Wide() {
-		renewal = wideRenewal
-	}
-	if c := &s.calendar; !c.last.Load().youngerThan(renewal) && c.refreshing.CompareAndSwap(false, true) {
+	if c := &s.calendar; !c.last.Load().youngerThan(calendarRenewal) && c.refreshing.CompareAndSwap(false, true) {
 		c.refreshes.Add(struct{}{}, 0)
 	}
 }
