@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 )
 
 // The numbers of the fields of Backup that a glance reads.
@@ -72,7 +73,12 @@ func (m *machine) parent(id vault.BackupID, source string) (files uint64, usable
 		return 0, false
 	}
 	unconfirmed := id.Home() == m.at.Site && GetIntent(m, id).unconfirms() // only the home has intents
-	return g.files, string(g.source) == source && !g.damaged && !unconfirmed
+	return g.files, string(g.source) == source && !g.damaged && !unconfirmed && !m.reachesLoss(id)
+}
+
+// reachesLoss reports whether a live backup has chunks that the site knows to be lost. A check marks it damaged only later.
+func (m *machine) reachesLoss(id vault.BackupID) bool {
+	return packdir.ListedLosses(m) > 0 && packdir.ReachesLoss(m, liveBackup(m, id).EncodedRefs(m)...)
 }
 
 // Wraps yields each backup's wrap at a site, in the order of their IDs. Each is valid only until the next.

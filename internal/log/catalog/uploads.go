@@ -207,6 +207,9 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 	if err != nil {
 		return err
 	}
+	if packdir.ReachesLoss(m, parts...) {
+		return vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", id)
+	}
 	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)
 	if u.Replaces != nil {
 		if err := b.inherit(m, u.Replaces); err != nil {

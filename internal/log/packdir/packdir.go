@@ -22,12 +22,14 @@ const formatVersion = 1
 
 // The second byte of each key.
 const (
-	cycleTable  = 'c' // the applied cycle
-	totalsTable = 't' // Totals
-	packTable   = 'p' // pack ID: Pack
-	deadTable   = 'd' // pack ID: it has reclaimed slots that are not trimmed
-	fenceTable  = 'f' // the fence
-	lackTable   = 'l' // the cells of this site that lack packs, two bytes each
+	cycleTable     = 'c' // the applied cycle
+	totalsTable    = 't' // Totals
+	packTable      = 'p' // pack ID: Pack
+	deadTable      = 'd' // pack ID: it has reclaimed slots that are not trimmed
+	fenceTable     = 'f' // the fence
+	lackTable      = 'l' // the cells of this site that lack packs, two bytes each
+	lossTable      = 'x' // pack ID, of any cell of the site: its lost slots
+	lossCountTable = 'n' // how many those packs are
 )
 
 // The first byte of each event.
@@ -36,6 +38,8 @@ const (
 	CycleApplied = 'c'
 	// LackChanged says that Lacking has changed.
 	LackChanged = 'l'
+	// LossChanged says that OwnLosses may have changed.
+	LossChanged = 'x'
 	// SlotsTrimmed says that some bytes may leave the disks.
 	SlotsTrimmed = 't'
 	// SlotsMended says that the bytes of some slots were replaced.
@@ -97,6 +101,8 @@ func (d *directory) run(c *Command) error {
 		return nil
 	case c.MarkSpoilt != nil:
 		return d.markSpoilt(c.MarkSpoilt)
+	case c.Losses != nil:
+		return d.listLosses(c.Losses)
 	case c.Lack != nil:
 		d.lack(c.Lack)
 		return nil
@@ -139,11 +145,22 @@ func mustRead(err error) {
 }
 
 // Cycle returns the last cycle that the directory has applied in full.
-func Cycle(r kv.Reader) vault.Cycle {
-	if raw := r.Get(key(cycleTable, nil)); raw != nil {
-		return vault.Cycle(binary.BigEndian.Uint64(raw))
+func Cycle(r kv.Reader) vault.Cycle { return vault.Cycle(number(r, key(cycleTable, nil))) }
+
+// number reads a key that holds one, and is absent for zero.
+func number(r kv.Reader, k []byte) uint64 {
+	if raw := r.Get(k); raw != nil {
+		return binary.BigEndian.Uint64(raw)
 	}
 	return 0
+}
+
+func (d *directory) setNumber(k []byte, n uint64) {
+	if n == 0 {
+		d.store.Delete(k)
+	} else {
+		d.store.Set(k, binary.BigEndian.AppendUint64(nil, n))
+	}
 }
 
 // Sum returns the directory's totals.

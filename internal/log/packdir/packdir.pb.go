@@ -348,6 +348,7 @@ type Command struct {
 	MarkLost      *MarkLost              `protobuf:"bytes,6,opt,name=mark_lost,json=markLost,proto3" json:"mark_lost,omitempty"`
 	Fence         *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	MarkSpoilt    *MarkSpoilt            `protobuf:"bytes,8,opt,name=mark_spoilt,json=markSpoilt,proto3" json:"mark_spoilt,omitempty"`
+	Losses        *Losses                `protobuf:"bytes,9,opt,name=losses,proto3" json:"losses,omitempty"`
 	Lack          *Lack                  `protobuf:"bytes,20,opt,name=lack,proto3" json:"lack,omitempty"`
 	Resume        *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -436,6 +437,13 @@ func (x *Command) GetFence() *Fence {
 func (x *Command) GetMarkSpoilt() *MarkSpoilt {
 	if x != nil {
 		return x.MarkSpoilt
+	}
+	return nil
+}
+
+func (x *Command) GetLosses() *Losses {
+	if x != nil {
+		return x.Losses
 	}
 	return nil
 }
@@ -1073,6 +1081,69 @@ func (x *MarkSpoilt) GetMended() bool {
 	return false
 }
 
+// Losses replaces a range of this cell's list of the site's lost slots.
+type Losses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range is the pack IDs from one, and before the other.
+	From []byte `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To   []byte `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// An encoded refset.
+	Refs          []byte `protobuf:"bytes,3,opt,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Losses) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Losses) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Losses) GetRefs() []byte {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
 // Fence refuses from now on all shards begun before an index of the log, so that
 // those which the directory does not name may go.
 type Fence struct {
@@ -1084,7 +1155,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1167,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1180,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fence) GetBefore() uint64 {
@@ -1130,7 +1201,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1213,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1226,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lack) GetCell() uint32 {
@@ -1183,7 +1254,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1266,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1279,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resume) GetCycle() uint64 {
@@ -1255,7 +1326,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\x95\x04\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xc8\x04\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1265,7 +1336,8 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\tmark_lost\x18\x06 \x01(\v2\x1b.lockvault.packdir.MarkLostR\bmarkLost\x12.\n" +
 	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\x12>\n" +
 	"\vmark_spoilt\x18\b \x01(\v2\x1d.lockvault.packdir.MarkSpoiltR\n" +
-	"markSpoilt\x12+\n" +
+	"markSpoilt\x121\n" +
+	"\x06losses\x18\t \x01(\v2\x19.lockvault.packdir.LossesR\x06losses\x12+\n" +
 	"\x04lack\x18\x14 \x01(\v2\x17.lockvault.packdir.LackR\x04lack\x121\n" +
 	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\"6\n" +
 	"\x06Result\x12\x14\n" +
@@ -1305,7 +1377,11 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"MarkSpoilt\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x16\n" +
-	"\x06mended\x18\x03 \x01(\bR\x06mended\"\x1f\n" +
+	"\x06mended\x18\x03 \x01(\bR\x06mended\"@\n" +
+	"\x06Losses\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\fR\x02to\x12\x12\n" +
+	"\x04refs\x18\x03 \x01(\fR\x04refs\"\x1f\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\"0\n" +
 	"\x04Lack\x12\x12\n" +
@@ -1326,7 +1402,7 @@ func file_internal_log_packdir_packdir_proto_rawDescGZIP() []byte {
 	return file_internal_log_packdir_packdir_proto_rawDescData
 }
 
-var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_log_packdir_packdir_proto_goTypes = []any{
 	(*Stripe)(nil),     // 0: lockvault.packdir.Stripe
 	(*Pack)(nil),       // 1: lockvault.packdir.Pack
@@ -1343,9 +1419,10 @@ var file_internal_log_packdir_packdir_proto_goTypes = []any{
 	(*Trimmed)(nil),    // 12: lockvault.packdir.Trimmed
 	(*MarkLost)(nil),   // 13: lockvault.packdir.MarkLost
 	(*MarkSpoilt)(nil), // 14: lockvault.packdir.MarkSpoilt
-	(*Fence)(nil),      // 15: lockvault.packdir.Fence
-	(*Lack)(nil),       // 16: lockvault.packdir.Lack
-	(*Resume)(nil),     // 17: lockvault.packdir.Resume
+	(*Losses)(nil),     // 15: lockvault.packdir.Losses
+	(*Fence)(nil),      // 16: lockvault.packdir.Fence
+	(*Lack)(nil),       // 17: lockvault.packdir.Lack
+	(*Resume)(nil),     // 18: lockvault.packdir.Resume
 }
 var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
 	0,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
@@ -1355,19 +1432,20 @@ var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
 	9,  // 4: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
 	11, // 5: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
 	13, // 6: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
-	15, // 7: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
+	16, // 7: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
 	14, // 8: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
-	16, // 9: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
-	17, // 10: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
-	1,  // 11: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
-	8,  // 12: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	10, // 13: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	12, // 14: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 9: lockvault.packdir.Command.losses:type_name -> lockvault.packdir.Losses
+	17, // 10: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
+	18, // 11: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
+	1,  // 12: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
+	8,  // 13: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
+	10, // 14: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	12, // 15: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_packdir_packdir_proto_init() }
@@ -1381,7 +1459,7 @@ func file_internal_log_packdir_packdir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_packdir_packdir_proto_rawDesc), len(file_internal_log_packdir_packdir_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,9 @@ func (d *directory) account(p *Pack, before, after share) {
 	d.totals.Chunks += after.chunks - before.chunks
 	d.totals.ChunkBytes += after.bytes - before.bytes
 	d.totals.CondemnedChunks += after.condemned - before.condemned
+	if before.lost+after.lost > 0 {
+		d.at.Emit([]byte{LossChanged})
+	}
 	switch {
 	case after.dead && !before.dead:
 		d.store.Set(key(deadTable, p.Id), present)

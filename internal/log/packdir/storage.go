@@ -13,12 +13,7 @@ const idSize = len(vault.PackID{})
 
 // FencedBefore returns the fence: a shard begun before it that the directory does not name
 // is an orphan for good. It only grows, so a stale replica errs towards keeping shards.
-func FencedBefore(r kv.Reader) uint64 {
-	if raw := r.Get(key(fenceTable, nil)); raw != nil {
-		return binary.BigEndian.Uint64(raw)
-	}
-	return 0
-}
+func FencedBefore(r kv.Reader) uint64 { return number(r, key(fenceTable, nil)) }
 
 func (d *directory) raiseFence(before uint64) {
 	if before = min(before, d.at.Index); before > FencedBefore(d.store) {

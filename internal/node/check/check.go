@@ -1,6 +1,6 @@
 // Package check proves that backups can be restored: each one's key opens its
 // manifest, its tree reaches exactly its refset (R2), and all of that is stored.
-// A backup that fails is marked damaged, so that no later one inherits its loss.
+// A backup that fails is marked damaged, and is no parent.
 package check
 
 import (
@@ -52,7 +52,7 @@ type service struct {
 }
 
 // Register serves api.Check, and has the cell's leader check by itself each day
-// and whenever a pack is lost.
+// and whenever a pack of the site is lost.
 func Register(config Config) {
 	s := &service{Config: config, turn: semaphore.NewWeighted(1)}
 	api.Check.Handle(s.Server, s.serve)
@@ -74,7 +74,7 @@ func (s *service) serve(ctx context.Context, from *vault.Identity, request *api.
 }
 
 func (s *service) lostPacks() (lost uint64) {
-	s.Log.View(func(state kv.Reader) { lost = packdir.Sum(state).LostPacks })
+	s.Log.View(func(state kv.Reader) { lost = packdir.ListedLosses(state) })
 	return lost
 }
 

@@ -17,7 +17,7 @@ const (
 	routineRetry = time.Minute
 )
 
-// routine decides when a leader checks by itself. Only a check keeps backups from inheriting lost chunks.
+// routine decides when a leader checks by itself.
 type routine struct {
 	lostPacks func() uint64
 	check     func(context.Context) (finished bool)

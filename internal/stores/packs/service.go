@@ -75,6 +75,7 @@ type Service struct {
 	cache              cache
 
 	doubted, swept, trimmed wake.Bell
+	lossChanged             wake.Bell
 	placed                  atomic.Bool // a pack was registered or moved since the last audit
 	shrunk                  atomic.Bool // or trimmed
 	health                  health
@@ -90,7 +91,7 @@ func New(config Config) (*Service, error) {
 		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: cmp.Or(config.Clients, yield.NewMeter()),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		pulling: semaphore.NewWeighted(maxPullBytes),
-		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(),
+		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(), lossChanged: wake.NewBell(),
 	}
 	s.notices.Interval, s.waived.packs = noticeGap, map[vault.PackID]waiver{}
 	s.doubtDisk()
@@ -115,8 +116,10 @@ func New(config Config) (*Service, error) {
 	mendMethod.Handle(config.Server, s.serveMend)
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
+	lossesMethod.Handle(config.Server, s.serveLosses)
 	config.Log.Watch(rsm.Packdir, s.see)
 	config.Log.Lead(s.keepTrimmed)
+	config.Log.Lead(s.keepLossesKnown)
 	return s, nil
 }
 
@@ -139,6 +142,8 @@ func (s *Service) see(event []byte) {
 		s.trimmed.Ring()
 	case event[0] == packdir.CycleApplied:
 		s.swept.Ring()
+	case event[0] == packdir.LossChanged:
+		s.lossChanged.Ring()
 	case event[0] == packdir.SlotsTrimmed:
 		s.shrunk.Store(true)
 		s.trimmed.Ring()
