@@ -21,6 +21,7 @@ the default chunk size, on a cluster on this machine. That needs 70 GB of disk; 
 the machines' sizes. Each night 1 to 3% of the bytes change. All but the last five nights and the
 first of each week are erased, and routine cleanup runs. Then every backup left is restored and compared.`
 	large := cmd.Flags().Bool("real", false, "play 30 nights of large machines instead")
+	firstAtOnce := cmd.Flags().Int("first-at-once", 0, "with --real, first backups that run at the same time (default all)")
 	for _, name := range []string{"at-once", "every", "no-cleanup", "kill-leader", "kill-nodes"} {
 		cmd.MarkFlagsMutuallyExclusive("real", name)
 	}
@@ -29,7 +30,7 @@ first of each week are erased, and routine cleanup runs. Then every backup left 
 		if !*large {
 			return small(cmd, args)
 		}
-		options := realnight.Options{Seed: *seed, Scale: *scale, Nights: realnight.Nights, Report: a.printRealNight}
+		options := realnight.Options{Seed: *seed, Scale: *scale, Nights: realnight.Nights, FirstAtOnce: *firstAtOnce, Report: a.printRealNight}
 		if cmd.Flags().Changed("nights") {
 			options.Nights = *nights
 		}

@@ -40,6 +40,8 @@ type Options struct {
 	// Scale multiplies each machine's size.
 	Scale  float64
 	Nights int
+	// FirstAtOnce, if set, limits how many first backups run at the same time.
+	FirstAtOnce int
 	// Around, if set, is called just before and just after each window.
 	Around func(ctx context.Context, night int, starting bool) error
 	// Report gets each night's figures as they come.
@@ -146,8 +148,12 @@ func (r *run) window(ctx context.Context, figures *Figures) error {
 		return err
 	}
 	var logical, sent atomic.Uint64
+	atOnce := len(r.machines)
+	if figures.Night == 1 && r.FirstAtOnce > 0 {
+		atOnce = r.FirstAtOnce
+	}
 	made, opened := make([]saved, len(r.machines)), time.Now()
-	if err := stage.Each(ctx, r.machines, len(r.machines), func(ctx context.Context, i int, m *machine) error {
+	if err := stage.Each(ctx, r.machines, atOnce, func(ctx context.Context, i int, m *machine) error {
 		folder := cache.Folder{Path: filepath.Join(r.caches, m.name), Bytes: cache.DefaultBytes}
 		c, err := client.New(r.configs[i], client.Options{Site: r.SiteName(i % len(r.Sites)), Cache: folder})
 		if err != nil {
