@@ -50,13 +50,18 @@ func New(cfg *Config, options Options) (*Client, error) {
 	if c.cache == nil {
 		c.cache = cache.ForUser()
 	}
-	tls := pki.KeepTickets(cfg.ClientTLS(), cfg.Credential, c.cache)
-	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, TLS: tls, Identify: pki.Identify})
+	sessions := cfg.Trust.NewSessions(cfg.Credential, cfg.Map.GetCredentials().GetDate(), c.cache, c.siteOf)
+	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, Sessions: sessions, Identify: pki.Identify})
 	var err error
 	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+func (c *Client) siteOf(id vault.NodeID) (vault.Site, bool) {
+	node := c.cluster.Map().Node(id)
+	return vault.Site(node.GetSite()), node != nil
 }
 
 // anywhere reaches a cell at any site that the client may talk to, and waits out an election there.

@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/devnode"
 	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/node/tickets"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -108,6 +109,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 		Slowness: n.slowness(),
 	})
 	defer n.peers.Close()
+	n.start(tickets.Share(n.peers, n.server, accepting).Run)
 	stopObeying, err := devnode.Obey(cfg, devnode.Controls{
 		SetCut: n.peers.SetOneWayCut, SetLinkRTT: n.peers.SetLinkRTT, SetOffset: n.clock.SetOffset,
 		DropCaches: func() {

@@ -12,10 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-const (
-	nodeKind      = "node"
-	ticketPurpose = "session tickets"
-)
+const nodeKind = "node"
 
 // Node is all that a node needs besides its disk.
 type Node struct {
@@ -84,13 +81,11 @@ func (n *Node) TLS(date func() int64) (server, client *tls.Config, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return pki.IssueTickets(renewer.ServerTLS(), n.Derive(ticketPurpose)), renewer.ClientTLS(), nil
+	return renewer.ServerTLS(), renewer.ClientTLS(), nil
 }
 
 // ServerTLS returns settings for a stand-in node, whose certificate is never renewed.
-func (n *Node) ServerTLS() *tls.Config {
-	return pki.IssueTickets(n.Trust.ServerTLS(n.Credential), n.Derive(ticketPurpose))
-}
+func (n *Node) ServerTLS() *tls.Config { return n.Trust.ServerTLS(n.Credential) }
 
 // Identity returns what the node's certificate says. It checks a signature: keep the result.
 func (n *Node) Identity() (*vault.Identity, error) { return n.Trust.Check(n.Credential) }

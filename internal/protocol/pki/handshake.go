@@ -11,9 +11,15 @@ import (
 // workingHost is the server name that every caller asks for.
 const workingHost = "working." + nodeHost
 
-// nodeExchanges keep recorded traffic between nodes, which holds backup keys, from a quantum computer.
-// Clients offer only the second: they connect for each backup, and the first costs half as much again.
-var nodeExchanges = []tls.CurveID{tls.SecP256r1MLKEM768, tls.CurveP256}
+// postQuantum keeps recorded traffic, which holds backups' keys, from a quantum computer.
+const postQuantum = tls.SecP256r1MLKEM768
+
+var (
+	fullExchanges    = []tls.CurveID{postQuantum}
+	resumedExchanges = []tls.CurveID{tls.CurveP256}
+	// acceptedExchanges let in clients of 0.3.0 and before, which offer only P-256.
+	acceptedExchanges = []tls.CurveID{postQuantum, tls.CurveP256}
+)
 
 // ServerTLS returns settings that accept connections with a certificate that is never renewed. Nodes use a Renewer.
 func (t *Trust) ServerTLS(own *Credential) *tls.Config {
@@ -33,13 +39,11 @@ func (t *Trust) ClientTLSAt(own *Credential, date int64) *tls.Config {
 }
 
 func (t *Trust) serverTLS(date func() int64) *tls.Config {
-	config := baseTLS()
-	config.ClientAuth, config.CurvePreferences = tls.RequireAnyClientCert, nodeExchanges
+	config := baseTLS(acceptedExchanges)
+	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if !state.DidResume {
-			if err := verify(state.PeerCertificates, x509.VerifyOptions{Roots: t.anyone, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
-				return err
-			}
+		if err := verify(state.PeerCertificates, x509.VerifyOptions{Roots: t.anyone, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+			return err
 		}
 		// A client's own expiry is judged on each call, where it can be told why.
 		return checkEnd(state.PeerCertificates, date())
@@ -49,12 +53,9 @@ func (t *Trust) serverTLS(date func() int64) *tls.Config {
 
 // clientTLS tells hear when each working certificate that it accepts ends.
 func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Config {
-	config := baseTLS()
+	config := baseTLS(fullExchanges)
 	config.ServerName, config.InsecureSkipVerify = workingHost, true // VerifyConnection takes its place
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.DidResume { // the certificates are those of an earlier day
-			return nil
-		}
 		chain := state.PeerCertificates
 		if err := verify(chain, x509.VerifyOptions{Roots: t.nodes, DNSName: nodeHost}); err != nil {
 			return err
@@ -67,10 +68,10 @@ func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Conf
 	return config
 }
 
-func baseTLS() *tls.Config {
+func baseTLS(exchanges []tls.CurveID) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		CurvePreferences:            []tls.CurveID{tls.CurveP256},
+		CurvePreferences:            exchanges,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		// Expiry is judged by the cluster's date, and not by one machine's clock.

@@ -3,6 +3,7 @@ package pki
 import (
 	"cmp"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"net/url"
 	"strconv"
@@ -60,4 +61,21 @@ func Identify(cert *x509.Certificate) (*vault.Identity, error) {
 		id.Expires = cert.NotAfter.Unix()
 	}
 	return id, nil
+}
+
+// packIdentity returns what a ticket holds of a client's identity.
+func packIdentity(id *vault.Identity) [][]byte {
+	numbers := binary.BigEndian.AppendUint64([]byte{byte(id.Roles), byte(id.Site)}, uint64(id.Expires))
+	return [][]byte{numbers, []byte(id.Name), []byte(id.Serial), []byte(id.Source)}
+}
+
+func unpackIdentity(fields [][]byte) *vault.Identity {
+	if len(fields) != 4 || len(fields[0]) != 10 {
+		return nil
+	}
+	numbers := fields[0]
+	return &vault.Identity{
+		Roles: vault.Roles(numbers[0]), Site: vault.Site(numbers[1]), Expires: int64(binary.BigEndian.Uint64(numbers[2:])),
+		Name: string(fields[1]), Serial: string(fields[2]), Source: string(fields[3]),
+	}
 }

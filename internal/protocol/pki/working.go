@@ -49,7 +49,6 @@ func (r *Renewer) ServerTLS() *tls.Config {
 // first, so a node whose date is old renews in the very handshake that would refuse it.
 func (r *Renewer) ClientTLS() *tls.Config {
 	config := r.trust.clientTLS(r.date, r.hear)
-	config.CurvePreferences = nodeExchanges
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return r.current() }
 	return config
 }

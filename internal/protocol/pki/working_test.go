@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"testing"
 	"time"
 
@@ -59,12 +58,14 @@ func TestAWorkingKeyIsWorthNothingOnceItHasExpired(t *testing.T) {
 	server, client := c.ServerTLS(c.node(t, today).own), c.ClientTLS(c.node(t, today).own)
 	server.Certificates, client.Certificates = []tls.Certificate{*kept}, []tls.Certificate{*kept}
 	client.SessionTicketsDisabled, client.ClientSessionCache = false, tls.NewLRUClientSessionCache(1)
+	keys := new(TicketKeys)
+	keys.Add(NewTicketKey())
 	user := issue(t, c.issuer, vault.Identity{Roles: vault.RoleRestore})
 	for _, date := range []int64{Expiry(today), Expiry(today) + 1} {
 		peer := c.node(t, date)
 		_, byNode := handshake(server, peer.ClientTLS())
 		_, byClient := handshake(server, c.ClientTLSAt(user, date))
-		_, asCaller := handshake(IssueTickets(peer.ServerTLS(), [32]byte{1}), client) // the second time with a ticket
+		_, asCaller := handshake(Tickets{Keys: keys}.Issue(peer.ServerTLS()), client) // the second time with a ticket
 		for _, err := range []error{byNode, byClient, asCaller} {
 			if date == Expiry(today) {
 				require.NoError(t, err)
@@ -142,16 +143,13 @@ func BenchmarkWorkingCertificate(b *testing.B) {
 	c := newCluster(b, 1)
 	n, own := c.node(b, today), issue(b, c.issuer, vault.Identity{Roles: vault.RoleSource, Source: "laptop"})
 	for name, server := range map[string]*tls.Config{"lasting": c.ServerTLS(n.own), "working": n.ServerTLS()} {
-		for _, resumed := range []bool{false, true} {
-			b.Run(fmt.Sprint(name, "/resumed=", resumed), func(b *testing.B) {
-				server, client := IssueTickets(server, [32]byte{1}), c.ClientTLS(own)
-				client.SessionTicketsDisabled, client.ClientSessionCache = !resumed, tls.NewLRUClientSessionCache(1)
-				for b.Loop() {
-					_, err := handshake(server, client)
-					require.NoError(b, err)
-				}
-			})
-		}
+		b.Run(name, func(b *testing.B) {
+			client := c.ClientTLS(own)
+			for b.Loop() {
+				_, err := handshake(server, client)
+				require.NoError(b, err)
+			}
+		})
 	}
 }
 
@@ -166,6 +164,6 @@ func TestNodesAgreeOnAPostQuantumKeyAndStillTakeP256(t *testing.T) {
 	}
 	dialler := c.node(t, 0).ClientTLS()
 	require.Equal(t, tls.SecP256r1MLKEM768, exchange(dialler))
-	dialler.CurvePreferences = baseTLS().CurvePreferences
+	dialler.CurvePreferences = resumedExchanges
 	require.Equal(t, tls.CurveP256, exchange(dialler))
 }

@@ -14,6 +14,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"math/big"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,23 +81,23 @@ func BenchmarkHandshake(b *testing.B) {
 			b.Run(key.name+"/"+curve.String(), func(b *testing.B) { benchHandshake(b, handshakeConfig(b, key.make, curve)) })
 		}
 	}
-	for _, curve := range []tls.CurveID{tls.X25519, tls.CurveP256} {
-		b.Run("resumed/"+curve.String(), func(b *testing.B) {
-			config := handshakeConfig(b, keyTypes[0].make, curve)
-			config.SessionTicketsDisabled, config.ClientSessionCache = false, tls.NewLRUClientSessionCache(1)
-			benchHandshake(b, config)
-		})
-	}
 }
 
-// BenchmarkReturningClient is a client as it connects each night, with its ticket on a shelf.
+// BenchmarkReturningClient is a fleet as it connects each night, each client with its session in its cache.
 func BenchmarkReturningClient(b *testing.B) {
+	const fleet = 4096 // so many that nothing parsed for a client is still there when it returns
 	c := newCluster(b, wire.TCP{})
-	s, own, kept := c.serve("127.0.0.1:0", 1), c.credential(source), &shelf{}
-	measure(b, 8, func() {
-		config := pki.KeepTickets(c.trust.ClientTLS(own), own, kept)
-		pool := wire.NewPool(wire.PoolConfig{TLS: config, Identify: pki.Identify, Patience: time.Minute})
+	c.ticketKeys[0].Add(pki.NewTicketKey())
+	s, owns, caches := c.serve("127.0.0.1:0", 1), make([]*pki.Credential, fleet), make([]cache, fleet)
+	visit := func(i int64) {
+		pool := wire.NewPool(wire.PoolConfig{Sessions: c.sessions(owns[i], 0, &caches[i]), Identify: pki.Identify, Patience: time.Minute})
 		defer pool.Close()
 		benchCall(b, echo, pool.At(s.address, 1), &blob{})
-	})
+	}
+	for i := range int64(fleet) {
+		owns[i] = c.credential(source)
+		visit(i)
+	}
+	var next atomic.Int64
+	measure(b, 8, func() { visit(next.Add(1) % fleet) })
 }

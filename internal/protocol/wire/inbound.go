@@ -27,11 +27,12 @@ const (
 // inbound is the server's end of a connection.
 type inbound struct {
 	stream
-	server *Server
-	from   *vault.Identity
-	own    budget
-	line   *Line
-	calls  context.Context // carries line
+	server  *Server
+	from    *vault.Identity
+	resumer *vault.Identity // whose ticket was offered
+	own     budget
+	line    *Line
+	calls   context.Context // carries line
 	// receiving runs from the last sign of life while a request is incomplete.
 	receiving stopwatch
 
@@ -49,7 +50,7 @@ func (s *Server) serveConn(conn net.Conn) {
 	c.line = new(Line)
 	c.calls = context.WithValue(context.Background(), lineKey{}, c.line)
 	c.socket.Conn, c.socket.onRead = conn, c.heard
-	c.tls = tls.Server(&c.socket, s.config.TLS)
+	c.tls = tls.Server(accepted{&c.socket, &c.resumer}, s.config.TLS)
 	defer c.end()
 
 	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
@@ -61,11 +62,7 @@ func (s *Server) serveConn(conn net.Conn) {
 		c.linger()
 		return
 	}
-	var resumed bool
-	if c.from, resumed, err = identify(c.tls, s.config.Identify); err == nil && resumed && c.from.Has(vault.RoleNode) {
-		err = errors.New("a node may not resume a session") // any node could have made the ticket
-	}
-	if err != nil {
+	if c.from, err = c.identify(); err != nil {
 		c.goodbye(vault.Errorf(vault.Denied, "the certificate is refused: %s", err.Error()))
 		return
 	}
@@ -90,15 +87,6 @@ func (s *Server) serveConn(conn net.Conn) {
 	} else if errors.Is(err, vault.Invalid) {
 		c.goodbye(err)
 	}
-}
-
-func identify(conn *tls.Conn, who Identify) (peer *vault.Identity, resumed bool, err error) {
-	state := conn.ConnectionState()
-	if len(state.PeerCertificates) == 0 {
-		return nil, false, errors.New("none was presented")
-	}
-	peer, err = who(state.PeerCertificates[0])
-	return peer, state.DidResume, err
 }
 
 // heard runs whenever bytes arrive.

@@ -2,14 +2,11 @@ package wire
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -87,57 +84,6 @@ func (c *outbound) queuedBytes() int {
 	return c.queued
 }
 
-func (c *outbound) connect(ctx context.Context) error {
-	config := &c.remote.pool.config
-	conn, err := config.Network.Dial(ctx, c.remote.address)
-	if errors.Is(err, syscall.EMFILE) { // that passes, and is no fault of the node's
-		return vault.Rekind(vault.Busy, c.unreachable(err))
-	} else if err != nil {
-		return c.unreachable(err)
-	}
-	c.mu.Lock()
-	c.socket.Conn = conn
-	closed := c.closed
-	c.mu.Unlock()
-	if closed {
-		_ = conn.Close()
-		return errStale
-	}
-	c.tls = tls.Client(&c.socket, config.TLS)
-	if err := c.handshake(); err != nil {
-		_ = c.socket.flush() // the alert is a courtesy
-		if isLinkError(err) || errors.Is(err, vault.Unavailable) {
-			return c.unreachable(err)
-		}
-		return vault.Errorf(vault.Denied, "%s is not a node of the cluster that this configuration is for: %s", c.remote.address, err.Error())
-	}
-	peer, resumed, err := identify(c.tls, config.Identify)
-	switch {
-	case err != nil:
-		return vault.Errorf(vault.Denied, "the certificate of %s is refused: %s", c.remote.address, err.Error())
-	case !peer.Has(vault.RoleNode):
-		return vault.Errorf(vault.Denied, "the certificate of %s is not a node's", c.remote.address)
-	case resumed: // the certificate is that of whichever node began the session
-	case c.remote.node != 0 && peer.Node != c.remote.node:
-		return c.unreachable(fmt.Errorf("node %d answers there, not node %d", peer.Node, c.remote.node))
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed {
-		return errStale
-	}
-	c.established = true
-	close(c.dialled)
-	return nil
-}
-
-// isLinkError tells a broken connection, or one to something else, from a bad certificate.
-func isLinkError(err error) bool {
-	_, network := errors.AsType[net.Error](err)
-	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
-	return network || notTLS || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.ErrClosedPipe)
-}
-
 // isCertificateAlert goes by the text, since crypto/tls does not export the alerts that it receives.
 func isCertificateAlert(alert error) bool { return strings.Contains(alert.Error(), "certificate") }
 
@@ -182,7 +128,7 @@ func (c *outbound) receive() ending {
 
 func (c *outbound) broken(err error, first bool) ending {
 	// In TLS 1.3 a server judges our certificate after we have finished, so its alert is the first thing read.
-	if op, ok := errors.AsType[*net.OpError](err); ok && first && op.Op == "remote error" && isCertificateAlert(op.Err) {
+	if op, _ := errors.AsType[*net.OpError](err); first && isAlert(err) && isCertificateAlert(op.Err) {
 		return ending{nothingRan: true, cause: vault.Errorf(vault.Denied,
 			"%s refused this credential: it has expired or belongs to another cluster (%s)", c.remote.address, op.Err.Error())}
 	}

@@ -23,6 +23,7 @@ var ErrNotNeeded = errors.New("another node answered first")
 type PoolConfig struct {
 	Network  Network // TCP if nil
 	TLS      *tls.Config
+	Sessions Sessions // if set, it takes the place of TLS
 	Identify Identify
 	// Patience replaces DefaultPatience. It grows by itself for a remote that has been slow lately.
 	Patience time.Duration

@@ -38,8 +38,13 @@ var (
 )
 
 func nodeIdentity(id vault.NodeID) vault.Identity {
-	return vault.Identity{Name: "node", Roles: vault.RoleNode, Node: id}
+	return vault.Identity{Name: "node", Roles: vault.RoleNode, Node: id, Site: siteOf(id)}
 }
+
+// firstFarNode and those after it are at the second site.
+const firstFarNode = 100
+
+func siteOf(id vault.NodeID) vault.Site { return vault.Site(min(id/firstFarNode, 1)) }
 
 // cluster issues credentials and starts servers.
 type cluster struct {
@@ -47,7 +52,7 @@ type cluster struct {
 	network     wire.Network
 	trust       *pki.Trust
 	root        *pki.Authority
-	ticketKey   [32]byte
+	ticketKeys  [vault.Sites]pki.TicketKeys
 	clientBytes int64
 }
 
@@ -59,7 +64,7 @@ func newCluster(tb testing.TB, network wire.Network) *cluster {
 	require.NoError(tb, err)
 	root, err := trust.Root(rootSeed)
 	require.NoError(tb, err)
-	return &cluster{tb, network, trust, root, issuerSeed, 0}
+	return &cluster{tb: tb, network: network, trust: trust, root: root}
 }
 
 func (c *cluster) credential(id vault.Identity) *pki.Credential {
@@ -79,7 +84,7 @@ type server struct {
 func (c *cluster) serve(address string, id vault.NodeID) *server {
 	s := &server{release: make(chan struct{})}
 	s.Server = wire.NewServer(wire.ServerConfig{
-		TLS:   pki.IssueTickets(c.trust.ServerTLS(c.credential(nodeIdentity(id))), c.ticketKey),
+		TLS:   pki.Tickets{Node: id, Keys: &c.ticketKeys[siteOf(id)]}.Issue(c.trust.ServerTLS(c.credential(nodeIdentity(id)))),
 		Reads: func(method string) bool { return method == swell.Name }, ClientBytes: c.clientBytes,
 		Identify: func(cert *x509.Certificate) (*vault.Identity, error) {
 			if s.refuseCertificates.Load() {
