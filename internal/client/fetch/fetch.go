@@ -97,7 +97,7 @@ func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
 	}
 	var lost [vault.Sites][]int
 	for i, sealed := range b.sealed {
-		if len(sealed) == 0 {
+		if api.IsAbsent(sealed) {
 			lost[b.from[i]] = append(lost[b.from[i]], i)
 		}
 	}
@@ -225,7 +225,7 @@ func (b *Batch) open(ctx context.Context, dst []byte, p *vault.Pointer) (plain, 
 		panic("fetch: the chunk is not in this batch")
 	}
 	plain, ok := b.reader.verify(dst, p, b.sealed[at])
-	if !ok && len(b.sealed[at]) > 0 {
+	if !ok && !api.IsAbsent(b.sealed[at]) {
 		// Bytes that were spoiled on their way may be good a second time, even from the same site.
 		for _, s := range []vault.Site{b.from[at], b.from[at].Other()} {
 			b.reread(ctx, s, []int{at})
@@ -244,7 +244,7 @@ func (b *Batch) open(ctx context.Context, dst []byte, p *vault.Pointer) (plain, 
 }
 
 func (r *Reader) verify(dst []byte, p *vault.Pointer, sealed []byte) ([]byte, bool) {
-	if len(sealed) == 0 {
+	if api.IsAbsent(sealed) {
 		return nil, false
 	}
 	plain, err := r.Codec.Open(dst, &p.Key, sealed)

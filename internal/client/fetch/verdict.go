@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 var (
@@ -15,9 +16,10 @@ var (
 // missing is Damaged even where the other site did not answer, so that a reader goes on with the rest.
 func (b *Batch) missing(at int) error {
 	where := errMayBeSafe
-	if b.second[at] {
+	switch {
+	case b.second[at]:
 		where = errAtBoth
-	} else if !b.reader.Route.Reaches(b.from[at].Other()) {
+	case !b.reader.Route.Reaches(b.from[at].Other()) && !api.IsOutOfReach(b.sealed[at]):
 		where = errNotAsked
 	}
 	return vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost or damaged at %w", b.refs[at].Slot, b.refs[at].Pack, where)

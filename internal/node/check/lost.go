@@ -46,7 +46,7 @@ func (s *service) goneForGood(ctx context.Context, refs refset.Set) error {
 			return err
 		}
 		if slices.ContainsFunc(sealed, func(chunk []byte) bool { return chunk != nil }) {
-			return vault.Errorf(vault.Unavailable, "packs are being repaired")
+			return vault.Errorf(vault.Unavailable, "packs are being repaired, or wait for the other site")
 		}
 	}
 	return nil

@@ -27,6 +27,9 @@ func (g *Gateway) Chunks(priority packs.Priority) tree.Fetch {
 			return nil, err
 		}
 		for i, sealed := range chunks {
+			if api.IsOutOfReach(sealed) {
+				return nil, vault.Errorf(vault.Unavailable, "chunk %d of pack %s is missing here, and the other site does not answer", refs[i].Slot, refs[i].Pack)
+			}
 			if sealed == nil {
 				return nil, vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost", refs[i].Slot, refs[i].Pack)
 			}

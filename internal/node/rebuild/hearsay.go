@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -61,9 +62,8 @@ func fromSnapshot[Request, Reply any](
 
 // readAlone serves reads, once the cell has all that the twin's nodes within reach have to tell.
 func (st *starter) readAlone(ctx context.Context) error {
-	known := func(id vault.NodeID) (wire.Caller, func()) { return st.Peers.Node(id), func() {} }
 	heard := st.heardUpTo.Load()
-	words := slices.DeleteFunc(st.askTwinsNodes(ctx, known), func(w word) bool { return w.applied <= heard })
+	words := slices.DeleteFunc(st.askTwinsNodes(ctx, st.known), func(w word) bool { return w.applied <= heard })
 	for _, w := range words {
 		st.setStage(Stage_CLOSED)
 		err := st.hear(ctx, w.from)
@@ -108,10 +108,16 @@ type word struct {
 
 // askTwinsNodes returns a word for each, the furthest first. One that does not answer is at 0.
 func (s *Service) askTwinsNodes(ctx context.Context, reach func(vault.NodeID) (wire.Caller, func())) []word {
+	self := s.Peers.Self()
+	return askNodes(ctx, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), reach)
+}
+
+// known reaches a node unless it is known to be down.
+func (s *Service) known(id vault.NodeID) (wire.Caller, func()) { return s.Peers.Node(id), func() {} }
+
+func askNodes(ctx context.Context, nodes []*site.Node, reach func(vault.NodeID) (wire.Caller, func())) []word {
 	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
 	defer cancel()
-	self := s.Peers.Self()
-	nodes := s.Peers.Map().Members(self.SiteID().Other(), self.CellID())
 	words := make([]word, len(nodes))
 	var all sync.WaitGroup
 	for i, node := range nodes {

@@ -30,6 +30,18 @@ func (s *Service) Complete(ctx context.Context, at vault.Site, cell vault.CellID
 	return nil
 }
 
+// Works is Complete for a cell that is said to be lost. It fails if the cell is too slow to tell.
+func (s *Service) Works(ctx context.Context, at vault.Site, cell vault.CellID) (bool, error) {
+	askNodes(ctx, s.Peers.Map().Members(at, cell), s.known) // all at once, so that silent ones are not waited for in turn
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := s.Complete(ctx, at, cell)
+	if err != nil && ctx.Err() != nil {
+		return false, err
+	}
+	return err == nil, nil
+}
+
 // CatchUpOnErasures destroys a retired node's key shards of all that the twin has removed (R8).
 func (s *Service) CatchUpOnErasures(ctx context.Context) error {
 	for ids := range slices.Chunk(s.keys.Held(), itemsPerPage) {

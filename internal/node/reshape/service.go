@@ -32,9 +32,7 @@ const (
 	lookEvery = 2 * time.Second
 	// restFactor keeps the scans of a long drain to a small share of one core.
 	restFactor = 30
-	// probeTimeout is how long a cell that is said to be lost gets to show otherwise.
-	probeTimeout = 3 * time.Second
-	maxNamed     = 4
+	maxNamed   = 4
 )
 
 // Config is what a Service needs.
@@ -47,6 +45,8 @@ type Config struct {
 	Rebuild  interface {
 		// Complete returns nil if a cell serves, and is no unfinished copy.
 		Complete(ctx context.Context, at vault.Site, cell vault.CellID) error
+		// Works reports the same, and fails if the cell is too slow to tell.
+		Works(ctx context.Context, at vault.Site, cell vault.CellID) (bool, error)
 	}
 	// Enlist returns once cleanup lists the cell at both sites.
 	Enlist func(context.Context, vault.CellID) error
@@ -107,14 +107,12 @@ func (s *Service) checkLost(ctx context.Context, request *api.ReshapeRequest, lo
 	var all errgroup.Group
 	works := make([]bool, len(lost))
 	for i, cell := range lost {
-		all.Go(func() error {
+		all.Go(func() (err error) {
 			if err := s.Rebuild.Complete(ctx, here, cell); err != nil {
 				return vault.Errorf(vault.Failed, "nothing was replaced, since that could drop the last copies: %v", err.Error())
 			}
-			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-			defer cancel()
-			works[i] = s.Rebuild.Complete(ctx, here.Other(), cell) == nil
-			return nil
+			works[i], err = s.Rebuild.Works(ctx, here.Other(), cell)
+			return err
 		})
 	}
 	if err := all.Wait(); err != nil {

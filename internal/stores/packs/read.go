@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -44,6 +45,7 @@ var readMethod = wire.NewMethod[ReadRequest, ReadReply]("packs.read", vault.Role
 
 // Read returns the sealed chunks in order, from this site alone. The caller must not change them.
 // A chunk that is lost or long reclaimed is nil; one that is only out of reach, or awaits repair, makes the read Unavailable.
+// One that only the other site may have, while that does not say, is api.OutOfReach.
 func (s *Service) Read(ctx context.Context, refs []vault.Ref, priority Priority) ([][]byte, error) {
 	return s.ReadInto(ctx, nil, refs, priority)
 }
@@ -171,8 +173,12 @@ func (s *Service) readHere(ctx context.Context, into *pack.Buffer, refs []vault.
 		return nil, err
 	}
 	if priority < Background {
-		if err := s.awaitsRepair(ctx, wants); err != nil {
+		if unsure, err := s.awaitsRepair(ctx, wants); err != nil {
 			return nil, err
+		} else if unsure {
+			for _, at := range places {
+				chunks[at].Sealed = api.OutOfReach() // unless it is joined below
+			}
 		}
 	}
 	defer shard.Release(wants)

@@ -155,9 +155,9 @@ func (s *Service) recoverChunks(ctx context.Context, w *shard.Want) (slots refse
 	return slots, chunks, nil
 }
 
-// awaitsRepair fails as Unavailable if a repair may yet bring back slots that the wants lack. Without
-// the twin none can, and the reader had better have the rest than nothing.
-func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) error {
+// awaitsRepair fails as Unavailable if the twin has slots that the wants lack. If the twin does not say, the
+// reader had better have the rest than nothing, but the others are lost only if no twin runs to repair them.
+func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) (unsure bool, _ error) {
 	for _, w := range wants {
 		if w.Complete() {
 			continue
@@ -166,17 +166,14 @@ func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) error {
 		if p == nil {
 			continue
 		}
-		if wire.Down(site.Twin(s.config.Peers)) {
-			return nil
-		}
 		switch has, err := s.twinHas(ctx, p, w); {
 		case has:
-			return vault.Errorf(vault.Unavailable, "pack %s is being repaired from the other site", w.Pack)
+			return false, vault.Errorf(vault.Unavailable, "pack %s is being repaired from the other site", w.Pack)
 		case err != nil:
-			return nil
+			return !wire.Stopped(site.Twin(s.config.Peers)), nil
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // twinHas reports whether the twin may have a slot that the want lacks. A pack is marked lost for any one

@@ -68,6 +68,8 @@ func (c farCaller) Down() bool {
 	return state.outbound || state.inbound || c.remote.Down()
 }
 
+func (c farCaller) Stopped() bool { return c.remote.Stopped() }
+
 func (c farCaller) Slow() bool { return c.remote.Slow() }
 
 func (c farCaller) Call(ctx context.Context, method string, request, reply wire.Message) error {
