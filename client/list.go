@@ -5,7 +5,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,13 +12,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-)
-
-const (
-	// Latest names a source's newest backup, in place of an ID.
-	Latest = "latest"
-	// minIDPrefix keeps a slip of the keyboard from naming a backup.
-	minIDPrefix = 4
 )
 
 // Listing describes a backup. Its dates are by the servers' clocks, and zero for none.
@@ -33,6 +25,8 @@ type Listing struct {
 	Incomplete, Damaged             bool
 	Created, LockedUntil, KeepUntil time.Time
 	Holds                           []Hold
+	// Details is nil unless they were asked for, and the credential may read the backup.
+	Details *Details
 }
 
 // Hold is a legal hold. While one stands, a backup can neither be erased nor expire.
@@ -46,6 +40,13 @@ func dateOf(unixMilli int64) time.Time {
 		return time.Time{}
 	}
 	return time.UnixMilli(unixMilli).UTC()
+}
+
+func milliOf(date time.Time) int64 {
+	if date.IsZero() {
+		return 0
+	}
+	return date.UnixMilli()
 }
 
 func listingOf(b *api.Backup) (*Listing, error) {
@@ -74,11 +75,19 @@ func (c *Client) List(ctx context.Context, source string) iter.Seq2[*Listing, er
 type cellPage struct {
 	cell vault.CellID
 	*api.ListReply
+	details []*Details // of each backup, if they were asked for
 }
 
+// pager gets one cell's page.
+type pager func(context.Context, vault.CellID, *api.ListRequest) (*cellPage, error)
+
 func (c *Client) list(ctx context.Context, request *api.ListRequest) iter.Seq2[*Listing, error] {
+	return c.merge(ctx, request, c.page)
+}
+
+func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager) iter.Seq2[*Listing, error] {
 	return func(yield func(*Listing, error) bool) {
-		pages, err := c.firstPages(ctx, request)
+		pages, err := c.firstPages(ctx, request, ask)
 		for err == nil {
 			if pages = slices.DeleteFunc(pages, func(p *cellPage) bool { return len(p.Backups) == 0 }); len(pages) == 0 {
 				return
@@ -88,6 +97,9 @@ func (c *Client) list(ctx context.Context, request *api.ListRequest) iter.Seq2[*
 			if listing, err = listingOf(oldest.Backups[0]); err != nil {
 				break
 			}
+			if len(oldest.details) > 0 {
+				listing.Details, oldest.details = oldest.details[0], oldest.details[1:]
+			}
 			if !yield(listing, nil) {
 				return
 			}
@@ -96,7 +108,7 @@ func (c *Client) list(ctx context.Context, request *api.ListRequest) iter.Seq2[*
 			if len(oldest.Backups) == 0 && oldest.More {
 				next := request.CloneVT()
 				next.After = position
-				oldest.ListReply, err = c.page(ctx, oldest.cell, next)
+				pages[slices.Index(pages, oldest)], err = ask(ctx, oldest.cell, next)
 			}
 		}
 		yield(nil, err)
@@ -104,9 +116,9 @@ func (c *Client) list(ctx context.Context, request *api.ListRequest) iter.Seq2[*
 }
 
 // firstPages asks every cell, and asks again if their answers show that the cluster has more cells.
-func (c *Client) firstPages(ctx context.Context, request *api.ListRequest) ([]*cellPage, error) {
+func (c *Client) firstPages(ctx context.Context, request *api.ListRequest, ask pager) ([]*cellPage, error) {
 	known := c.cluster.Map()
-	pages, err := c.askCells(ctx, known, request)
+	pages, err := askCells(ctx, known, request, ask)
 	if err != nil || !slices.ContainsFunc(pages, func(p *cellPage) bool { return p.MapVersion > known.Version }) {
 		return pages, err
 	}
@@ -114,29 +126,28 @@ func (c *Client) firstPages(ctx context.Context, request *api.ListRequest) ([]*c
 	if err != nil || len(current.OpenCells()) == len(known.OpenCells()) {
 		return pages, err
 	}
-	return c.askCells(ctx, current, request)
+	return askCells(ctx, current, request, ask)
 }
 
-func (c *Client) askCells(ctx context.Context, m *site.Map, request *api.ListRequest) ([]*cellPage, error) {
+func askCells(ctx context.Context, m *site.Map, request *api.ListRequest, ask pager) ([]*cellPage, error) {
 	cells := m.OpenCells()
 	pages := make([]*cellPage, len(cells))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, cell := range cells {
 		group.Go(func() (err error) {
-			pages[i] = &cellPage{cell: cell}
-			pages[i].ListReply, err = c.page(ctx, cell, request)
+			pages[i], err = ask(ctx, cell, request)
 			return err
 		})
 	}
 	return pages, group.Wait()
 }
 
-func (c *Client) page(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*api.ListReply, error) {
+func (c *Client) page(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*cellPage, error) {
 	reply, err := api.List.Call(ctx, c.anywhere(cell).Harmless(), request)
 	if err == nil && len(reply.Positions) != len(reply.Backups) {
 		return nil, vault.Errorf(Failed, "cell %d sent a malformed listing", cell)
 	}
-	return reply, err
+	return &cellPage{cell: cell, ListReply: reply}, err
 }
 
 // Describe returns one backup's listing.
@@ -145,60 +156,4 @@ func (c *Client) Describe(ctx context.Context, id BackupID) (*Listing, error) {
 		return listing, err
 	}
 	return nil, vault.Errorf(NotFound, "no such backup: %s", id)
-}
-
-// Resolve turns a whole ID, the start of one, or Latest into an ID. A source narrows
-// the search, and Latest needs one unless the credential sees only one. A whole ID
-// is returned as it is, without asking whether the backup exists.
-func (c *Client) Resolve(ctx context.Context, name, source string) (BackupID, error) {
-	if name == Latest {
-		return c.latest(ctx, source)
-	}
-	id, notWhole := ParseBackupID(name)
-	prefix := strings.ToLower(name)
-	if notWhole == nil || len(prefix) < minIDPrefix || len(prefix) > 2*len(id) || strings.Trim(prefix, "0123456789abcdef") != "" {
-		return id, notWhole
-	}
-	// An erased backup resolves too: only its home can say that its erasure is complete (R15).
-	// It counts against a live one, or the prefix that named it would come to name another.
-	found := false
-	for _, erased := range []bool{false, true} {
-		for listing, err := range c.list(ctx, &api.ListRequest{Source: source, IdPrefix: prefix, Erased: erased, Limit: 2}) {
-			if err != nil {
-				return BackupID{}, err
-			}
-			if found && listing.ID != id {
-				return BackupID{}, vault.Errorf(Invalid, "several backups start with %s: give more of the ID", prefix)
-			}
-			id, found = listing.ID, true
-		}
-	}
-	if found {
-		return id, nil
-	}
-	return BackupID{}, vault.Errorf(NotFound, "no such backup: no ID starts with %s", prefix)
-}
-
-// OwnSource returns the one source that the credential acts for, or "" if that is none or all.
-func (c *Client) OwnSource() string {
-	if self, err := c.config.Identity(); err == nil && self.Source != vault.AnySource {
-		return self.Source
-	}
-	return ""
-}
-
-func (c *Client) latest(ctx context.Context, source string) (id BackupID, err error) {
-	if source == "" {
-		if source = c.OwnSource(); source == "" {
-			return id, vault.Errorf(Invalid, "%q needs --source", Latest)
-		}
-	}
-	err = vault.Errorf(NotFound, "no such backup: source %q has none", source)
-	for listing, failure := range c.list(ctx, &api.ListRequest{Source: source, Newest: true}) {
-		if failure != nil {
-			return BackupID{}, failure
-		}
-		id, err = listing.ID, nil
-	}
-	return id, err
 }

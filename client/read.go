@@ -33,7 +33,7 @@ const (
 // ReadOptions say what to read of a backup, and how urgently.
 type ReadOptions struct {
 	// Paths, if any, are the only files and folders to read. They are literal, and
-	// relative to the backup's top. One that is not there is NotFound.
+	// relative to the backup's top or absolute on its source. One that is not there is NotFound.
 	Paths []string
 	// Critical asks the servers to serve this ahead of other restores. They do so only for the restore role.
 	Critical bool

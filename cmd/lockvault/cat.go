@@ -14,7 +14,8 @@ func (a *app) catCommand() *cobra.Command {
 		Use:   "cat ID PATH",
 		Short: "Write one file of a backup to standard output",
 		Example: `  lockvault cat 3fa9 etc/fstab
-  lockvault cat latest records.dump --source records-db | pg_restore --dbname records`,
+  lockvault cat latest records.dump --source records-db | pg_restore --dbname records
+  lockvault cat latest 000000010000000A000000F3 --by-name --source records-wal`,
 		Args: cobra.MatchAll(cobra.ExactArgs(2), func(*cobra.Command, []string) error {
 			if a.json {
 				return errors.New("cat writes the file's own bytes, and takes no --json")
@@ -24,7 +25,11 @@ func (a *app) catCommand() *cobra.Command {
 	}
 	source := sourceFlag(command)
 	a.readFlags(command, &options)
+	byName := command.Flags().Bool("by-name", false, `"latest" is the newest backup that was made with --stdin-name PATH`)
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if *byName {
+			source.Stream = args[1]
+		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		if err != nil {
 			return err

@@ -6,19 +6,39 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/units"
 )
 
-// sourceFlag adds the flag that goes with an ID of "latest".
-func sourceFlag(command *cobra.Command) *string {
-	return command.Flags().String("source", "", "the `NAME` of the source that \"latest\" or a prefix refers to")
+// choice says what an ID of "latest" refers to.
+type choice struct {
+	client.NewestOptions
+	at units.Moment
+}
+
+// sourceFlag adds the flags that go with an ID of "latest".
+func sourceFlag(command *cobra.Command) *choice {
+	of := new(choice)
+	command.Flags().StringVar(&of.Source, "source", "", "the `NAME` of the source that \"latest\" or a prefix refers to")
+	command.Flags().Var(&of.at, "at", `"latest" is the newest backup made at this time or before, such as "2027-01-05 14:30"`)
+	return of
 }
 
 // chosenBackup connects, and finds the backup that an argument names: a whole ID, the start of one, or "latest".
-func (a *app) chosenBackup(ctx context.Context, text, source string) (*client.Client, client.BackupID, error) {
-	c, err := a.connect()
-	if err != nil {
-		return nil, client.BackupID{}, err
+func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *client.Client, id client.BackupID, err error) {
+	if of.At = of.at.Last; text != client.Latest && (!of.At.IsZero() || of.Stream != "") {
+		return nil, id, vault.Errorf(vault.Invalid, "%q is one backup already: to choose by time or name, give %q in its place", text, client.Latest)
 	}
-	id, err := c.Resolve(ctx, text, source)
-	return c, id, err
+	if c, err = a.connect(); err != nil {
+		return nil, id, err
+	}
+	if text != client.Latest {
+		id, err = c.Resolve(ctx, text, of.Source)
+		return c, id, err
+	}
+	newest, err := c.Newest(ctx, of.NewestOptions)
+	if err != nil {
+		return c, id, err
+	}
+	return c, newest.ID, nil
 }

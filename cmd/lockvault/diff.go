@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/units"
 )
 
 func (a *app) diffCommand() *cobra.Command {
@@ -14,18 +15,25 @@ func (a *app) diffCommand() *cobra.Command {
 		Use:   "diff OLD NEW",
 		Short: "Show what changed between two backups",
 		Long: `Lists each path that was added, removed or modified between two backups. One marked
-"metadata" has the same content, but another mode, owner, time or attribute.`,
+"metadata" has the same content, but another mode, owner, time or attribute. --at applies to the first "latest".`,
 		Example: `  lockvault diff 3fa9 c07e
-  lockvault diff 3fa9 latest --source laptop-ana --json`,
+  lockvault diff 3fa9 latest --source laptop-ana --json
+  lockvault diff latest latest --source files-1 --at '3d ago'`,
 		Args: cobra.ExactArgs(2),
 	}
 	source := sourceFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		c, from, err := a.chosenBackup(command.Context(), args[0], *source)
+		older, newer := *source, *source
+		if args[1] == client.Latest && args[0] != client.Latest {
+			older.at = units.Moment{}
+		} else {
+			newer.at = units.Moment{}
+		}
+		c, from, err := a.chosenBackup(command.Context(), args[0], older)
 		if err != nil {
 			return err
 		}
-		_, to, err := a.chosenBackup(command.Context(), args[1], *source)
+		_, to, err := a.chosenBackup(command.Context(), args[1], newer)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/units"
 )
 
 type listingJSON struct {
@@ -24,6 +28,10 @@ type listingJSON struct {
 	Incomplete   bool            `json:"incomplete"`
 	Damaged      bool            `json:"damaged"`
 	Holds        []holdJSON      `json:"holds"`
+	// These are null where they cannot be read.
+	Top    *string           `json:"top"`
+	Paths  []string          `json:"paths"`
+	Labels map[string]string `json:"labels"`
 
 	listing *client.Listing
 }
@@ -57,40 +65,63 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 	for _, hold := range l.Holds {
 		out.Holds = append(out.Holds, holdJSON(hold))
 	}
+	if d := l.Details; d != nil {
+		out.Top, out.Paths, out.Labels = new(show.Name(d.Top)), []string{}, d.Labels
+		for _, path := range d.Paths {
+			out.Paths = append(out.Paths, show.Name(path))
+		}
+	}
 	return out
 }
 
 func (a *app) listCommand() *cobra.Command {
-	var source string
+	var options client.ListOptions
+	var since, until units.Moment
+	var labels []string
+	var brief bool
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List backups, oldest first",
 		Long: `Lists backups, oldest first. Erased, expired and unfinished ones are absent.
-A source's credential sees only its own.`,
+A source's credential sees only its own. Paths and labels are shown to those who may restore the backup.`,
 		Example: `  lockvault list
-  lockvault list --source laptop --json`,
+  lockvault list --source 'web*' --since '7d ago'
+  lockvault list --label ticket=881 --until 2027-01-05 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if source == "" && command.Flags().Changed("source") {
+			if options.Source == "" && command.Flags().Changed("source") {
 				return vault.Errorf(vault.Invalid, "the source name is empty")
 			}
 			c, err := a.connect()
 			if err != nil {
 				return err
 			}
-			return printRows(a, c.List(command.Context(), source), func(l *client.Listing) fmt.Stringer { return listingAsJSON(l) },
-				fmt.Sprintf(listingColumns, "ID", "CREATED", "SIZE", "LOCKED UNTIL", "SOURCE"), "No backups.")
+			options.Since, options.Until, options.Labels, options.Details = since.First, until.Last, labels, !brief
+			return printRows(a, c.Backups(command.Context(), options), func(l *client.Listing) fmt.Stringer { return listingAsJSON(l) },
+				fmt.Sprintf(listingColumns, "ID", "CREATED", "SIZE", "LOCKED UNTIL", "KEPT UNTIL", "SOURCE", "TOP"), "No backups.")
 		},
 	}
-	command.Flags().StringVar(&source, "source", "", "list only the backups of the source with this `NAME`")
+	flags := command.Flags()
+	flags.StringVar(&options.Source, "source", "", "list only the source with this `NAME`, or those that match it as a pattern")
+	flags.Var(&since, "since", "list only backups made at this time or later")
+	flags.Var(&until, "until", "list only backups made at this time or earlier")
+	flags.StringArrayVar(&labels, "label", nil, "list only backups with this label, as `NAME=VALUE` or NAME; may be repeated")
+	flags.BoolVar(&brief, "brief", false, "leave out paths and labels, which take a read of each backup's key")
 	return command
 }
 
-const listingColumns = "%-32s  %-19s  %10s  %-19s  %s"
+const listingColumns = "%-32s  %-19s  %10s  %-19s  %-19s  %-16s  %s"
 
 func (j *listingJSON) String() string {
-	l := j.listing
-	return fmt.Sprintf(listingColumns, l.ID, show.Time(l.Created), show.Bytes(l.LogicalBytes), show.Time(l.LockedUntil), show.Name(l.Source)+remarks(l))
+	l, about := j.listing, "-"
+	if j.Top != nil {
+		about = cmp.Or(*j.Top, about)
+	}
+	for _, name := range slices.Sorted(maps.Keys(j.Labels)) {
+		about += "  " + show.Name(name+"="+j.Labels[name])
+	}
+	return fmt.Sprintf(listingColumns, l.ID, show.Time(l.Created), show.Bytes(l.LogicalBytes), show.Time(l.LockedUntil), show.Time(l.KeepUntil),
+		show.Name(l.Source), about+remarks(l))
 }
 
 // remarks says what is unusual about a backup.

@@ -12,7 +12,7 @@ import (
 
 func (a *app) lockCommand() *cobra.Command {
 	var (
-		source *string
+		source *choice
 		span   client.Span
 	)
 	command := &cobra.Command{
@@ -66,7 +66,7 @@ func (a *app) holdOrRelease(
 	change func(c *client.Client, ctx context.Context, id client.BackupID, name, reason string) (*client.Listing, error), command *cobra.Command,
 ) *cobra.Command {
 	var name, reason string
-	var source *string
+	var source *choice
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)

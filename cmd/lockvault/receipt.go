@@ -23,7 +23,7 @@ func (a *app) receiptCommand() *cobra.Command {
 		Example: `  lockvault receipt 3f9c2a71 > request-881.json`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			c, id, err := a.chosenBackup(command.Context(), args[0], "")
+			c, id, err := a.chosenBackup(command.Context(), args[0], choice{})
 			if err != nil {
 				return err
 			}

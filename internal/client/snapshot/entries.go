@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Selection is some paths of a backup with all that lies under them. It is in tree
@@ -25,18 +26,36 @@ func CleanPath(name string) string {
 	return name
 }
 
+// locate is CleanPath, but takes an absolute path as the source's own if the backup holds that.
+func (s *Snapshot) locate(reader *tree.Reader, name string) string {
+	onSource, origin := api.Slashed([]byte(name)), s.Manifest.Origin()
+	place, possible := origin.Place(path.Clean(onSource))
+	if !path.IsAbs(onSource) || !possible {
+		return CleanPath(name)
+	}
+	// A backup of one file has that file's folder as its top.
+	if _, file := tree.Split(origin.Top); place == "" && s.Backup.Files == 1 && CleanPath(onSource) == origin.Top {
+		if e, err := reader.Lookup(file); err == nil && e.Kind == tree.File {
+			return file
+		}
+	}
+	if _, err := reader.Lookup(place); vault.KindOf(err) == vault.NotFound {
+		return CleanPath(name)
+	}
+	return place
+}
+
 // Select checks that the paths are in the backup. No paths means all of it.
 func (s *Snapshot) Select(paths ...string) (Selection, error) {
 	if len(paths) == 0 {
 		return Selection{""}, nil
 	}
-	clean := make([]string, len(paths))
+	clean, reader := make([]string, len(paths)), s.reader()
 	for i, name := range paths {
-		clean[i] = CleanPath(name)
+		clean[i] = s.locate(reader, name)
 	}
 	slices.SortFunc(clean, tree.Compare)
 	var selection Selection
-	reader := s.reader()
 	for _, name := range clean {
 		if _, err := reader.Lookup(name); err != nil {
 			return nil, err
@@ -65,8 +84,8 @@ func (s *Snapshot) Size(selection Selection) uint64 {
 // Walk visits the entry at a path and all under it, and then makes the last check.
 // If visit returns fs.SkipDir for a folder, the folder's contents are not read.
 func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
-	top = CleanPath(top)
 	reader := s.reader()
+	top = s.locate(reader, top)
 	e, err := reader.Lookup(top)
 	for err == nil && tree.Within(e.Path, top) {
 		if err = s.Hold(); err == nil {

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// detailsPatience is how long a page of a listing waits for details that it can do without.
+const detailsPatience = 5 * time.Second
+
+// Details is what a backup's manifest says of it.
+type Details struct {
+	// Top is the deepest path on the source that holds all of Paths, or a stream's name.
+	Top    string
+	Paths  []string
+	Labels map[string]string
+}
+
+// ListOptions narrow a listing. The zero value lists all that the credential may see.
+type ListOptions struct {
+	// Source is a source's name or, if no source has that name, a glob with *, ?, [a-z] and {a,b}.
+	Source string
+	// Since and Until, if set, bound the backups' dates. Both ends count.
+	Since, Until time.Time
+	// Labels are each "name=value", or "name" for any value. A backup must have them all.
+	// They need the right to restore, and bring Details.
+	Labels []string
+	// Details asks for those of each backup that the credential may read, and whose key is within reach.
+	Details bool
+}
+
+// Backups is List with filters.
+func (c *Client) Backups(ctx context.Context, options ListOptions) iter.Seq2[*Listing, error] {
+	return func(yield func(*Listing, error) bool) {
+		request, err := c.listRequest(ctx, options)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		ask, needed := c.page, len(options.Labels) > 0
+		if self, err := c.config.Identity(); needed || options.Details && err == nil && self.Has(api.Readers) {
+			ask = c.detailedPage(needed)
+		}
+		for l, err := range c.merge(ctx, request, ask) {
+			if (err != nil || !slices.ContainsFunc(options.Labels, l.Details.lacks)) && !yield(l, err) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) listRequest(ctx context.Context, options ListOptions) (*api.ListRequest, error) {
+	request := &api.ListRequest{Source: options.Source, Since: milliOf(options.Since), Until: milliOf(options.Until)}
+	switch own := c.OwnSource(); {
+	case request.Until != 0 && request.Since > request.Until:
+		return nil, vault.Errorf(Invalid, "the dates end before they begin")
+	case slices.ContainsFunc(options.Labels, func(label string) bool { return label == "" || label[0] == '=' }):
+		return nil, vault.Errorf(Invalid, "a label reads NAME=VALUE, or NAME for any value")
+	case !api.IsSourcePattern(options.Source) || options.Source == own:
+		return request, nil
+	case own == "":
+		if _, err := c.Newest(ctx, NewestOptions{Source: options.Source}); KindOf(err) != NotFound {
+			return request, err
+		}
+	}
+	request.Source, request.SourcePattern = "", options.Source
+	return request, api.CheckSourcePattern(options.Source)
+}
+
+func (d *Details) lacks(label string) bool {
+	if d == nil {
+		return true
+	}
+	name, wanted, exact := strings.Cut(label, "=")
+	value, has := d.Labels[name]
+	return !has || exact && value != wanted
+}
+
+// detailedPage adds details to each page. Unless they are needed, those that cannot be had are left out.
+func (c *Client) detailedPage(needed bool) pager {
+	return func(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*cellPage, error) {
+		page, err := c.page(ctx, cell, request)
+		if err != nil {
+			return nil, err
+		}
+		if needed {
+			return page, c.describe(ctx, page, true)
+		}
+		ctx, cancel := context.WithTimeout(ctx, detailsPatience)
+		defer cancel()
+		_ = c.describe(ctx, page, false)
+		return page, nil
+	}
+}
+
+func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) error {
+	for len(page.details) < len(page.Backups) {
+		request := new(api.DetailsRequest)
+		for _, b := range page.Backups[len(page.details):] {
+			request.Backups = append(request.Backups, b.Id)
+		}
+		reply, err := api.GetDetails.Call(ctx, c.anywhere(page.cell).Harmless(), request)
+		if err != nil {
+			return err
+		}
+		if len(reply.Details) == 0 {
+			return vault.Errorf(Failed, "cell %d sent malformed details", page.cell)
+		}
+		for _, d := range reply.Details {
+			if d.Failure != "" && needed {
+				return vault.Errorf(Unavailable, "read a backup's labels: %s", d.Failure)
+			}
+			page.details = append(page.details, detailsOf(d.Manifest))
+		}
+	}
+	return nil
+}
+
+func detailsOf(manifest *api.Manifest) *Details {
+	if manifest == nil {
+		return nil
+	}
+	d := &Details{Labels: map[string]string{}}
+	maps.Copy(d.Labels, manifest.Labels)
+	for _, path := range manifest.Paths {
+		d.Paths = append(d.Paths, string(path))
+	}
+	if origin := manifest.Origin(); len(d.Paths) == 1 {
+		d.Top = d.Paths[0]
+	} else if origin.Named != nil {
+		d.Top = "/" + origin.Top
+	}
+	return d
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+const (
+	// Latest names a source's newest backup, in place of an ID.
+	Latest = "latest"
+	// minIDPrefix keeps a slip of the keyboard from naming a backup.
+	minIDPrefix = 4
+)
+
+// Resolve turns a whole ID, the start of one, or Latest into an ID. A source narrows
+// the search, and Latest needs one unless the credential sees only one. A whole ID
+// is returned as it is, without asking whether the backup exists.
+func (c *Client) Resolve(ctx context.Context, name, source string) (BackupID, error) {
+	if name == Latest {
+		newest, err := c.Newest(ctx, NewestOptions{Source: source})
+		if err != nil {
+			return BackupID{}, err
+		}
+		return newest.ID, nil
+	}
+	id, notWhole := ParseBackupID(name)
+	prefix := strings.ToLower(name)
+	if notWhole == nil || len(prefix) < minIDPrefix || len(prefix) > 2*len(id) || strings.Trim(prefix, "0123456789abcdef") != "" {
+		return id, notWhole
+	}
+	// An erased backup resolves too: only its home can say that its erasure is complete (R15).
+	// It counts against a live one, or the prefix that named it would come to name another.
+	found := false
+	for _, erased := range []bool{false, true} {
+		for listing, err := range c.list(ctx, &api.ListRequest{Source: source, IdPrefix: prefix, Erased: erased, Limit: 2}) {
+			if err != nil {
+				return BackupID{}, err
+			}
+			if found && listing.ID != id {
+				return BackupID{}, vault.Errorf(Invalid, "several backups start with %s: give more of the ID", prefix)
+			}
+			id, found = listing.ID, true
+		}
+	}
+	if found {
+		return id, nil
+	}
+	return BackupID{}, vault.Errorf(NotFound, "no such backup: no ID starts with %s", prefix)
+}
+
+// OwnSource returns the one source that the credential acts for, or "" if that is none or all.
+func (c *Client) OwnSource() string {
+	if self, err := c.config.Identity(); err == nil && self.Source != vault.AnySource {
+		return self.Source
+	}
+	return ""
+}
+
+// NewestOptions say which backups Newest chooses among.
+type NewestOptions struct {
+	// Source may be left out if the credential sees only one.
+	Source string
+	// At, if set, leaves out the backups made after it.
+	At time.Time
+	// Stream, if set, leaves out all but the backups of a stream with this name. It needs the right to read them.
+	Stream string
+}
+
+// Newest returns a source's newest backup, or fails as NotFound.
+func (c *Client) Newest(ctx context.Context, options NewestOptions) (newest *Listing, err error) {
+	source := cmp.Or(options.Source, c.OwnSource())
+	if source == "" {
+		return nil, vault.Errorf(Invalid, "%q needs --source", Latest)
+	}
+	request := &api.ListRequest{Source: source, Newest: true, Until: milliOf(options.At)}
+	ask, which := c.page, ""
+	if options.Stream != "" {
+		ask, which = c.streamPage(options.Stream), fmt.Sprintf(" of %q", options.Stream)
+	}
+	for newest, err = range c.merge(ctx, request, ask) {
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !options.At.IsZero() {
+		which += " from " + options.At.Format(time.RFC3339) + " or before"
+	}
+	if newest == nil {
+		return nil, vault.Errorf(NotFound, "no such backup: source %q has none%s", source, which)
+	}
+	return newest, nil
+}
+
+// streamPage asks a cell for its newest backup of a stream, as a page of one or none.
+func (c *Client) streamPage(name string) pager {
+	return func(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*cellPage, error) {
+		reply, err := api.FindStream.Call(ctx, c.anywhere(cell).Harmless(), &api.StreamRequest{Source: request.Source, Name: []byte(name), Until: request.Until})
+		page := &cellPage{cell: cell, ListReply: &api.ListReply{MapVersion: reply.GetMapVersion()}}
+		if reply.GetBackup() != nil {
+			page.Backups, page.Positions = []*api.Backup{reply.Backup}, [][]byte{reply.Position}
+		}
+		return page, err
+	}
+}
