@@ -36,7 +36,9 @@ type Event struct {
 	Source string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	Detail string `protobuf:"bytes,8,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Why it was refused, if it was.
-	Refused       string `protobuf:"bytes,9,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused string `protobuf:"bytes,9,opt,name=refused,proto3" json:"refused,omitempty"`
+	// For a change that was made: the ID of its request, or the backup's for a lock that came with the commit.
+	Request       []byte `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,11 +136,18 @@ func (x *Event) GetRefused() string {
 	return ""
 }
 
+func (x *Event) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 var File_internal_formats_audit_event_proto protoreflect.FileDescriptor
 
 const file_internal_formats_audit_event_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/formats/audit/event.proto\x12\x0flockvault.audit\"\xd9\x01\n" +
+	"\"internal/formats/audit/event.proto\x12\x0flockvault.audit\"\xf3\x01\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x12\n" +
@@ -148,7 +157,9 @@ const file_internal_formats_audit_event_proto_rawDesc = "" +
 	"\x06backup\x18\x06 \x01(\fR\x06backup\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x16\n" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x12\x18\n" +
-	"\arefused\x18\t \x01(\tR\arefusedB7Z5github.com/lockvault/lockvault/internal/formats/auditb\x06proto3"
+	"\arefused\x18\t \x01(\tR\arefused\x12\x18\n" +
+	"\arequest\x18\n" +
+	" \x01(\fR\arequestB7Z5github.com/lockvault/lockvault/internal/formats/auditb\x06proto3"
 
 var (
 	file_internal_formats_audit_event_proto_rawDescOnce sync.Once

@@ -7,6 +7,9 @@ import (
 
 const day = 24 * time.Hour
 
+// ShrinkWindow is how long after its date a backup is what later ones are found to have shrunk from, and is kept for that (R17).
+const ShrinkWindow = 30 * day
+
 // shortest is the least that each tier's periods last, one with another.
 var shortest = [Tiers]time.Duration{day, 7 * day, 28 * day, 365 * day}
 
@@ -14,6 +17,8 @@ var shortest = [Tiers]time.Duration{day, 7 * day, 28 * day, 365 * day}
 type Backup struct {
 	Created    time.Time
 	Incomplete bool
+	// Shrunk means under half the size of the last one that had not shrunk.
+	Shrunk bool
 	// Doubtful is damaged or unconfirmed. It fills no slot, and no policy touches it.
 	Doubtful bool
 	// OwnRetention means that it was given --keep. It may go sooner than a policy
@@ -79,6 +84,11 @@ func (p *Planner) Plan(source string, backups []Backup) []Fate {
 			fates[i].Expire = false
 		}
 	}
+	for i := 1; i < len(backups); i++ {
+		if backups[i].Shrunk && !backups[i-1].Shrunk {
+			fates[i-1].Age = ShrinkWindow
+		}
+	}
 	for n, rules := range p.rules {
 		if rules.Covers(source) {
 			rules.apply(p.zones[n], backups, fates)
@@ -88,6 +98,17 @@ func (p *Planner) Plan(source string, backups []Backup) []Fate {
 }
 
 func (b Backup) counts() bool { return !b.Doubtful && !b.OwnRetention }
+
+// flaws ranks the backups that compete for a slot: the lowest fills it.
+func (b Backup) flaws() (rank int) {
+	if b.Shrunk {
+		rank += 2
+	}
+	if b.Incomplete {
+		rank++
+	}
+	return rank
+}
 
 func (r *Rules) apply(zone *time.Location, backups []Backup, fates []Fate) {
 	for i := range fates {
@@ -111,7 +132,7 @@ func (r *Rules) apply(zone *time.Location, backups []Backup, fates []Fate) {
 	}
 }
 
-// firsts returns each period's first complete backup, or its first if it has none, in the
+// firsts returns each period's first backup among those with the fewest flaws, in the
 // order of their commits. So a backup with a date in the future ages like any other.
 func firsts(backups []Backup, unit int, zone *time.Location, eligible func(Backup) bool) (holders []int) {
 	places := map[[2]int]int{}
@@ -122,7 +143,7 @@ func firsts(backups []Backup, unit int, zone *time.Location, eligible func(Backu
 		period := periodOf(b.Created.In(zone), unit)
 		if at, seen := places[period]; !seen {
 			places[period], holders = len(holders), append(holders, i)
-		} else if backups[holders[at]].Incomplete && !b.Incomplete {
+		} else if b.flaws() < backups[holders[at]].flaws() {
 			holders[at] = i
 		}
 	}

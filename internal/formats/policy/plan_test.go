@@ -111,3 +111,15 @@ func TestRulesThatCannotBeFollowedAreRefused(t *testing.T) {
 		require.Error(t, r.Check(), "%v", r)
 	}
 }
+
+func TestR17_AShrunkBackupFillsASlotLastAndKeepsTheOneBeforeForAMonth(t *testing.T) {
+	backups := series(march, 6*time.Hour, 12)
+	for _, i := range []int{3, 4, 5, 8, 9, 10, 11} {
+		backups[i].Shrunk = true
+	}
+	backups[6].Incomplete, backups[7].Incomplete = true, true
+	require.Equal(t, []int{0, 6, 8, 11}, kept(t, backups, rules("UTC", 3)))
+	for i, fate := range fatesOf(t, backups, rules("UTC", 3)) {
+		require.Equal(t, i == 2 || i == 7, fate.Age == ShrinkWindow, i)
+	}
+}

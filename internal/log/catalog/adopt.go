@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -78,9 +79,9 @@ func ToAdopt(r kv.Reader, id vault.BackupID) (commands []*Command) {
 		}
 		b.Keep, b.Lock = b.Keep.remainder(r, now), b.Lock.remainder(r, now)
 		b.Made = &Moment{Earlier: int64(Since(r, now, b.Made))}
-		if b.Sequence > FirstSequence {
-			adopt.Done = doneRequests(r, id)
-		}
+	}
+	if b.Sequence > FirstSequence || b.LockedBy != "" {
+		adopt.Done, adopt.Events = doneRequests(r, id)
 	}
 	return append(commands, &Command{Id: id[:], Op: &Command_Adopt{Adopt: adopt}})
 }
@@ -125,7 +126,7 @@ func (m *machine) adoptPart(id vault.BackupID, c *Stage) error {
 
 func (m *machine) adopt(id vault.BackupID, c *Adopt) (err error) {
 	if c.GetAbandoned() {
-		if id.Home() == m.at.Site && !Ended(m, id) {
+		if id.Home() == m.at.Site && !Ended(m, id) && !Swapping(m, id) {
 			m.bury(id, GetUpload(m, id))
 			m.putIntent(id, &Intent{Action: Action_ABORT, Sequence: FirstSequence})
 		}
@@ -141,6 +142,10 @@ func (m *machine) adopt(id vault.BackupID, c *Adopt) (err error) {
 	theirs := c.GetBackup()
 	if theirs == nil || theirs.Gone == nil && len(theirs.Wraps) != vault.Sites {
 		return malformed("adopt")
+	}
+	slices.SortStableFunc(c.Events, func(a, b *Event) int { return cmp.Compare(a.Date, b.Date) })
+	for _, event := range c.Events {
+		m.auditDone(id, event)
 	}
 	if in := GetIntent(m, id); in != nil && in.Sequence == theirs.Sequence && in.Sequence > FirstSequence {
 		m.settle(id, &Decision{Sequence: in.Sequence, Refusal: theirs.LastRefusal, Round: in.Round})
@@ -257,6 +262,9 @@ func (m *machine) recoverTrail(entries [][]byte) {
 			m.Delete(auditKey(m.at.Site, n))
 		}
 		m.extendTrail(m.at.Site, event.Number, entry)
+		if len(event.Backup) == idSize {
+			m.noteDone(vault.BackupID(event.Backup), event.Request)
+		}
 	}
 	for _, entry := range displaced {
 		m.record(decode[Event](entry))

@@ -104,6 +104,9 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, m.note(op.Note)
 	case *Command_Mirror:
 		return m.mirror(op.Mirror.GetEntries())
+	case *Command_SourceHolds:
+		m.setSourceHolds(op.SourceHolds)
+		return nil, nil
 	case *Command_RecoverTrail:
 		m.recoverTrail(op.RecoverTrail.GetEntries())
 		return nil, nil

@@ -46,9 +46,27 @@ func (m *machine) extendTrail(origin vault.Site, n uint64, entry []byte) {
 	m.Set(auditKey(origin, 0), append(number(n), hash[:]...))
 }
 
-// audit records an event about a backup, at its home only: the twin gets the copy.
-func (m *machine) audit(event *Event, id vault.BackupID) {
+// auditDone records a change that a request has made, once. The twin keeps the event with the request's
+// verdict, and hands it back to a home that lost its log before its trail was copied.
+func (m *machine) auditDone(id vault.BackupID, event *Event) {
+	if GetVerdict(m, id, event.Request) != nil {
+		return
+	}
+	verdict := &Verdict{Ended: true}
 	if id.Home() == m.at.Site {
+		m.record(event)
+	} else {
+		verdict.Event = event
+	}
+	m.Set(verdictKey(id, event.Request), encode(verdict))
+}
+
+func (m *machine) auditFirstLock(b *Backup) {
+	event := &Event{Date: b.Created, Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}
+	if b.LockedBy != "" {
+		event.By, event.Request = b.LockedBy, b.Id
+		m.auditDone(b.ID(), event)
+	} else if b.ID().Home() == m.at.Site {
 		m.record(event)
 	}
 }
@@ -65,9 +83,12 @@ func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
 		Date: in.Date, Action: strings.ToLower(in.Action.String()), By: in.By,
 		Backup: b.Id, Source: b.Source, Refused: refusal.GetReason(),
 	}
+	if in.EventAtTwin && refusal == nil {
+		event.Request = in.Request
+	}
 	switch {
 	case in.Redacts:
-		if event.Action = "redact"; len(in.Replacement) == idSize {
+		if event.Action = "redact"; len(in.Replacement) == idSize && (refusal == nil || in.Copy == nil) {
 			event.Detail = "replaced by " + vault.BackupID(in.Replacement).String()
 		}
 	case in.Lock != nil:

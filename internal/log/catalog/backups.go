@@ -17,7 +17,7 @@ func (b *Backup) Listing() *api.Backup {
 	return &api.Backup{
 		Id: b.Id, Source: b.Source, Unconfirmed: b.Unconfirmed, LogicalBytes: b.LogicalBytes, Files: b.Files,
 		Incomplete: b.Incomplete, Created: b.Created, LockedUntil: b.Lock.GetUntil(), KeepUntil: b.Keep.GetUntil(),
-		Holds: b.Holds, Damaged: b.Damaged,
+		Holds: b.Holds, Damaged: b.Damaged, ShrunkFrom: b.ShrunkFrom.GetLogicalBytes(),
 	}
 }
 
@@ -136,7 +136,7 @@ func (m *machine) add(id vault.BackupID, asked *Backup, refs [][]byte) {
 	m.succeed(b)
 	m.file(id, b, refs)
 	if b.Lock != nil {
-		m.audit(&Event{Date: b.Created, Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}, id)
+		m.auditFirstLock(b)
 	}
 }
 
@@ -163,6 +163,7 @@ func (b *Backup) shared() *Backup {
 	return &Backup{
 		Source: b.Source, Created: b.Created, Order: b.Order, LogicalBytes: b.LogicalBytes, Files: b.Files,
 		Incomplete: b.Incomplete, SealedManifest: b.SealedManifest, Wraps: b.Wraps, Keep: b.Keep, Lock: b.Lock, Replaces: b.Replaces, Charge: b.Charge,
+		LockedBy: b.LockedBy, ShrunkFrom: b.ShrunkFrom,
 	}
 }
 

@@ -34,20 +34,24 @@ func GetVerdict(r kv.Reader, id vault.BackupID, request []byte) *Verdict {
 }
 
 func (m *machine) noteDone(id vault.BackupID, request []byte) {
-	if len(request) > 0 {
+	if len(request) > 0 && GetVerdict(m, id, request).GetEvent() == nil {
 		m.Set(verdictKey(id, request), encode(&Verdict{Ended: true}))
 	}
 }
 
-// doneRequests returns the IDs of the requests that have changed a backup.
-func doneRequests(r kv.Reader, id vault.BackupID) (requests [][]byte) {
+// doneRequests returns the IDs of the requests that have changed a backup, and the events that are kept for them.
+func doneRequests(r kv.Reader, id vault.BackupID) (requests [][]byte, events []*Event) {
 	prefix := verdictKey(id, nil)
 	for k, raw := range kv.ScanPrefix(r, prefix) {
-		if decode[Verdict](raw).Refusal == nil {
+		verdict := decode[Verdict](slices.Clone(raw))
+		if verdict.Refusal == nil {
 			requests = append(requests, slices.Clone(k[len(prefix):]))
 		}
+		if verdict.Event != nil {
+			events = append(events, verdict.Event)
+		}
 	}
-	return requests
+	return requests, events
 }
 
 // intend logs a change's intent, or its refusal. Either uses the sequence number up,
@@ -62,6 +66,9 @@ func (m *machine) intend(id vault.BackupID, in *Intent) error {
 	}
 	if GetIntent(m, id) != nil {
 		return vault.Errorf(vault.Busy, "another change to backup %s is under way", id)
+	}
+	if CopyLost(m, in) {
+		return vault.Errorf(vault.Unavailable, "the redacted copy of backup %s was given up", id)
 	}
 	b.Sequence = in.Sequence
 	m.putBackup(id, b)
@@ -89,11 +96,15 @@ func (m *machine) refuse(id vault.BackupID, c *Refuse) error {
 
 // conclude records how a change ended, for its client and in the audit trail.
 func (m *machine) conclude(b *Backup, in *Intent, refusal *Refusal) {
+	if in.EventAtTwin && refusal == nil {
+		m.auditDone(b.ID(), changeEvent(b, in, nil))
+		return
+	}
 	if len(in.Request) > 0 {
 		m.Set(verdictKey(b.ID(), in.Request), encode(&Verdict{Ended: true, Refusal: refusal}))
 	}
 	if refusal == nil || in.Action != Action_EXPIRE {
-		m.audit(changeEvent(b, in, refusal), b.ID())
+		m.record(changeEvent(b, in, refusal))
 	}
 }
 
@@ -116,14 +127,16 @@ func (m *machine) decide(id vault.BackupID, c *Decide) (*Decision, error) {
 		return nil, malformed("decision")
 	case b == nil || b.Gone != nil:
 		return nil, vault.Errorf(vault.Unavailable, "the other site does not hold backup %s", id)
-	case c.Cancel:
+	case c.Cancel || CopyLost(m, in):
 		decision.Refusal = &Refusal{Kind: uint32(vault.Unavailable), Reason: "the change was interrupted", Cancelled: true}
 	case in.Action != Action_LOCK:
 		decision.Refusal = check(m, m.meta.now(), b, in)
 	}
 	b.Sequence, b.LastRefusal = in.Sequence, decision.Refusal
 	if decision.Refusal == nil {
-		if !in.Action.removes() {
+		if in.EventAtTwin {
+			m.auditDone(id, changeEvent(b, in, nil))
+		} else if !in.Action.removes() {
 			m.noteDone(id, in.Request) // for a home that loses its log
 		}
 		m.enact(b, in)
@@ -154,6 +167,9 @@ func (m *machine) settle(id vault.BackupID, decision *Decision) {
 		return
 	}
 	m.Delete(m.key(intentTable).id(id))
+	if decision.Refusal != nil {
+		m.dropCopy(in)
+	}
 	// A cancelled request has not ended: its driver may try again, or refuse it.
 	if in.Sequence == FirstSequence || decision.Refusal.GetCancelled() {
 		return
@@ -165,7 +181,7 @@ func (m *machine) settle(id vault.BackupID, decision *Decision) {
 	}
 	m.enact(b, in)
 	if in.Action.removes() {
-		in.Decided = true
+		in.Decided, in.Copy = true, nil
 		m.putIntent(id, in)
 	}
 }

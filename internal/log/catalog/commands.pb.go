@@ -48,6 +48,7 @@ type Command struct {
 	//	*Command_Epoch
 	//	*Command_Note
 	//	*Command_Mirror
+	//	*Command_SourceHolds
 	//	*Command_Adopt
 	//	*Command_AdoptPart
 	//	*Command_RecoverTrail
@@ -271,6 +272,15 @@ func (x *Command) GetMirror() *Mirror {
 	return nil
 }
 
+func (x *Command) GetSourceHolds() *SourceHolds {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SourceHolds); ok {
+			return x.SourceHolds
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdopt() *Adopt {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Adopt); ok {
@@ -381,6 +391,10 @@ type Command_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,20,opt,name=mirror,proto3,oneof"`
 }
 
+type Command_SourceHolds struct {
+	SourceHolds *SourceHolds `protobuf:"bytes,60,opt,name=source_holds,json=sourceHolds,proto3,oneof"`
+}
+
 type Command_Adopt struct {
 	// At a cell that may be behind its twin (R8, R16).
 	Adopt *Adopt `protobuf:"bytes,30,opt,name=adopt,proto3,oneof"`
@@ -431,6 +445,8 @@ func (*Command_Epoch) isCommand_Op() {}
 func (*Command_Note) isCommand_Op() {}
 
 func (*Command_Mirror) isCommand_Op() {}
+
+func (*Command_SourceHolds) isCommand_Op() {}
 
 func (*Command_Adopt) isCommand_Op() {}
 
@@ -1512,7 +1528,9 @@ type Adopt struct {
 	// The IDs of the requests that were done, whose clients may still be asking.
 	Done [][]byte `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
 	// The twin is comparing itself with this home, so the ID's undecided change goes into a new round.
-	AskAgain      bool `protobuf:"varint,5,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	AskAgain bool `protobuf:"varint,5,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	// The audit events of those requests, which the home may have lost.
+	Events        []*audit.Event `protobuf:"bytes,40,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,11 +1600,18 @@ func (x *Adopt) GetAskAgain() bool {
 	return false
 }
 
+func (x *Adopt) GetEvents() []*audit.Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\x95\t\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xda\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
@@ -1610,7 +1635,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04tick\x18\x11 \x01(\v2\x17.lockvault.catalog.TickH\x00R\x04tick\x12\x16\n" +
 	"\x05epoch\x18\x12 \x01(\x04H\x00R\x05epoch\x12-\n" +
 	"\x04note\x18\x13 \x01(\v2\x17.lockvault.catalog.NoteH\x00R\x04note\x123\n" +
-	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirror\x120\n" +
+	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirror\x12C\n" +
+	"\fsource_holds\x18< \x01(\v2\x1e.lockvault.catalog.SourceHoldsH\x00R\vsourceHolds\x120\n" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
 	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
@@ -1679,13 +1705,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xb7\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xe7\x01\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x12\n" +
 	"\x04done\x18\x04 \x03(\fR\x04done\x12\x1b\n" +
-	"\task_again\x18\x05 \x01(\bR\baskAgainB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
+	"\task_again\x18\x05 \x01(\bR\baskAgain\x12.\n" +
+	"\x06events\x18( \x03(\v2\x16.lockvault.audit.EventR\x06eventsB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
 
 var (
 	file_internal_log_catalog_commands_proto_rawDescOnce sync.Once
@@ -1724,10 +1751,11 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Adopt)(nil),       // 20: lockvault.catalog.Adopt
 	(*Intent)(nil),      // 21: lockvault.catalog.Intent
 	(*Upload)(nil),      // 22: lockvault.catalog.Upload
-	(*Backup)(nil),      // 23: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 24: lockvault.catalog.Refusal
-	(*Wrap)(nil),        // 25: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 26: lockvault.audit.Event
+	(*SourceHolds)(nil), // 23: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 24: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 25: lockvault.catalog.Refusal
+	(*Wrap)(nil),        // 26: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 27: lockvault.audit.Event
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	1,  // 0: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
@@ -1748,30 +1776,32 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	17, // 15: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
 	18, // 16: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
 	19, // 17: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	20, // 18: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 19: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	19, // 20: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	0,  // 21: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 22: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	22, // 23: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 24: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	23, // 25: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 26: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	21, // 27: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	24, // 28: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	21, // 29: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	23, // 30: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 31: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	24, // 32: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	25, // 33: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	26, // 34: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	23, // 35: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 36: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 18: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	20, // 19: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 20: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	19, // 21: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	0,  // 22: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 23: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	22, // 24: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 25: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	24, // 26: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 27: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	21, // 28: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	25, // 29: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	21, // 30: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	24, // 31: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 32: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	25, // 33: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	26, // 34: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	27, // 35: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	24, // 36: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 37: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	27, // 38: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -1800,6 +1830,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Epoch)(nil),
 		(*Command_Note)(nil),
 		(*Command_Mirror)(nil),
+		(*Command_SourceHolds)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),

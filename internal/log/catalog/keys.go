@@ -22,6 +22,7 @@ const (
 	headTable       table = 'h'
 	intentTable     table = 'i'
 	checkpointTable table = 'k'
+	holdsTable      table = 'l'
 	metaTable       table = 'm'
 	nonceTable      table = 'n'
 	orderTable      table = 'o'

@@ -94,6 +94,8 @@ func Advance(r kv.Reader, id vault.BackupID, request []byte) Progress {
 		return Progress{Step: StepFinish}
 	case verdict != nil:
 		return Progress{Step: StepAnswer, Backup: b}
+	case b == nil && Swapping(r, id):
+		return Progress{Step: StepWait}
 	case b == nil:
 		return Progress{Step: StepAnswer, Refusal: absent(r, id)}
 	case in == nil:

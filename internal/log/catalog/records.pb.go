@@ -7,6 +7,7 @@
 package catalog
 
 import (
+	audit "github.com/lockvault/lockvault/internal/formats/audit"
 	api "github.com/lockvault/lockvault/internal/protocol/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -292,8 +293,11 @@ type Upload struct {
 	// Tells a repeat of the last checkpoint from a rival.
 	CheckpointNonce uint64 `protobuf:"fixed64,12,opt,name=checkpoint_nonce,json=checkpointNonce,proto3" json:"checkpoint_nonce,omitempty"`
 	// Parts of a large refset are waiting.
-	Staged        bool      `protobuf:"varint,13,opt,name=staged,proto3" json:"staged,omitempty"`
-	Replaces      *Replaces `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Staged   bool      `protobuf:"varint,13,opt,name=staged,proto3" json:"staged,omitempty"`
+	Replaces *Replaces `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// The credential that began it, and the home's log index then. Earlier releases set neither.
+	By            string `protobuf:"bytes,40,opt,name=by,proto3" json:"by,omitempty"`
+	Began         uint64 `protobuf:"varint,41,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,11 +416,25 @@ func (x *Upload) GetReplaces() *Replaces {
 	return nil
 }
 
+func (x *Upload) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Upload) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
 // Replaces marks a redacted copy of a backup.
 type Replaces struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Original []byte                 `protobuf:"bytes,1,opt,name=original,proto3" json:"original,omitempty"`
-	// A keyed hash of the paths that it leaves out.
+	// Only in a copy that was committed on its own, by an earlier release: a keyed hash of the paths that it leaves out.
 	Tag           []byte `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -488,6 +506,10 @@ type Backup struct {
 	ReplacedBy []byte `protobuf:"bytes,25,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// Only for a source with a quota.
 	Charge *Charge `protobuf:"bytes,26,opt,name=charge,proto3" json:"charge,omitempty"`
+	// The credential that set the lock that it was committed with.
+	LockedBy string `protobuf:"bytes,40,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
+	// Set if it is under half the size of this earlier backup (R17).
+	ShrunkFrom *Baseline `protobuf:"bytes,41,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
 	// The last sequence number used (home) or decided (twin), and at the twin that decision (R5).
 	Sequence    uint64   `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	LastRefusal *Refusal `protobuf:"bytes,14,opt,name=last_refusal,json=lastRefusal,proto3" json:"last_refusal,omitempty"`
@@ -644,6 +666,20 @@ func (x *Backup) GetCharge() *Charge {
 	return nil
 }
 
+func (x *Backup) GetLockedBy() string {
+	if x != nil {
+		return x.LockedBy
+	}
+	return ""
+}
+
+func (x *Backup) GetShrunkFrom() *Baseline {
+	if x != nil {
+		return x.ShrunkFrom
+	}
+	return nil
+}
+
 func (x *Backup) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
@@ -721,6 +757,190 @@ func (x *Backup) GetMade() *Moment {
 	return nil
 }
 
+// Baseline is a source's last backup that had not shrunk.
+type Baseline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Created       int64                  `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	LogicalBytes  uint64                 `protobuf:"varint,3,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Baseline) Reset() {
+	*x = Baseline{}
+	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Baseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Baseline) ProtoMessage() {}
+
+func (x *Baseline) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
+func (*Baseline) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Baseline) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Baseline) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Baseline) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
+// Precedent is what a source's next backup is compared with (R17).
+type Precedent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of its newest backup.
+	Order         uint64    `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Files         uint64    `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	LogicalBytes  uint64    `protobuf:"varint,3,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	Baseline      *Baseline `protobuf:"bytes,4,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Precedent) Reset() {
+	*x = Precedent{}
+	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Precedent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Precedent) ProtoMessage() {}
+
+func (x *Precedent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Precedent.ProtoReflect.Descriptor instead.
+func (*Precedent) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Precedent) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Precedent) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Precedent) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
+func (x *Precedent) GetBaseline() *Baseline {
+	if x != nil {
+		return x.Baseline
+	}
+	return nil
+}
+
+// SourceHolds is all the legal holds on whole sources. Every cell has a copy.
+type SourceHolds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Holds         []*api.Hold            `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceHolds) Reset() {
+	*x = SourceHolds{}
+	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceHolds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceHolds) ProtoMessage() {}
+
+func (x *SourceHolds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceHolds.ProtoReflect.Descriptor instead.
+func (*SourceHolds) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SourceHolds) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SourceHolds) GetHolds() []*api.Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 // Charge is the sealed size of a backup's distinct chunks: all, and those that its parent lacks.
 type Charge struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +957,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +969,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +982,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Charge) GetWhole() uint64 {
@@ -813,7 +1033,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1045,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1058,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tombstone) GetShred() *Wrap {
@@ -870,7 +1090,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1102,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1115,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Erasure) GetRequest() []byte {
@@ -952,18 +1172,24 @@ type Intent struct {
 	Decided bool `protobuf:"varint,10,opt,name=decided,proto3" json:"decided,omitempty"`
 	// For an expiry by a policy: how old the backup must be. Each site counts from its own commit.
 	Age *Period `protobuf:"bytes,11,opt,name=age,proto3" json:"age,omitempty"`
-	// An erasure that ends a redaction goes ahead only while this replacement is committed.
+	// A redaction. With copy set, the replacement is an open upload, which becomes that backup as this one is erased.
 	Redacts     bool   `protobuf:"varint,12,opt,name=redacts,proto3" json:"redacts,omitempty"`
 	Replacement []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Counts the twin's restarts while this was undecided. An earlier round's decision may be one that it has lost (R16).
-	Round         uint32 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint32 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
+	// Its refset is the replacement's only checkpoint.
+	Copy *Backup `protobuf:"bytes,40,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The twin keeps the audit event too, for a home that loses its log.
+	EventAtTwin bool `protobuf:"varint,41,opt,name=event_at_twin,json=eventAtTwin,proto3" json:"event_at_twin,omitempty"`
+	// A removal waits until the site has this revision of the holds on sources.
+	HoldsRevision uint64 `protobuf:"varint,42,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1201,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1214,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Intent) GetAction() Action {
@@ -1089,6 +1315,27 @@ func (x *Intent) GetRound() uint32 {
 	return 0
 }
 
+func (x *Intent) GetCopy() *Backup {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *Intent) GetEventAtTwin() bool {
+	if x != nil {
+		return x.EventAtTwin
+	}
+	return false
+}
+
+func (x *Intent) GetHoldsRevision() uint64 {
+	if x != nil {
+		return x.HoldsRevision
+	}
+	return 0
+}
+
 // Refusal says why a change will never take effect.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1105,7 +1352,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1364,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1377,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetKind() uint32 {
@@ -1163,16 +1410,18 @@ func (x *Refusal) GetCancelled() bool {
 
 // Verdict is how a client's request ended. It is done unless refused.
 type Verdict struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Ended         bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Ended   bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	// At the twin: what the home adds to its audit trail.
+	Event         *audit.Event `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1433,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1446,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetRefusal() *Refusal {
@@ -1214,11 +1463,18 @@ func (x *Verdict) GetEnded() bool {
 	return false
 }
 
+func (x *Verdict) GetEvent() *audit.Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
 var File_internal_log_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/log/catalog/records.proto\x12\x11lockvault.catalog\x1a\"internal/protocol/api/backup.proto\"N\n" +
+	"\"internal/log/catalog/records.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/protocol/api/backup.proto\"N\n" +
 	"\x04Wrap\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x04R\x06secret\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x18\n" +
@@ -1230,7 +1486,7 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12/\n" +
-	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\xa2\x03\n" +
+	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\xc8\x03\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
@@ -1244,10 +1500,12 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x05heard\x18\v \x01(\v2\x19.lockvault.catalog.MomentR\x05heard\x12)\n" +
 	"\x10checkpoint_nonce\x18\f \x01(\x06R\x0fcheckpointNonce\x12\x16\n" +
 	"\x06staged\x18\r \x01(\bR\x06staged\x127\n" +
-	"\breplaces\x18\x0e \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\"8\n" +
+	"\breplaces\x18\x0e \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\x12\x0e\n" +
+	"\x02by\x18( \x01(\tR\x02by\x12\x14\n" +
+	"\x05began\x18) \x01(\x04R\x05began\"8\n" +
 	"\bReplaces\x12\x1a\n" +
 	"\boriginal\x18\x01 \x01(\fR\boriginal\x12\x10\n" +
-	"\x03tag\x18\x02 \x01(\fR\x03tag\"\xbe\a\n" +
+	"\x03tag\x18\x02 \x01(\fR\x03tag\"\x99\b\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -1267,7 +1525,10 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\breplaces\x18\x18 \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\x12\x1f\n" +
 	"\vreplaced_by\x18\x19 \x01(\fR\n" +
 	"replacedBy\x121\n" +
-	"\x06charge\x18\x1a \x01(\v2\x19.lockvault.catalog.ChargeR\x06charge\x12\x1a\n" +
+	"\x06charge\x18\x1a \x01(\v2\x19.lockvault.catalog.ChargeR\x06charge\x12\x1b\n" +
+	"\tlocked_by\x18( \x01(\tR\blockedBy\x12<\n" +
+	"\vshrunk_from\x18) \x01(\v2\x1b.lockvault.catalog.BaselineR\n" +
+	"shrunkFrom\x12\x1a\n" +
 	"\bsequence\x18\r \x01(\x04R\bsequence\x12=\n" +
 	"\flast_refusal\x18\x0e \x01(\v2\x1a.lockvault.catalog.RefusalR\vlastRefusal\x12\x1e\n" +
 	"\n" +
@@ -1282,7 +1543,19 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x120\n" +
 	"\x04gone\x18\x16 \x01(\v2\x1c.lockvault.catalog.TombstoneR\x04gone\x12-\n" +
-	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"\x81\x01\n" +
+	"\x04made\x18\x17 \x01(\v2\x19.lockvault.catalog.MomentR\x04made\"Y\n" +
+	"\bBaseline\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x03R\acreated\x12#\n" +
+	"\rlogical_bytes\x18\x03 \x01(\x04R\flogicalBytes\"\x95\x01\n" +
+	"\tPrecedent\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x04R\x05files\x12#\n" +
+	"\rlogical_bytes\x18\x03 \x01(\x04R\flogicalBytes\x127\n" +
+	"\bbaseline\x18\x04 \x01(\v2\x1b.lockvault.catalog.BaselineR\bbaseline\"T\n" +
+	"\vSourceHolds\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12)\n" +
+	"\x05holds\x18\x02 \x03(\v2\x13.lockvault.api.HoldR\x05holds\"\x81\x01\n" +
 	"\x06Charge\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\x04R\x05whole\x12\x14\n" +
 	"\x05added\x18\x02 \x01(\x04R\x05added\x12\x16\n" +
@@ -1298,7 +1571,7 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\"\n" +
 	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\x12 \n" +
-	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xc2\x03\n" +
+	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xbc\x04\n" +
 	"\x06Intent\x121\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x19.lockvault.catalog.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1314,15 +1587,19 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x03age\x18\v \x01(\v2\x19.lockvault.catalog.PeriodR\x03age\x12\x18\n" +
 	"\aredacts\x18\f \x01(\bR\aredacts\x12 \n" +
 	"\vreplacement\x18\r \x01(\fR\vreplacement\x12\x14\n" +
-	"\x05round\x18\x0e \x01(\rR\x05round\"g\n" +
+	"\x05round\x18\x0e \x01(\rR\x05round\x12-\n" +
+	"\x04copy\x18( \x01(\v2\x19.lockvault.catalog.BackupR\x04copy\x12\"\n" +
+	"\revent_at_twin\x18) \x01(\bR\veventAtTwin\x12%\n" +
+	"\x0eholds_revision\x18* \x01(\x04R\rholdsRevision\"g\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\x03R\x04wait\x12\x1c\n" +
-	"\tcancelled\x18\x04 \x01(\bR\tcancelled\"U\n" +
+	"\tcancelled\x18\x04 \x01(\bR\tcancelled\"\x83\x01\n" +
 	"\aVerdict\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended*o\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\x12,\n" +
+	"\x05event\x18\x03 \x01(\v2\x16.lockvault.audit.EventR\x05event*o\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1348,51 +1625,60 @@ func file_internal_log_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_log_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_log_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_log_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_log_catalog_records_proto_goTypes = []any{
-	(Action)(0),       // 0: lockvault.catalog.Action
-	(*Wrap)(nil),      // 1: lockvault.catalog.Wrap
-	(*Moment)(nil),    // 2: lockvault.catalog.Moment
-	(*Period)(nil),    // 3: lockvault.catalog.Period
-	(*Upload)(nil),    // 4: lockvault.catalog.Upload
-	(*Replaces)(nil),  // 5: lockvault.catalog.Replaces
-	(*Backup)(nil),    // 6: lockvault.catalog.Backup
-	(*Charge)(nil),    // 7: lockvault.catalog.Charge
-	(*Tombstone)(nil), // 8: lockvault.catalog.Tombstone
-	(*Erasure)(nil),   // 9: lockvault.catalog.Erasure
-	(*Intent)(nil),    // 10: lockvault.catalog.Intent
-	(*Refusal)(nil),   // 11: lockvault.catalog.Refusal
-	(*Verdict)(nil),   // 12: lockvault.catalog.Verdict
-	(*api.Span)(nil),  // 13: lockvault.api.Span
-	(*api.Hold)(nil),  // 14: lockvault.api.Hold
+	(Action)(0),         // 0: lockvault.catalog.Action
+	(*Wrap)(nil),        // 1: lockvault.catalog.Wrap
+	(*Moment)(nil),      // 2: lockvault.catalog.Moment
+	(*Period)(nil),      // 3: lockvault.catalog.Period
+	(*Upload)(nil),      // 4: lockvault.catalog.Upload
+	(*Replaces)(nil),    // 5: lockvault.catalog.Replaces
+	(*Backup)(nil),      // 6: lockvault.catalog.Backup
+	(*Baseline)(nil),    // 7: lockvault.catalog.Baseline
+	(*Precedent)(nil),   // 8: lockvault.catalog.Precedent
+	(*SourceHolds)(nil), // 9: lockvault.catalog.SourceHolds
+	(*Charge)(nil),      // 10: lockvault.catalog.Charge
+	(*Tombstone)(nil),   // 11: lockvault.catalog.Tombstone
+	(*Erasure)(nil),     // 12: lockvault.catalog.Erasure
+	(*Intent)(nil),      // 13: lockvault.catalog.Intent
+	(*Refusal)(nil),     // 14: lockvault.catalog.Refusal
+	(*Verdict)(nil),     // 15: lockvault.catalog.Verdict
+	(*api.Span)(nil),    // 16: lockvault.api.Span
+	(*api.Hold)(nil),    // 17: lockvault.api.Hold
+	(*audit.Event)(nil), // 18: lockvault.audit.Event
 }
 var file_internal_log_catalog_records_proto_depIdxs = []int32{
 	2,  // 0: lockvault.catalog.Period.start:type_name -> lockvault.catalog.Moment
-	13, // 1: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
-	13, // 2: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
+	16, // 1: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
+	16, // 2: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
 	2,  // 3: lockvault.catalog.Upload.heard:type_name -> lockvault.catalog.Moment
 	5,  // 4: lockvault.catalog.Upload.replaces:type_name -> lockvault.catalog.Replaces
 	1,  // 5: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
 	3,  // 6: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
 	3,  // 7: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
-	14, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
+	17, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
 	5,  // 9: lockvault.catalog.Backup.replaces:type_name -> lockvault.catalog.Replaces
-	7,  // 10: lockvault.catalog.Backup.charge:type_name -> lockvault.catalog.Charge
-	11, // 11: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
-	8,  // 12: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
-	2,  // 13: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
-	1,  // 14: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
-	9,  // 15: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
-	0,  // 16: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
-	3,  // 17: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
-	14, // 18: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
-	3,  // 19: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
-	11, // 20: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 10: lockvault.catalog.Backup.charge:type_name -> lockvault.catalog.Charge
+	7,  // 11: lockvault.catalog.Backup.shrunk_from:type_name -> lockvault.catalog.Baseline
+	14, // 12: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
+	11, // 13: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
+	2,  // 14: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
+	7,  // 15: lockvault.catalog.Precedent.baseline:type_name -> lockvault.catalog.Baseline
+	17, // 16: lockvault.catalog.SourceHolds.holds:type_name -> lockvault.api.Hold
+	1,  // 17: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
+	12, // 18: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
+	0,  // 19: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
+	3,  // 20: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
+	17, // 21: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
+	3,  // 22: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
+	6,  // 23: lockvault.catalog.Intent.copy:type_name -> lockvault.catalog.Backup
+	14, // 24: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
+	18, // 25: lockvault.catalog.Verdict.event:type_name -> lockvault.audit.Event
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_records_proto_init() }
@@ -1406,7 +1692,7 @@ func file_internal_log_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_records_proto_rawDesc), len(file_internal_log_catalog_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

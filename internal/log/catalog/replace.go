@@ -7,10 +7,67 @@ import (
 	"github.com/lockvault/lockvault/internal/log/kv"
 )
 
-// A redaction commits a replacement beside its original, and then erases the original.
+// A redaction is an erasure whose intent carries a copy without the paths. The copy is an open upload until
+// each site enacts that intent, which files it and removes the original in one step.
+//
+// Earlier releases committed the copy first, with a tag, and their logs must replay as they did.
 
-// Replacement returns the copy of a backup that has the tag, or nil.
-func Replacement(r kv.Reader, id vault.BackupID, tag []byte) *Backup {
+// copyCheckpoints is how many checkpoints a copy's upload has: one, with all of its refs.
+const copyCheckpoints = 1
+
+// CopyLost reports whether the intent is a redaction whose copy this site cannot file.
+func CopyLost(r kv.Reader, in *Intent) bool {
+	return in.Copy != nil && GetUpload(r, vault.BackupID(in.Replacement)).GetCheckpoints() != copyCheckpoints
+}
+
+// Swapping reports whether the ID is a redacted copy that the twin may have filed already. Its upload cannot end meanwhile.
+func Swapping(r kv.Reader, id vault.BackupID) bool {
+	original := GetUpload(r, id).GetReplaces().GetOriginal()
+	return len(original) == idSize && bytes.Equal(GetIntent(r, vault.BackupID(original)).GetReplacement(), id[:])
+}
+
+// copyOf returns the upload of a redaction's copy, or nil. A home that adopts its twin's records may have ended it already.
+func (m *machine) copyOf(in *Intent) *Upload {
+	if in.Copy == nil {
+		return nil
+	}
+	return GetUpload(m, vault.BackupID(in.Replacement))
+}
+
+// addCopy files a redaction's copy with its original's date, place in listings, marks and retention.
+func (m *machine) addCopy(original *Backup, in *Intent) {
+	u := m.copyOf(in)
+	if u == nil {
+		return
+	}
+	b, refs := in.Copy.shared(), values(m, checkpointTable.key().id(u.ID()))
+	b.Source, b.Replaces, b.ShrunkFrom = original.Source, &Replaces{Original: original.Id}, original.ShrunkFrom
+	b.Created, b.Order, b.Incomplete = original.Created, original.Order, original.Incomplete
+	m.closeUpload(u.ID(), u)
+	m.add(u.ID(), b, refs)
+}
+
+// dropCopy ends the copy of a redaction that the twin has refused.
+func (m *machine) dropCopy(in *Intent) {
+	if u := m.copyOf(in); u != nil {
+		m.bury(u.ID(), u)
+		m.putIntent(u.ID(), &Intent{Action: Action_ABORT, Sequence: FirstSequence})
+	}
+}
+
+// Successor returns the backup with that ID or, if it has been redacted, the copy that now stands for it. It may be nil.
+func Successor(r kv.Reader, id vault.BackupID) *Backup {
+	for {
+		by := GetTombstone(r, id).GetErasure().GetReplacement()
+		if len(by) != idSize {
+			return GetBackup(r, id)
+		}
+		id = vault.BackupID(by)
+	}
+}
+
+// tagged returns the copy of a backup that has the tag, or nil.
+func tagged(r kv.Reader, id vault.BackupID, tag []byte) *Backup {
 	by := liveBackup(r, id).GetReplacedBy()
 	if len(by) != idSize {
 		return nil
@@ -38,7 +95,7 @@ func (x *Replaces) usable(r kv.Reader) (*Backup, error) {
 		return nil, vault.Errorf(vault.NotFound, "no such backup: it went while it was being redacted")
 	case original.Damaged:
 		return nil, vault.Errorf(vault.Damaged, "backup %s is damaged, so it can only be erased whole", original.ID())
-	case original.Unconfirmed || Replacement(r, original.ID(), x.Tag) != nil:
+	case original.Unconfirmed || tagged(r, original.ID(), x.Tag) != nil:
 		return nil, vault.Errorf(vault.Busy, "another change to backup %s is under way", original.ID())
 	default:
 		return original, nil
@@ -67,7 +124,7 @@ func (m *machine) succeed(b *Backup) {
 
 // checkReplaced keeps a redaction from erasing the only copy.
 func checkReplaced(r kv.Reader, b *Backup, in *Intent) *Refusal {
-	if !in.Redacts {
+	if !in.Redacts || in.Copy != nil {
 		return nil
 	}
 	if len(in.Replacement) == idSize {

@@ -38,7 +38,7 @@ func (in *Intent) wellFormed() bool {
 	case Action_HOLD, Action_RELEASE:
 		return in.Hold != nil
 	case Action_ERASE, Action_EXPIRE:
-		return len(in.Passed) == vault.Sites
+		return len(in.Passed) == vault.Sites && (in.Copy == nil || len(in.Copy.Wraps) == vault.Sites && len(in.Replacement) == idSize)
 	default:
 		return false
 	}
@@ -75,6 +75,9 @@ func check(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 func checkRemoval(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 	if len(b.Holds) > 0 {
 		return Refused(vault.Locked, "backup %s is under the legal hold %q", b.ID(), b.Holds[0].Name)
+	}
+	if refusal := checkSourceHolds(r, b, in); refusal != nil {
+		return refusal
 	}
 	passed := slices.Min(in.Passed)
 	if refusal := b.Lock.inForce(r, now, passed, b.ID(), "locked"); refusal != nil {
@@ -119,6 +122,7 @@ func (b *Backup) holdNamed(name string) int {
 // enact makes a change that the twin has accepted, and stores the result.
 func (m *machine) enact(b *Backup, in *Intent) {
 	if in.Action.removes() {
+		m.addCopy(b, in)
 		m.remove(b, in)
 		return
 	}

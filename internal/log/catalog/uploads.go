@@ -58,6 +58,9 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 		return raw, err
 	}
 	u := &Upload{Id: m.bytesOf(id), Source: asked.Source, Epoch: m.meta.epoch, Keep: asked.Keep, Lock: asked.Lock, Heard: m.meta.now()}
+	if asked.By != "" {
+		u.By, u.Began = asked.By, m.at.Index
+	}
 	if asked.Replaces != nil {
 		original, err := asked.Replaces.usable(m)
 		if err != nil {
@@ -160,7 +163,7 @@ func (m *machine) abort(id vault.BackupID, silence int64) error {
 		}
 		return nil
 	}
-	if Since(m, m.meta.now(), u.Heard) < time.Duration(silence) {
+	if Since(m, m.meta.now(), u.Heard) < time.Duration(silence) || Swapping(m, id) {
 		return nil
 	}
 	m.bury(id, u)
@@ -195,7 +198,7 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 		return nil
 	case u == nil:
 		return NoSuchUpload(id)
-	case len(b.GetWraps()) != vault.Sites:
+	case len(b.GetWraps()) != vault.Sites || u.Replaces != nil && len(u.Replaces.Tag) == 0:
 		return malformed("commit")
 	case c.Checkpoints != u.Checkpoints:
 		return StaleCheckpoint(id)
@@ -227,8 +230,7 @@ func (u *Upload) CheckEmpty(files uint64, allowed bool) error {
 	if files > 0 || u.ParentFiles == 0 || allowed {
 		return nil
 	}
-	return vault.Errorf(vault.Failed, "source %q has no files now, and its last backup has %d: if that is right, use --allow-empty",
-		u.Source, u.ParentFiles)
+	return turnedEmpty(u.Source, u.ParentFiles)
 }
 
 // Silent returns the commands that time out this home's uploads, and whether it has any open.

@@ -2,13 +2,9 @@ package cases
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/retry"
@@ -21,9 +17,10 @@ import (
 )
 
 const (
-	tagBytes          = 16
 	touchesPerTimeout = 5
 	abortTimeout      = 2 * time.Second
+	// maxCopies is how often one call starts again after an interruption.
+	maxCopies = 3
 )
 
 var errNoSuchPath = errors.New("no such path")
@@ -50,81 +47,79 @@ func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.Re
 	if err != nil {
 		return nil, err
 	}
+	for range maxCopies {
+		if reply, err := s.swap(ctx, id, paths, request); !errors.Is(err, twin.ErrCopyLost) {
+			return reply, err
+		}
+	}
+	return nil, vault.Errorf(vault.Unavailable, "the redaction of backup %s keeps being interrupted", id)
+}
+
+// swap makes a copy of a backup without the paths, and asks for the erasure that puts it in the original's place.
+func (s *service) swap(ctx context.Context, id vault.BackupID, paths []string, request *api.RedactRequest) (*api.ChangeReply, error) {
 	protection, err := s.Twin.Protection(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var original, replacement *catalog.Backup
-	tag := s.tag(id, paths)
+	var original *catalog.Backup
 	s.Log.View(func(r kv.Reader) {
 		if catalog.GetVerdict(r, id, request.Request) == nil {
-			original, replacement = catalog.GetBackup(r, id), catalog.Replacement(r, id, tag)
+			original = catalog.GetBackup(r, id)
 		}
 	})
-	erasure := &twin.Change{Id: request.Backup, Intent: &catalog.Intent{
-		Action: catalog.Action_ERASE, Request: request.Request, By: request.By, Redacts: true, Replacement: replacement.GetId(),
-	}}
-	if original != nil && replacement == nil {
-		if erasure.Refusal = protection(original); erasure.Refusal == nil {
-			erasure.Intent.Replacement, err = s.rewrite(ctx, request.By, original, paths, tag)
-		}
-	} else if replacement != nil {
-		_, err = s.Twin.Committed(ctx, replacement.ID())
+	erasure := &twin.Change{Id: request.Backup, Intent: &catalog.Intent{Action: catalog.Action_ERASE, Request: request.Request, By: request.By, Redacts: true}}
+	if original == nil {
+		return s.Twin.Carry(ctx, erasure)
+	}
+	if erasure.Refusal = protection(original); erasure.Refusal != nil {
+		return s.Twin.Carry(ctx, erasure)
+	}
+	// The upload pins the original's chunks, so it opens before they are read.
+	u, err := s.Twin.BeginCopy(ctx, original)
+	if err == nil {
+		defer s.keepOpen(ctx, u.ID())()
+		err = s.rewrite(ctx, original, paths, u, erasure.Intent)
 	}
 	switch {
 	case errors.Is(err, errNoSuchPath):
 		erasure.Refusal = catalog.Refused(vault.NotFound, "backup %s holds none of those paths", id)
 	case vault.KindOf(err) == vault.NotFound:
-		// The upload may only have timed out. A repeat finds out whether the backup is gone.
-		return nil, vault.Rekind(vault.Unavailable, err)
+		return nil, twin.ErrCopyLost // the next try finds out whether the upload or the backup has gone
 	case vault.Transient(err):
-		return nil, err
+		return nil, vault.Rekind(vault.Unavailable, err)
 	case err != nil:
 		erasure.Refusal = catalog.Refused(vault.KindOf(err), "%v", err)
 	}
-	reply, err := s.Twin.Carry(ctx, erasure)
-	if err == nil && reply.Refused != 0 && erasure.Intent.Replacement != nil {
-		reply.Reason += fmt.Sprintf(" (its redacted copy, %s, stays)", vault.BackupID(erasure.Intent.Replacement))
-	}
-	return reply, err
+	return s.Twin.Carry(ctx, erasure)
 }
 
-// tag lets a repeat recognize the replacement that leaves out these paths, without revealing them.
-func (s *service) tag(id vault.BackupID, paths []string) []byte {
-	mac := hmac.New(sha256.New, s.PathSecret[:])
-	mac.Write(id[:])
-	mac.Write([]byte(strings.Join(paths, "\x00")))
-	return mac.Sum(nil)[:tagBytes]
-}
-
-// rewrite commits a copy of a backup without the paths. It reads and writes only the tree.
-func (s *service) rewrite(ctx context.Context, by string, original *catalog.Backup, paths []string, tag []byte) (id []byte, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// The upload pins the original's chunks, so it opens before they are read.
-	u, err := s.Twin.BeginReplacement(ctx, original, tag)
+// rewrite makes the copy durable at both sites, and attaches it to the erasure. It reads and writes only the tree.
+func (s *service) rewrite(ctx context.Context, original *catalog.Backup, paths []string, u *catalog.Upload, erasure *catalog.Intent) error {
+	as := &vault.Identity{Name: erasure.By, Roles: vault.RoleSource, Source: original.Source}
+	request, err := s.copyTree(ctx, original, paths, &treeWriter{ctx: ctx, codec: s.codec, upload: u.Id, gateway: s.Local(as)})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	go s.keepOpen(ctx, u.ID())
-	out := &treeWriter{ctx: ctx, codec: s.codec, upload: u.Id,
-		gateway: s.Local(&vault.Identity{Name: by, Roles: vault.RoleSource, Source: original.Source})}
-	commit, err := s.copyTree(ctx, original, paths, out)
-	if err == nil {
-		_, err = api.Commit.Call(ctx, out.gateway, commit)
+	commit, err := s.Opener.Prepare(ctx, as, request)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		return u.Id, nil
-	}
-	aborting, done := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-	defer done()
-	_ = s.Twin.Abort(aborting, u.ID()) // otherwise it times out
-	return nil, err
+	return s.Twin.AttachCopy(ctx, erasure, u, commit)
 }
 
-func (s *service) keepOpen(ctx context.Context, upload vault.BackupID) {
-	for retry.Sleep(ctx, time.Duration(s.Peers.Map().Settings.UploadTimeout/touchesPerTimeout)) {
-		_, _ = s.Twin.Touch(ctx, upload) // if the upload ends, its next call says so
+// keepOpen keeps a copy's upload from timing out. end aborts it, which the log ignores if a swap has taken it.
+func (s *service) keepOpen(ctx context.Context, upload vault.BackupID) (end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for retry.Sleep(ctx, time.Duration(s.Peers.Map().Settings.UploadTimeout/touchesPerTimeout)) {
+			_, _ = s.Twin.Touch(ctx, upload) // if the upload ends, its next call says so
+		}
+	}()
+	return func() {
+		cancel()
+		aborting, done := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer done()
+		_ = s.Twin.Abort(aborting, upload) // otherwise it times out
 	}
 }
 
@@ -134,26 +129,27 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 		return nil, err
 	}
 	places := manifest.Origin().Places(paths)
-	builder, removed, everything := tree.NewBuilder(out), false, slices.Contains(places, "")
-	for {
-		entry, err := reader.Next()
-		if errors.Is(err, io.EOF) {
+	linked, found, err := linksUnder(reader, places)
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, errNoSuchPath
+	}
+	builder, everything := tree.NewBuilder(out), slices.Contains(places, "")
+	for err = reader.Seek(""); err == nil; {
+		var entry *tree.Entry
+		if entry, err = reader.Next(); err != nil {
 			break
 		}
-		if err != nil {
-			return nil, err
-		}
 		if _, unwanted := slices.BinarySearchFunc(places, entry.Path, tree.Compare); entry.Path != "" && (unwanted || everything) {
-			removed, err = true, reader.Seek(tree.After(entry.Path))
-		} else {
+			err = reader.Seek(tree.After(entry.Path))
+		} else if !linked.has(entry) {
 			err = builder.Add(entry)
 		}
-		if err != nil {
-			return nil, err
-		}
 	}
-	if !removed && !everything {
-		return nil, errNoSuchPath
+	if !errors.Is(err, io.EOF) {
+		return nil, err
 	}
 	plain, err := builder.Finish()
 	if err != nil {
@@ -163,6 +159,6 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 	manifest.Root = root.Append(nil)
 	forget(manifest, paths)
 	return &api.CommitRequest{
-		Upload: out.upload, Grants: out.grants, Manifest: manifest, SealedRoot: s.codec.Seal(nil, &root.Key, plain), AllowEmpty: true,
+		Upload: out.upload, Grants: out.grants, Manifest: manifest, SealedRoot: s.codec.Seal(nil, &root.Key, plain),
 	}, nil
 }

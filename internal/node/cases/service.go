@@ -2,7 +2,7 @@
 // backups that hold their paths, and redacts those.
 //
 // Nothing here acts by itself. A backup that is locked is refused and shown as
-// due later, and an original is erased only while its replacement is committed.
+// due later, and an original is erased only in the step that files its replacement.
 package cases
 
 import (
@@ -40,8 +40,9 @@ var (
 	redactCall = wire.NewMethod[api.RedactRequest, api.ChangeReply]("cases.redact", vault.RoleNode)
 )
 
-// Opener opens backups with this site's keys and packs. A gateway is one.
+// Opener opens backups with this site's keys and packs, and stores a copy's key and root. A gateway is one.
 type Opener interface {
+	Prepare(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (twin.Commit, error)
 	Manifest(ctx context.Context, b *catalog.Backup) (*api.Manifest, error)
 	Chunks(priority packs.Priority) tree.Fetch
 }

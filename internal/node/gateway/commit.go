@@ -148,7 +148,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	return twin.Commit{
 		Refs: summary.Refs, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain),
-		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge,
+		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(),
 	}, err
 }
 

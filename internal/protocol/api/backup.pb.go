@@ -92,7 +92,9 @@ type Backup struct {
 	KeepUntil   int64   `protobuf:"varint,9,opt,name=keep_until,json=keepUntil,proto3" json:"keep_until,omitempty"`
 	Holds       []*Hold `protobuf:"bytes,10,rep,name=holds,proto3" json:"holds,omitempty"`
 	// A check found that some of its data is lost.
-	Damaged       bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// If not 0, it has shrunk: this was the size of the source's last backup that had not (R17).
+	ShrunkFrom    uint64 `protobuf:"varint,40,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,12 +206,21 @@ func (x *Backup) GetDamaged() bool {
 	return false
 }
 
+func (x *Backup) GetShrunkFrom() uint64 {
+	if x != nil {
+		return x.ShrunkFrom
+	}
+	return 0
+}
+
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	PlacedBy      string                 `protobuf:"bytes,3,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
-	Placed        int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Reason   string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	PlacedBy string                 `protobuf:"bytes,3,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
+	Placed   int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
+	// For a hold on a whole source: its name, or the start of several followed by *.
+	Sources       string `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +281,13 @@ func (x *Hold) GetPlaced() int64 {
 		return x.Placed
 	}
 	return 0
+}
+
+func (x *Hold) GetSources() string {
+	if x != nil {
+		return x.Sources
+	}
+	return ""
 }
 
 // Manifest is the part of a backup that is sealed under its key.
@@ -352,7 +370,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\"2\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05years\x18\x01 \x01(\rR\x05years\x12\x14\n" +
-	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"\xce\x02\n" +
+	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"\xef\x02\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -368,12 +386,15 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"keep_until\x18\t \x01(\x03R\tkeepUntil\x12)\n" +
 	"\x05holds\x18\n" +
 	" \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x18\n" +
-	"\adamaged\x18\v \x01(\bR\adamaged\"g\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\x12\x1f\n" +
+	"\vshrunk_from\x18( \x01(\x04R\n" +
+	"shrunkFrom\"\x81\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
-	"\x06placed\x18\x04 \x01(\x03R\x06placed\"\xcf\x01\n" +
+	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\xcf\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +

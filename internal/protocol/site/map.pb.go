@@ -40,7 +40,10 @@ type Map struct {
 	Quotas      []*Quota     `protobuf:"bytes,12,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Credentials *Credentials `protobuf:"bytes,14,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	// The highest node ID ever given out, if that is no longer listed. An ID is never used twice.
-	LastNode      uint32 `protobuf:"varint,20,opt,name=last_node,json=lastNode,proto3" json:"last_node,omitempty"`
+	LastNode uint32 `protobuf:"varint,20,opt,name=last_node,json=lastNode,proto3" json:"last_node,omitempty"`
+	// The legal holds on whole sources, sealed since clients get the map, and how often they have changed.
+	SealedHolds   []byte `protobuf:"bytes,40,opt,name=sealed_holds,json=sealedHolds,proto3" json:"sealed_holds,omitempty"`
+	HoldsRevision uint64 `protobuf:"varint,41,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +148,20 @@ func (x *Map) GetLastNode() uint32 {
 	return 0
 }
 
+func (x *Map) GetSealedHolds() []byte {
+	if x != nil {
+		return x.SealedHolds
+	}
+	return nil
+}
+
+func (x *Map) GetHoldsRevision() uint64 {
+	if x != nil {
+		return x.HoldsRevision
+	}
+	return 0
+}
+
 type SiteInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -201,7 +218,9 @@ func (x *SiteInfo) GetIncarnation() uint32 {
 type Cell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set until the cell may take uploads and packs (R9).
-	Joining       bool `protobuf:"varint,1,opt,name=joining,proto3" json:"joining,omitempty"`
+	Joining bool `protobuf:"varint,1,opt,name=joining,proto3" json:"joining,omitempty"`
+	// It joined a running cluster, so its sources may have earlier backups in other cells.
+	Added         bool `protobuf:"varint,40,opt,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +258,13 @@ func (*Cell) Descriptor() ([]byte, []int) {
 func (x *Cell) GetJoining() bool {
 	if x != nil {
 		return x.Joining
+	}
+	return false
+}
+
+func (x *Cell) GetAdded() bool {
+	if x != nil {
+		return x.Added
 	}
 	return false
 }
@@ -612,7 +638,7 @@ var File_internal_protocol_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/site/map.proto\x12\x0elockvault.site\x1a$internal/formats/policy/policy.proto\"\xba\x03\n" +
+	" internal/protocol/site/map.proto\x12\x0elockvault.site\x1a$internal/formats/policy/policy.proto\"\x84\x04\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -624,12 +650,15 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\bpolicies\x18\r \x01(\v2\x15.lockvault.policy.SetR\bpolicies\x12-\n" +
 	"\x06quotas\x18\f \x03(\v2\x15.lockvault.site.QuotaR\x06quotas\x12=\n" +
 	"\vcredentials\x18\x0e \x01(\v2\x1b.lockvault.site.CredentialsR\vcredentials\x12\x1b\n" +
-	"\tlast_node\x18\x14 \x01(\rR\blastNode\"@\n" +
+	"\tlast_node\x18\x14 \x01(\rR\blastNode\x12!\n" +
+	"\fsealed_holds\x18( \x01(\fR\vsealedHolds\x12%\n" +
+	"\x0eholds_revision\x18) \x01(\x04R\rholdsRevision\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\" \n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"6\n" +
 	"\x04Cell\x12\x18\n" +
-	"\ajoining\x18\x01 \x01(\bR\ajoining\"\x9a\x01\n" +
+	"\ajoining\x18\x01 \x01(\bR\ajoining\x12\x14\n" +
+	"\x05added\x18( \x01(\bR\x05added\"\x9a\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

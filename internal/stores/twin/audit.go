@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const (
@@ -29,13 +30,22 @@ const (
 
 var trailLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond}
 
-// Audit adds an event to this site's audit trail. The leader copies it to the other site.
+// Audit adds a change to this site's audit trail, and copies it to the other site unless that is away.
 func (s *Service) Audit(ctx context.Context, event *catalog.Event) error {
 	return s.AuditOnce(ctx, rand.Uint64(), event)
 }
 
-// AuditOnce adds one event for each nonce.
+// AuditOnce is Audit, once for each nonce.
 func (s *Service) AuditOnce(ctx context.Context, nonce uint64, event *catalog.Event) error {
+	err := s.Note(ctx, nonce, event)
+	if err == nil && !wire.Down(s.twin()) {
+		s.copyTrail(ctx)
+	}
+	return err
+}
+
+// Note adds an event that changed nothing to this site's trail, once for each nonce. The leader copies it to the other site.
+func (s *Service) Note(ctx context.Context, nonce uint64, event *catalog.Event) error {
 	if event.Date == 0 {
 		event.Date = s.OwnDate()
 	}
@@ -74,7 +84,7 @@ func (s *Service) AuditDenial(from *vault.Identity, method string, why error) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 		defer cancel()
-		if err := s.Audit(ctx, event); err != nil {
+		if err := s.Note(ctx, rand.Uint64(), event); err != nil {
 			s.config.Logger.Warn("a denied call is missing from the audit trail", "credential", from.Serial, "error", err)
 		}
 	}()

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -95,10 +96,10 @@ func (s *Service) serveChange(ctx context.Context, _ *vault.Identity, change *Ch
 		}
 		return vault.Errorf(vault.Busy, "other changes keep getting in the way")
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrCopyLost) {
 		return nil, vault.Errorf(vault.Unknown, "the change to backup %s may or may not take effect: %v", id, err.Error())
 	}
-	return reply, nil
+	return reply, err
 }
 
 // step does the next thing that the request needs, and returns its answer if it has one.
@@ -124,7 +125,10 @@ func (r request) step(ctx context.Context) (*api.ChangeReply, error) {
 // it refuses first, so that a locked backup is reported as locked while the twin is away.
 func (r request) intend(ctx context.Context, progress catalog.Progress) error {
 	in, probe := r.Intent.CloneVT(), &ProbeRequest{Quorum: true, Tick: progress.Backup.Lock != nil}
-	in.Sequence = progress.Sequence
+	in.Sequence, in.EventAtTwin = progress.Sequence, true
+	if view(r.Service, func(state kv.Reader) bool { return catalog.CopyLost(state, in) }) {
+		return ErrCopyLost
+	}
 	if r.Refusal != nil {
 		return r.refuse(ctx, in, r.Refusal)
 	}
@@ -173,6 +177,7 @@ func (r request) refuse(ctx context.Context, in *catalog.Intent, refusal *catalo
 	if in.Date == 0 {
 		in.Date = r.OwnDate()
 	}
+	in.Copy, in.Replacement = nil, nil
 	_, err := r.propose(ctx, &catalog.Command{Id: r.Id, Op: &catalog.Command_Refuse{Refuse: &catalog.Refuse{Intent: in, Refusal: refusal}}})
 	return err
 }

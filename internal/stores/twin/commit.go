@@ -19,7 +19,20 @@ type Commit struct {
 	SealedManifest         []byte
 	LogicalBytes, Files    uint64
 	Incomplete, AllowEmpty bool
+	Stream                 bool
 	Charge                 *catalog.Charge
+}
+
+func (c *Commit) record(u *catalog.Upload, date int64) *catalog.Backup {
+	b := &catalog.Backup{
+		Source: u.Source, Created: date, LogicalBytes: c.LogicalBytes, Files: c.Files, Incomplete: c.Incomplete,
+		SealedManifest: c.SealedManifest, Wraps: c.Wraps[:], Charge: c.Charge,
+		Keep: catalog.NewPeriod(date, u.Keep), Lock: catalog.NewPeriod(date, u.Lock),
+	}
+	if b.Lock != nil {
+		b.LockedBy = u.By
+	}
+	return b
 }
 
 // Commit turns an upload into a backup at both sites. It fails as Busy if u.Checkpoints is stale.
@@ -29,17 +42,16 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 	if err != nil {
 		return nil, err
 	}
+	b := c.record(u, date)
+	if err := s.Judge(ctx, b, c.Stream, c.AllowEmpty); err != nil {
+		return nil, err
+	}
 	ahead, refs := catalog.Staged(id, rand.Uint64(), c.Refs.EncodeParts(catalog.PartBytes))
 	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
 		return nil, unavailable(err)
 	}
 	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{
-		Backup: &catalog.Backup{
-			Created: date, LogicalBytes: c.LogicalBytes, Files: c.Files, Incomplete: c.Incomplete,
-			SealedManifest: c.SealedManifest, Wraps: c.Wraps[:], Charge: c.Charge,
-			Keep: catalog.NewPeriod(date, u.Keep), Lock: catalog.NewPeriod(date, u.Lock),
-		},
-		Refs: refs, Checkpoints: u.Checkpoints, AllowEmpty: c.AllowEmpty,
+		Backup: b, Refs: refs, Checkpoints: u.Checkpoints, AllowEmpty: c.AllowEmpty,
 	}}})
 	if vault.KindOf(err) == vault.Unknown {
 		return nil, unknownCommit(id, err)
@@ -82,7 +94,7 @@ func unknownCommit(id vault.BackupID, err error) error {
 func (s *Service) Backup(ctx context.Context, id vault.BackupID) (*catalog.Backup, error) {
 	b, err := find(ctx, s, id, catalog.GetBackup)
 	if b == nil && err == nil {
-		err = catalog.NoSuchBackup(id)
+		err = s.absent(id)
 	}
 	return b, err
 }

@@ -33,12 +33,13 @@ func (s *Service) serveList(ctx context.Context, from *vault.Identity, request *
 	if request.Limit > 0 {
 		limit = min(limit, int(request.Limit))
 	}
+	holds := catalog.GetSourceHolds(state)
 	reply, size := &api.ListReply{MapVersion: s.config.Peers.Map().Version}, 0
 	for b := range matching(state, source, request) {
 		if reply.More = len(reply.Backups) == limit || size > maxPageBytes; reply.More {
 			break
 		}
-		listing := b.Listing()
+		listing := holds.Listing(b)
 		reply.Backups, reply.Positions = append(reply.Backups, listing), append(reply.Positions, b.Position())
 		size += listing.SizeVT()
 	}

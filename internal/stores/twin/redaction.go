@@ -2,7 +2,9 @@ package twin
 
 import (
 	"context"
+	"errors"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -22,15 +24,35 @@ func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalo
 	}, nil
 }
 
-// BeginReplacement opens an upload, at the original's home, whose parent is the original
-// and whose commit takes the original's date and retention. tag names what it leaves out.
-func (s *Service) BeginReplacement(ctx context.Context, original *catalog.Backup, tag []byte) (*catalog.Upload, error) {
+// BeginCopy opens the upload of a redacted copy, at the original's home. The original is its parent.
+func (s *Service) BeginCopy(ctx context.Context, original *catalog.Backup) (*catalog.Upload, error) {
 	return s.begin(ctx, s.uploadID(new(api.BeginRequest)), &catalog.Begin{
-		Upload: &catalog.Upload{Source: original.Source, Replaces: &catalog.Replaces{Original: original.Id, Tag: tag}},
+		Upload: &catalog.Upload{Source: original.Source, Replaces: &catalog.Replaces{Original: original.Id}},
 	})
 }
 
-// Carry drives a change to its end, at the backup's home. Its errors are those of a client's change.
+// AttachCopy gives both sites a copy's refs, and puts its record in the erasure that is to swap it for its original.
+func (s *Service) AttachCopy(ctx context.Context, erasure *catalog.Intent, u *catalog.Upload, c Commit) error {
+	if err := s.Checkpoint(ctx, u, c.Refs); err != nil {
+		return err
+	}
+	erasure.Replacement, erasure.Copy = u.Id, c.record(u, 0)
+	return nil
+}
+
+// Carry drives a change to its end, at the backup's home. Its errors are those of a client's change,
+// or ErrCopyLost.
 func (s *Service) Carry(ctx context.Context, change *Change) (*api.ChangeReply, error) {
 	return s.serveChange(ctx, nil, change)
+}
+
+// ErrCopyLost says that a redaction was interrupted and changed nothing. It can be repeated with a new copy.
+var ErrCopyLost = errors.New("the redaction was interrupted")
+
+// absent is the error for an ID that is no backup at this site.
+func (s *Service) absent(id vault.BackupID) error {
+	if view(s, func(r kv.Reader) bool { return catalog.Swapping(r, id) || catalog.GetBackup(r, id) != nil }) {
+		return vault.Errorf(vault.Unavailable, "backup %s is a redacted copy that this site has yet to confirm", id)
+	}
+	return catalog.NoSuchBackup(id)
 }

@@ -38,8 +38,8 @@ func plan(r kv.Reader, planner *policy.Planner, source string) (orders []order) 
 	for _, id := range slices.Collect(catalog.Listed(r, source, nil)) {
 		b := catalog.GetBackup(r, id)
 		backups, facts = append(backups, b), append(facts, policy.Backup{
-			Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, OwnRetention: b.Keep != nil,
-			// Beside its original, a redacted copy would look like a spare.
+			Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, OwnRetention: b.Keep != nil,
+			// Beside its original, a redacted copy that an earlier release left would look like a spare.
 			Doubtful: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 		})
 	}

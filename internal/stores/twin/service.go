@@ -110,6 +110,7 @@ func New(config Config) (*Service, error) {
 	shredCall.Handle(on, s.serveShred)
 	signCall.Handle(on, s.serveSign)
 	changeCall.Handle(on, s.serveChange)
+	precedentCall.Handle(on, s.servePrecedent)
 	api.List.Handle(on, s.serveList)
 	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.ReadTrail.Handle(on, s.serveTrail)

@@ -31,7 +31,7 @@ func (s *Service) Begin(ctx context.Context, from *vault.Identity, request *api.
 		return nil, err
 	}
 	return s.begin(ctx, s.uploadID(request), &catalog.Begin{
-		Upload: &catalog.Upload{Source: request.Source, Keep: request.Keep, Lock: request.Lock}, NoParent: request.NoParent,
+		Upload: &catalog.Upload{Source: request.Source, Keep: request.Keep, Lock: request.Lock, By: from.Name}, NoParent: request.NoParent,
 	})
 }
 

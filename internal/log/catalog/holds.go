@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// sourceHoldRecheck is how long an expiry that a source's hold has refused waits to be tried again.
+const sourceHoldRecheck = time.Minute
+
+// GetSourceHolds returns this cell's copy of the holds on whole sources, or nil if there never was one.
+func GetSourceHolds(r kv.Reader) *SourceHolds { return decode[SourceHolds](r.Get(holdsTable.key())) }
+
+func (m *machine) setSourceHolds(holds *SourceHolds) {
+	if holds.GetRevision() > GetSourceHolds(m).GetRevision() {
+		m.Set(holdsTable.key(), encode(holds))
+		m.at.Emit(timerEvent) // a release may have made backups due
+	}
+}
+
+// On returns the holds that cover a source.
+func (h *SourceHolds) On(source string) (holds []*api.Hold) {
+	for _, hold := range h.GetHolds() {
+		if policy.Matches([]string{hold.Sources}, source) {
+			holds = append(holds, hold)
+		}
+	}
+	return holds
+}
+
+// Listing is the backup's, with the holds on its source among its own.
+func (h *SourceHolds) Listing(b *Backup) *api.Backup {
+	listing := b.Listing()
+	listing.Holds = append(slices.Clip(listing.Holds), h.On(b.Source)...)
+	return listing
+}
+
+func checkSourceHolds(r kv.Reader, b *Backup, in *Intent) (refusal *Refusal) {
+	all := GetSourceHolds(r)
+	if holds := all.On(b.Source); len(holds) > 0 {
+		refusal = Refused(vault.Locked, "backup %s is under the legal hold %q, which covers its whole source", b.ID(), holds[0].Name)
+		refusal.Wait = int64(sourceHoldRecheck)
+	} else if all.GetRevision() < in.HoldsRevision {
+		refusal = Refused(vault.Unavailable, "backup %s was not changed: its cell has yet to learn of a change to the holds on sources", b.ID())
+		refusal.Wait = int64(time.Second)
+	}
+	return refusal
+}

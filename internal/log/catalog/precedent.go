@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// PrecedentOf returns what a source's next backup is compared with, or nil if this cell has none of its backups.
+// It reads two keys, or three after a backup that had shrunk. Only if that one's baseline has gone does it search.
+func PrecedentOf(r kv.Reader, source string) *Precedent {
+	head := headOf(r, source)
+	if head == nil {
+		return nil
+	}
+	newest := liveBackup(r, idAtEnd(head))
+	p := &Precedent{Order: newest.Order, Files: newest.Files, LogicalBytes: newest.LogicalBytes, Baseline: newest.ShrunkFrom}
+	if p.Baseline == nil {
+		p.Baseline = newest.asBaseline()
+	} else if GetTombstone(r, vault.BackupID(p.Baseline.Id)) != nil {
+		p.Baseline = lastUnshrunk(r, source)
+	}
+	return p
+}
+
+func (b *Backup) asBaseline() *Baseline {
+	return &Baseline{Id: b.Id, Created: b.Created, LogicalBytes: b.LogicalBytes}
+}
+
+func lastUnshrunk(r kv.Reader, source string) *Baseline {
+	for _, id := range slices.Backward(slices.Collect(Listed(r, source, nil))) {
+		if b := liveBackup(r, id); b.ShrunkFrom == nil {
+			return b.asBaseline()
+		}
+	}
+	return nil
+}
+
+// Empty reports whether a backup holds nothing: no files or, for a stream, no bytes.
+func (b *Backup) Empty(stream bool) bool { return b.Files == 0 || stream && b.LogicalBytes == 0 }
+
+// Judge refuses a new backup whose source has turned empty, unless that is allowed, and marks one
+// that has shrunk (R17). b needs its source, date, files and size. p may be nil.
+func (p *Precedent) Judge(b *Backup, stream, allowEmpty bool) error {
+	switch {
+	case allowEmpty || !b.Empty(stream):
+	case b.Files == 0 && p.GetFiles() > 0:
+		return turnedEmpty(b.Source, p.Files)
+	case p.GetLogicalBytes() > 0:
+		return vault.Errorf(vault.Failed, "the stream is empty, and the last backup of source %q has %d bytes: did its producer fail? If it is right, use --allow-empty",
+			b.Source, p.LogicalBytes)
+	}
+	if base := p.GetBaseline(); b.Created-base.GetCreated() <= policy.ShrinkWindow.Milliseconds() && b.LogicalBytes < (base.GetLogicalBytes()+1)/2 {
+		b.ShrunkFrom = base
+	}
+	return nil
+}
+
+func turnedEmpty(source string, files uint64) error {
+	return vault.Errorf(vault.Failed, "source %q has no files now, and its last backup has %d: if that is right, use --allow-empty", source, files)
+}

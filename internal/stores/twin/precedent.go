@@ -1,0 +1,66 @@
+package twin
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.precedent", vault.RoleNode)
+
+// Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
+// It calls other cells only for a source's first backup in this one, if the cell was added or the backup is empty.
+func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmpty bool) error {
+	p := view(s, func(r kv.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, b.Source) })
+	if suspect := b.Empty(stream) && !allowEmpty; p == nil && (suspect || s.config.Peers.Map().Cells[s.cell].Added) {
+		var err error
+		// A mark is not worth losing a backup for.
+		if p, err = s.precedentElsewhere(ctx, b.Source); err != nil && suspect {
+			return vault.Errorf(vault.Unavailable, "source %q is empty, and its earlier backups cannot be looked at: %v", b.Source, err.Error())
+		}
+	}
+	return p.Judge(b, stream, allowEmpty)
+}
+
+// precedentElsewhere returns the newest that it finds, even with an error.
+func (s *Service) precedentElsewhere(ctx context.Context, source string) (newest *catalog.Precedent, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var (
+		asking errgroup.Group
+		mu     sync.Mutex // guards newest
+	)
+	for _, cell := range s.config.Peers.Map().OpenCells() {
+		if cell == s.cell {
+			continue
+		}
+		asking.Go(func() error {
+			p, err := precedentCall.Call(ctx, s.config.Peers.Cell(s.site, cell), &api.ListRequest{Source: source})
+			mu.Lock()
+			defer mu.Unlock()
+			if p.GetOrder() > newest.GetOrder() {
+				newest = p
+			}
+			return err
+		})
+	}
+	err = asking.Wait()
+	return newest, err
+}
+
+func (s *Service) servePrecedent(ctx context.Context, _ *vault.Identity, request *api.ListRequest) (*catalog.Precedent, error) {
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	if p := view(s, func(r kv.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, request.Source) }); p != nil {
+		return p, nil
+	}
+	return new(catalog.Precedent), nil
+}
