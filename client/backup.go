@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"time"
 	"unicode/utf8"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -35,6 +36,7 @@ const (
 	NoteTorn       = backup.Torn       // kept changing; its last reading is saved
 	NoteVanished   = backup.Vanished   // deleted after its folder was listed
 	NoteSkipped    = backup.Skipped    // not for a backup, such as a socket
+	NoteWarning    = backup.Warning    // a pattern to exclude that seems mistyped
 )
 
 // Input is what to back up. Paths, Stream, Command and FromFS make one.
@@ -48,7 +50,8 @@ type Input struct {
 
 // Paths is files and folders on this machine. One folder becomes the backup's
 // root. Otherwise the root is the deepest folder that holds them all. The cluster's
-// secrets and its nodes' configs are skipped, unless they are among the paths themselves.
+// configs, tokens and secrets are skipped, unless they are among the paths themselves,
+// and so are its nodes' data folders.
 func Paths(paths ...string) Input { return Input{paths: paths} }
 
 // Stream is one file with the given name. An error from r fails the backup.
@@ -72,10 +75,13 @@ type BackupOptions struct {
 	Keep, Lock Span
 	Labels     map[string]string
 	Filter
-	// AllowEmpty commits even if the input is empty and the last backup's was not.
+	// AllowEmpty commits even if the input is empty and the last backup's was not,
+	// and accepts for good that mounts which earlier backups had files from are gone.
 	AllowEmpty bool
 	// Reread reads even the files whose size, times and inode have not changed.
 	Reread bool
+	// IgnoreInode is for file systems whose inode numbers change with each mount.
+	IgnoreInode bool
 	// BytesPerSecond limits what is sent; 0 means no limit.
 	BytesPerSecond int64
 
@@ -94,6 +100,8 @@ type BackupResult struct {
 	NewBytes, SentBytes uint64
 	// Retries counts the calls that had to be repeated.
 	Retries uint64
+	// These are by the servers' clocks, and zero for none.
+	KeepUntil, LockedUntil time.Time
 }
 
 // Backup makes a backup, and returns once it is durable at both sites.
@@ -111,7 +119,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
 		Progress: options.Progress, Note: options.Note,
 	}
-	done, err := input.open(job, options.Filter, config.MasterFiles{Of: c.config})
+	done, err := input.open(job, &options, config.SecretFiles{Of: c.config})
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +129,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		return nil, err
 	}
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
+	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
 	if missed := made.Unreadable + made.Torn; missed > 0 {
 		return result, vault.Errorf(vault.Incomplete, "backup %s is committed but incomplete: %d of its paths could not be read whole", result.ID, missed)
 	}
@@ -147,7 +156,7 @@ func (o *BackupOptions) check(input Input) error {
 }
 
 // open points the job at the input. Call done afterwards.
-func (in Input) open(job *backup.Job, filter Filter, secrets source.Secrets) (done func(), err error) {
+func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Secrets) (done func(), err error) {
 	switch {
 	case in.files != nil:
 		job.Tree = source.Virtual(in.files)
@@ -170,11 +179,11 @@ func (in Input) open(job *backup.Job, filter Filter, secrets source.Secrets) (do
 			}
 		}, nil
 	}
-	disk, err := source.OpenDisk(in.paths, filter)
+	disk, err := source.OpenDisk(in.paths, options.Filter)
 	if err != nil {
 		return nil, err
 	}
-	job.Tree, job.Paths, disk.Secrets = disk, disk.Named(), secrets
+	job.Tree, job.Paths, disk.Secrets, disk.IgnoreInode = disk, disk.Named(), secrets, options.IgnoreInode
 	return disk.Close, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -67,8 +68,9 @@ output is committed only if the command exits 0.`,
 	flags.StringArrayVar(&f.excludeFiles, "exclude-file", nil, "read such patterns from `FILE`, one a line; may be repeated")
 	flags.BoolVar(&f.ExcludeCaches, "exclude-caches", false, "leave out the contents of folders that have a CACHEDIR.TAG")
 	flags.BoolVar(&f.OneFileSystem, "one-file-system", false, "do not go into other file systems than those of the PATHs")
-	flags.BoolVar(&f.AllowEmpty, "allow-empty", false, "commit even if the source has turned empty")
+	flags.BoolVar(&f.AllowEmpty, "allow-empty", false, "accept that the source has turned empty, or that a mount in it is gone")
 	flags.BoolVar(&f.Reread, "reread", false, "read every file, even those that look unchanged")
+	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only list what would be backed up")
 	flags.Var((*units.Size)(&f.BytesPerSecond), "limit-rate", "send at most this much a second")
 	return command
@@ -136,6 +138,8 @@ type backupJSON struct {
 	Torn         uint64           `json:"torn"`
 	Vanished     uint64           `json:"vanished"`
 	Skipped      uint64           `json:"skipped"`
+	KeepUntil    *time.Time       `json:"keep_until"`
+	LockedUntil  *time.Time       `json:"locked_until"`
 	Notes        []noteJSON       `json:"notes"`
 }
 
@@ -186,9 +190,16 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	}
 	summary.setCounts(result.Counts)
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
+	summary.KeepUntil, summary.LockedUntil = dateOrNull(result.KeepUntil), dateOrNull(result.LockedUntil)
 	a.printDone(summary, func(w io.Writer) {
 		show.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
 			result.ID, show.Count(result.Files, "file"), show.Bytes(result.LogicalBytes), show.Bytes(result.NewBytes))
+		if !result.KeepUntil.IsZero() {
+			show.Printf(w, "It is kept until %s\n", show.Time(result.KeepUntil))
+		}
+		if !result.LockedUntil.IsZero() {
+			show.Printf(w, "It is locked until %s\n", show.Time(result.LockedUntil))
+		}
 	})
 	return err
 }

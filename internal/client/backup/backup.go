@@ -12,7 +12,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"io"
 	"time"
 
@@ -61,45 +60,12 @@ type Job struct {
 	Note     func(Note)
 }
 
-// NoteKind says what became of an entry that is not in the backup as it is in the source.
-type NoteKind int
-
-// The kinds of note. The first two make a backup incomplete.
-const (
-	// Unreadable is a file that is left out, or a folder whose contents are.
-	Unreadable NoteKind = iota + 1
-	// Torn is a file that kept changing. Its last reading is saved.
-	Torn
-	// Vanished was deleted after its folder was listed.
-	Vanished
-	// Skipped is not for a backup, such as a socket or another file system.
-	Skipped
-)
-
-func (k NoteKind) String() string {
-	return [...]string{"", "unreadable", "torn", "vanished", "skipped"}[k]
-}
-
-// Note is about one entry.
-type Note struct {
-	Kind   NoteKind
-	Path   string
-	Reason string
-}
-
-// Counts says what a backup found.
-type Counts struct {
-	// Files counts the entries that are not folders.
-	Files, Folders uint64
-	// LogicalBytes is the sum of the regular files' sizes.
-	LogicalBytes                        uint64
-	Unreadable, Torn, Vanished, Skipped uint64
-}
-
 // Result describes a committed backup.
 type Result struct {
 	Counts
 	ID vault.BackupID
+	// Listing is the cluster's answer to the commit.
+	Listing *api.Backup
 	// NewBytes is the plain size of the chunks that the cluster lacked, the tree's
 	// included, and SentBytes the sealed size of all that were sent.
 	NewBytes, SentBytes uint64
@@ -159,6 +125,7 @@ type run struct {
 	content   *tree.ContentWriter
 	counts    Counts
 	firstLoss Note
+	review    *source.Review // of a walk of the disk
 	refsAhead bool
 }
 
@@ -184,6 +151,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 		return nil, false, err
 	}
 	defer r.upload.end()
+	r.startReview()
 	r.parent = newParent(r, begun)
 	r.sender.init(r)
 	r.treeStore.run = r
@@ -216,6 +184,7 @@ func (r *run) send(manifest *api.Manifest) (*api.CommitRequest, error) {
 	if err := p.finish(); err != nil {
 		return nil, err
 	}
+	r.finishReview(manifest)
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {
 		return nil, vault.Errorf(vault.Failed, "no backup was made, as no file could be read: %s: %s", r.firstLoss.Path, r.firstLoss.Reason)
 	}
@@ -244,49 +213,4 @@ func (r *run) check(err error) {
 	if err != nil {
 		r.fail(err)
 	}
-}
-
-// Count adds a node of a tree to the counts, and returns the note that it needs, if its Kind is not 0.
-func (c *Counts) Count(in source.Tree, n *source.Node) Note {
-	switch {
-	case n.Kind == tree.Dir:
-		c.Folders++
-	case n.Kind != 0:
-		c.Files++
-		c.LogicalBytes += uint64(n.Size)
-	}
-	switch {
-	case errors.Is(n.Err, source.ErrVanished):
-		c.Vanished++
-		return Note{Vanished, in.Locate(n.Path), "it was deleted during the backup"}
-	case n.Err != nil:
-		c.Unreadable++
-		return Note{Unreadable, in.Locate(n.Path), n.Err.Error()}
-	case n.Torn:
-		c.Torn++
-		return Note{Torn, in.Locate(n.Path), "it kept changing while it was read"}
-	case n.Skipped != "":
-		c.Skipped++
-		return Note{Skipped, in.Locate(n.Path), n.Skipped}
-	}
-	return Note{}
-}
-
-// record adds a finished node to the tree, if there is anything to save of it.
-func (r *run) record(n *source.Node) error {
-	if note := r.counts.Count(r.Tree, n); note.Kind != 0 {
-		if note.Kind == Unreadable && r.firstLoss.Kind == 0 {
-			r.firstLoss = note
-		}
-		if r.Note != nil && !r.noted[note] {
-			r.Note(note)
-		}
-		if len(r.noted) < maxSteps {
-			r.noted[note] = true
-		}
-	}
-	if n.Kind == 0 {
-		return nil
-	}
-	return r.builder.Add(&n.Entry)
 }

@@ -109,10 +109,11 @@ type file struct {
 	settled  bool
 	readers  atomic.Int32 // steps that have yet to read; the last step counts from the start
 
-	mu      sync.Mutex // guards the rest until readers is 0
-	err     error
-	changed bool
-	xattrs  []tree.Xattr
+	mu       sync.Mutex // guards the rest until readers is 0
+	err      error
+	changed  bool
+	xattrs   []tree.Xattr
+	xattrErr error
 }
 
 func newFile(old *tree.Entry, handle source.File) *file {
@@ -199,7 +200,7 @@ func (f *file) compare(n *source.Node) {
 	now := *n
 	if err := f.handle.Stat(&now); err != nil {
 		f.note(err)
-	} else if f.xattrs = now.Xattrs; !source.SameVersion(&now.Entry, &n.Entry) || now.Device != n.Device {
+	} else if f.xattrs, f.xattrErr = now.Xattrs, now.XattrErr; !source.SameVersion(&now.Entry, &n.Entry) || now.Device != n.Device {
 		f.note(io.EOF)
 	}
 }

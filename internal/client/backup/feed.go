@@ -17,11 +17,12 @@ func (p *pipeline) visit(n *source.Node) error {
 	if n.Deserted && !p.AllowEmpty && p.parent.hadContents(n.Path) {
 		return turnedEmpty(p.Tree.Locate(n.Path), "is a disk not mounted?")
 	}
+	p.markUncovered(n)
 	switch {
 	case n.Kind != tree.File:
 		p.yield(int64(n.ListingBytes))
 		p.add(step{node: n})
-	case !p.Reread && p.parent.unchanged(old, &n.Entry):
+	case !p.Reread && p.parent.unchanged(old, n):
 		n.Content, n.Xattrs = old.Content, old.Xattrs // a change of attributes shows in the change time
 		p.add(step{node: n})
 	default:

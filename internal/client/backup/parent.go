@@ -26,6 +26,9 @@ const (
 type parent struct {
 	chunks      fetch.Reader
 	scanStarted time.Time
+	coverage    *api.Coverage
+	// distrusted marks a backup of paths by a program that missed writes through memory maps, and saved credentials.
+	distrusted bool
 
 	// These belong to the walk.
 	reader *tree.Reader // nil when there is no more to read
@@ -40,6 +43,8 @@ func newParent(r *run, begun *api.BeginReply) *parent {
 	if root, err := vault.ParsePointer(begun.ParentManifest.GetRoot()); err == nil {
 		p.chunks.Route, p.chunks.ID, p.chunks.Codec, p.chunks.Cache = r.upload.route.Queuing(floodPatience), r.upload.id, r.Codec, r.Cache
 		p.scanStarted, p.nodes = time.Unix(0, begun.ParentManifest.ScanStarted), map[vault.ChunkKey]vault.Ref{}
+		p.coverage = begun.ParentManifest.Coverage
+		p.distrusted = p.coverage == nil && r.review != nil
 		p.reader = tree.NewReader(r.ctx, root, p.fetch)
 		p.advance()
 	}
@@ -96,8 +101,8 @@ func (p *parent) hadContents(dir string) bool { return p.next != nil && tree.Wit
 // unchanged reports whether old's content can be taken for now's without reading it.
 // A change in the same tick as the one before it leaves the stamps as they were, so
 // old counts only if its tick was over when the parent began to read.
-func (p *parent) unchanged(old, now *tree.Entry) bool {
-	return old != nil && !old.Torn && source.SameVersion(old, now) && source.Settled(old).Before(p.scanStarted)
+func (p *parent) unchanged(old *tree.Entry, now *source.Node) bool {
+	return old != nil && !old.Torn && !p.distrusted && now.Unchanged(old) && source.Settled(old).Before(p.scanStarted)
 }
 
 // chunkSet finds chunks among some of a file's earlier extents.

@@ -240,7 +240,7 @@ func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
 		return p.reread(n, f.old)
 	}
 	if n.Err = f.err; n.Err == nil {
-		n.Torn, n.Xattrs = f.changed, f.xattrs
+		n.Torn, n.Xattrs, n.XattrErr = f.changed, f.xattrs, f.xattrErr
 		n.Err = n.CheckMetadata()
 	}
 	if n.Err != nil {

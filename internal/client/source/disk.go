@@ -1,7 +1,7 @@
 package source
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -21,17 +22,12 @@ const (
 	skippedMount   = "it is another file system"
 	skippedKernel  = "the kernel makes up its contents"
 	skippedCache   = "it is tagged as a cache"
-	skippedSecret  = "it holds this cluster's master secret"
+	skippedSecret  = "it holds a credential, a token, key shards or the master secret of this cluster"
+	skippedNode    = "it is the data folder of one of this cluster's nodes"
 )
 
-// The Cache Directory Tagging Specification.
-const (
-	cacheTagName      = "CACHEDIR.TAG"
-	cacheTagSignature = "Signature: 8a477f597d28d172789f06886806bc55"
-)
-
-// nameOverhead is a string's header, and what its bytes are rounded up by.
-const nameOverhead = 24
+// A longer path may be too long for the system, and is opened name by name.
+const maxDirectPath = 1000
 
 // Listing waits for the disk more than for a core.
 const minWorkers, maxWorkers = 4, 16
@@ -46,17 +42,23 @@ type Filter struct {
 	ExcludeCaches bool
 }
 
-// Secrets recognizes files that no backup should hold: first by name, and then by content.
+// Secrets recognizes files that no backup should hold by their content.
 type Secrets interface {
-	MayBe(name string) bool
+	// MayBe is asked of every file that is read, with its first bytes. Is follows only if it may be.
+	MayBe(start []byte, size int64) bool
 	Is(content io.Reader) bool
+	// A node's data folder has a file called TagName, for which IsTag holds.
+	TagName() string
+	IsTag(content io.Reader) bool
 }
 
 // Disk is a Tree of files and folders on this machine. Its root is the deepest
 // folder that holds all the named paths. Symlinks are followed only on the way to those.
 type Disk struct {
-	// Secrets, if set before the walk, are left out unless they were named.
+	// Secrets, if set before the walk, are left out, but for files that were named.
 	Secrets Secrets
+	// IgnoreInode, if set before the walk, lets a file with a new inode number count as unchanged.
+	IgnoreInode bool
 
 	filter   Filter
 	patterns *Patterns
@@ -64,11 +66,16 @@ type Disk struct {
 	// places holds the named paths and the folders above them, by their paths in the tree.
 	places map[string]*place
 	owners owners
+
+	mounts       mounts          // when the backup began
+	mountParents map[string]bool // the real paths of the folders that have mount points in them
+	mappings     sync.Map        // by device
 }
 
 type place struct {
 	node     Node
 	osPath   string
+	realPath string // like Disk.top, without symlinks
 	named    bool
 	handle   handle   // of a named folder, which may then be moved meanwhile
 	children []string // the names of the places right under it
@@ -108,6 +115,11 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 			d.Close()
 			return nil, pathError(paths[i], err)
 		}
+	}
+	d.mounts, d.mountParents = readMounts(), map[string]bool{} // after opening, which may have had something mounted
+	for point := range d.mounts {
+		above, _ := tree.Split(point)
+		d.mountParents[above] = true
 	}
 	return d, nil
 }
@@ -188,6 +200,8 @@ func (d *Disk) place(path string) (*place, error) {
 	if err := statNamed(p.osPath, &p.node); err != nil {
 		return nil, err
 	}
+	resolved, _ := filepath.EvalSymlinks(p.osPath) // Windows cannot resolve some volumes
+	p.realPath = strings.TrimSuffix(filepath.ToSlash(cmp.Or(resolved, p.osPath)), "/")
 	d.owners.name(&p.node, nil)
 	p.node.Implied = path == ""
 	if dir, name := tree.Split(path); path != "" {
@@ -224,41 +238,41 @@ func (d *Disk) Root() (Node, error) {
 	return root, nil
 }
 
-// open starts from the nearest named path. If careful, it follows no symlink after that.
-func (d *Disk) open(n *Node, careful bool) (handle, error) {
-	above := n.Path
+// nearestNamed returns the named place that holds a path, and the rest of the way.
+func (d *Disk) nearestNamed(path string) (p *place, below string) {
+	above := path
 	if len(d.places) == 1 {
 		above = ""
 	}
 	for d.places[above] == nil || !d.places[above].named {
 		above, _ = tree.Split(above)
 	}
-	p := d.places[above]
+	return d.places[above], strings.TrimPrefix(path[len(above):], "/")
+}
+
+// open starts from the nearest named path. If careful, it follows no symlink after that.
+func (d *Disk) open(n *Node, careful bool) (handle, error) {
+	p, below := d.nearestNamed(n.Path)
 	if p.node.Kind != tree.Dir {
 		return openNamed(p.osPath, false)
 	}
-	return p.handle.open(strings.TrimPrefix(n.Path[len(above):], "/"), n, careful)
-}
-
-// Open implements Tree.
-func (d *Disk) Open(file *Node) (File, error) {
-	h, err := d.open(file, false)
-	return h, err
-}
-
-// Reopen implements Tree.
-func (d *Disk) Reopen(file *Node) (File, error) {
-	h, err := d.reopen(file)
-	return h, err
+	return p.handle.open(below, n, careful)
 }
 
 func (d *Disk) reopen(n *Node) (handle, error) {
 	h, err := d.open(n, true)
 	if err != nil {
+		if d.unmounted(n.Path) {
+			err = errUnmounted
+		}
 		return h, err
 	}
 	now := *n
-	if err = h.Stat(&now); err == nil && now.Kind != n.Kind {
+	switch err = h.Stat(&now); {
+	case err != nil:
+	case (now.Device != n.Device || now.Inode != n.Inode) && d.unmounted(n.Path):
+		err = errUnmounted
+	case now.Kind != n.Kind:
 		err = errReplaced
 	}
 	if err != nil {
@@ -271,131 +285,3 @@ func (d *Disk) reopen(n *Node) (handle, error) {
 }
 
 var errReplaced = errors.New("it was replaced by something of another kind during the backup")
-
-// openFolder makes sure that a symlink put in the way does not lead it elsewhere.
-func (d *Disk) openFolder(dir *Node) (handle, error) {
-	if h, err := d.open(dir, false); err == nil {
-		now := *dir
-		if h.Stat(&now) == nil && now.Inode == dir.Inode && now.Device == dir.Device {
-			dir.Xattrs = now.Xattrs
-			return h, nil
-		}
-		h.Close()
-	}
-	return d.reopen(dir)
-}
-
-// List implements Tree.
-func (d *Disk) List(dir *Node) (_ Listing, err error) {
-	l := &diskListing{disk: d, dir: dir.Path, device: dir.Device, waypoint: dir.waypoint}
-	p := d.places[dir.Path]
-	if p != nil {
-		l.names, l.hasPlaces = slices.Clone(p.children), true
-	}
-	if !dir.waypoint {
-		if l.handle, err = d.openFolder(dir); err != nil {
-			return nil, err
-		}
-		found, err := l.handle.names()
-		if err != nil {
-			l.Close()
-			return nil, err
-		}
-		named := p != nil && p.named
-		dir.Deserted = named && len(found) == 0
-		if d.filter.ExcludeCaches && !named && slices.Contains(found, cacheTagName) && contentIs(l.handle, cacheTagName, isCacheTag) {
-			found, dir.Skipped = []string{cacheTagName}, skippedCache
-		}
-		l.names = append(found, l.names...)
-	}
-	slices.Sort(l.names)
-	l.names = slices.Compact(l.names) // a folder that changes may list a name twice
-	for _, name := range l.names {
-		dir.ListingBytes += len(name) + nameOverhead
-	}
-	return l, nil
-}
-
-// contentIs reports whether a name in a folder is a regular file that passes the test.
-func contentIs(dir handle, name string, test func(io.Reader) bool) bool {
-	var n Node
-	if dir.lstat(name, &n) != nil || n.Kind != tree.File {
-		return false
-	}
-	file, err := dir.open(name, &n, true)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	return test(io.NewSectionReader(file, 0, n.Size))
-}
-
-func isCacheTag(content io.Reader) bool {
-	start := make([]byte, len(cacheTagSignature))
-	_, _ = io.ReadFull(content, start) // what is not read does not match
-	return bytes.Equal(start, []byte(cacheTagSignature))
-}
-
-type diskListing struct {
-	disk      *Disk
-	dir       string
-	device    uint64
-	waypoint  bool
-	hasPlaces bool
-	handle    handle // unless waypoint
-	names     []string
-}
-
-func (l *diskListing) Len() int { return len(l.names) }
-
-func (l *diskListing) Close() {
-	if !l.waypoint {
-		l.handle.Close()
-	}
-}
-
-func (l *diskListing) Stat(from int, into []Node) {
-	var previous *Node
-	for i := range into {
-		n, name := &into[i], l.names[from+i]
-		n.Path = tree.Join(l.dir, name)
-		var p *place
-		if l.hasPlaces {
-			p = l.disk.places[n.Path]
-		}
-		if p == nil || !p.named && !l.waypoint {
-			l.stat(name, n)
-		}
-		if p != nil && (n.Kind != tree.Dir || n.excluded) {
-			*n = p.node
-		}
-		if n.Kind != 0 {
-			l.disk.owners.name(n, previous)
-			previous = n
-		}
-	}
-}
-
-func (l *diskListing) stat(name string, n *Node) {
-	d := l.disk
-	err := l.handle.lstat(name, n)
-	if n.excluded = d.patterns.Match(d.top, n.Path, n.Kind == tree.Dir); n.excluded {
-		return
-	}
-	switch {
-	case err != nil:
-	case n.Kind == 0:
-		n.Skipped = skippedSpecial
-	case n.Kind == tree.Dir && n.Device != l.device && d.filter.OneFileSystem:
-		n.waypoint, n.Skipped = true, skippedMount
-	case n.Kind == tree.Dir && n.Device != l.device && l.handle.madeByKernel(name):
-		n.waypoint, n.Skipped = true, skippedKernel
-	case n.Kind == tree.File && d.Secrets != nil && d.Secrets.MayBe(name) && contentIs(l.handle, name, d.Secrets.Is):
-		n.Kind, n.Size, n.Skipped = 0, 0, skippedSecret
-	case n.Kind != tree.Dir && n.Kind != tree.File:
-		err = l.handle.describe(name, d.Locate(n.Path), n)
-	}
-	if err != nil {
-		n.Kind, n.Err = 0, err
-	}
-}

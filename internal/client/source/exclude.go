@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"unicode/utf8"
 
@@ -42,7 +44,7 @@ const (
 )
 
 type pattern struct {
-	glob                       string
+	text, glob                 string
 	subject                    subject
 	literal, foldersOnly, keep bool
 }
@@ -51,40 +53,72 @@ type pattern struct {
 func ParsePatterns(texts []string) (*Patterns, error) {
 	patterns := &Patterns{}
 	for _, text := range texts {
-		var p pattern
-		p.glob, p.keep = strings.CutPrefix(filepath.ToSlash(text), "!")
-		p.glob, p.foldersOnly = strings.CutSuffix(p.glob, "/")
-		switch {
-		case strings.HasPrefix(p.glob, "/") || filepath.IsAbs(p.glob):
-			p.subject, p.glob = ofAbsolutePath, filepath.ToSlash(filepath.Clean(p.glob)) // as the paths are
-		case strings.HasPrefix(p.glob, "./"):
-			p.subject, p.glob = ofPath, p.glob[2:]
-		case strings.Contains(p.glob, "/"):
-			p.subject, p.glob = ofPath, "**/"+p.glob
-		}
-		if p.glob == "" || len(p.glob) > maxPatternBytes || strings.Count(p.glob, "{") > maxAlternatives || !doublestar.ValidatePattern(p.glob) {
+		p, ok := parsePattern(filepath.ToSlash(text))
+		if !ok {
 			return nil, vault.Errorf(vault.Invalid, "%.200q is not a pattern to exclude: write [, { or \\ in a name as \\[, \\{ or \\\\", text)
 		}
-		p.literal = !strings.ContainsAny(p.glob, `*?[{\`)
 		patterns.list = append(patterns.list, p)
 	}
 	return patterns, nil
 }
 
-// Match reports whether a path of the tree whose root is at top is excluded.
-func (ps *Patterns) Match(top, path string, folder bool) bool {
-	if len(ps.list) == 0 {
-		return false
+// parsePattern reads a text in the same way on any machine, since a restore may run on another.
+func parsePattern(text string) (p pattern, ok bool) {
+	p.text = text
+	p.glob, p.keep = strings.CutPrefix(text, "!")
+	p.glob, p.foldersOnly = strings.CutSuffix(p.glob, "/")
+	switch onDrive := len(p.glob) > 2 && p.glob[1:3] == ":/"; {
+	case strings.HasPrefix(p.glob, "//") && runtime.GOOS == "windows":
+		p.subject, p.glob = ofAbsolutePath, "/"+path.Clean(p.glob)
+	case strings.HasPrefix(p.glob, "/") || onDrive:
+		p.subject, p.glob = ofAbsolutePath, path.Clean(p.glob) // as the paths are
+	case strings.HasPrefix(p.glob, "./"):
+		p.subject, p.glob = ofPath, path.Clean(p.glob)
+	case strings.Contains(p.glob, "/"):
+		p.subject, p.glob = ofPath, "**/"+path.Clean(p.glob)
 	}
+	p.literal = !strings.ContainsAny(p.glob, `*?[{\`)
+	return p, p.glob != "" && p.glob != "." && len(p.glob) <= maxPatternBytes &&
+		strings.Count(p.glob, "{") <= maxAlternatives && doublestar.ValidatePattern(p.glob)
+}
+
+// subjects holds a path in each form that a pattern may be about.
+type subjects [3]string
+
+func subjectsOf(top, path string) subjects {
 	_, name := tree.Split(path)
-	subjects := [...]string{ofName: name, ofPath: path, ofAbsolutePath: top + "/" + path}
+	return subjects{ofName: name, ofPath: path, ofAbsolutePath: top + "/" + path}
+}
+
+func (p *pattern) matches(of *subjects) bool {
+	s := of[p.subject]
+	return s == p.glob || !p.literal && doublestar.MatchUnvalidated(p.glob, s)
+}
+
+// Match reports whether a path of the tree whose root is at top is excluded if it is a folder, and if it is not.
+func (ps *Patterns) Match(top, path string) (asFile, asFolder bool) {
+	if len(ps.list) == 0 {
+		return false, false
+	}
+	of, folderDecided := subjectsOf(top, path), false
 	for i := len(ps.list) - 1; i >= 0; i-- {
 		p := &ps.list[i]
-		if s := subjects[p.subject]; (folder || !p.foldersOnly) && (s == p.glob || !p.literal && doublestar.MatchUnvalidated(p.glob, s)) {
-			return !p.keep
+		if !p.matches(&of) {
+			continue
+		}
+		if !folderDecided {
+			asFolder, folderDecided = !p.keep, true
+		}
+		if !p.foldersOnly {
+			return !p.keep, asFolder
 		}
 	}
-	return false
+	return false, asFolder
+}
+
+func (ps *Patterns) excludes(top, path string, folder bool) bool {
+	asFile, asFolder := ps.Match(top, path)
+	return folder && asFolder || !folder && asFile
 }
 
 // ReadPatternFile returns the patterns in a text file, one a line. Blank lines,

@@ -5,7 +5,7 @@ package source
 import (
 	"errors"
 	"io"
-	"slices"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// A longer path may be too long for the system, and is opened name by name.
-	maxDirectPath = 1000
 	// A FIFO or a terminal that has taken a file's place must not hold the backup up.
 	openFlags = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOCTTY
 	// The most that Linux returns for a list of attributes or for one value.
@@ -114,6 +112,22 @@ func (h handle) names() (names []string, err error) {
 	}
 }
 
+// subfolders goes by the folder's own record of each name, which no mount hides.
+func (h handle) subfolders() map[string]bool {
+	again, err := h.openat(".", unix.O_DIRECTORY)
+	if err != nil {
+		return nil
+	}
+	dir := os.NewFile(uintptr(again), ".")
+	defer func() { _ = dir.Close() }()
+	entries, _ := dir.ReadDir(-1) // any that are missing are asked themselves
+	folders := map[string]bool{}
+	for _, entry := range entries {
+		folders[entry.Name()] = entry.IsDir()
+	}
+	return folders
+}
+
 func (h handle) ReadAt(into []byte, offset int64) (done int, err error) {
 	for done < len(into) {
 		n, err := uninterrupted(func() (int, error) { return unix.Pread(int(h), into[done:], offset+int64(done)) })
@@ -174,7 +188,7 @@ func (h handle) lstat(name string, n *Node) error { return h.statAt(name, unix.A
 // statNamed follows symlinks.
 func statNamed(osPath string, n *Node) (err error) {
 	if err = handle(unix.AT_FDCWD).statAt(osPath, 0, n); err == nil {
-		n.Xattrs, err = readXattrs(
+		n.Xattrs, n.XattrErr = readXattrs(
 			func(into []byte) (int, error) { return unix.Listxattr(osPath, into) },
 			func(name string, into []byte) (int, error) { return unix.Getxattr(osPath, name, into) })
 	}
@@ -183,12 +197,9 @@ func statNamed(osPath string, n *Node) (err error) {
 
 // Stat reads the stamps last, so that they show any change to the attributes meanwhile.
 func (h handle) Stat(n *Node) (err error) {
-	n.Xattrs, err = readXattrs(
+	n.Xattrs, n.XattrErr = readXattrs(
 		func(into []byte) (int, error) { return unix.Flistxattr(int(h), into) },
 		func(name string, into []byte) (int, error) { return unix.Fgetxattr(int(h), name, into) })
-	if err != nil {
-		return err
-	}
 	var st unix.Stat_t
 	if err = check(func() error { return unix.Fstat(int(h), &st) }); err == nil {
 		n.fill(&st)
@@ -210,43 +221,8 @@ func (h handle) describe(name, osPath string, n *Node) (err error) {
 	if len(osPath) > maxDirectPath {
 		osPath = h.shortPath(name, osPath)
 	}
-	n.Xattrs, err = readXattrs(
+	n.Xattrs, n.XattrErr = readXattrs(
 		func(into []byte) (int, error) { return unix.Llistxattr(osPath, into) },
 		func(name string, into []byte) (int, error) { return unix.Lgetxattr(osPath, name, into) })
-	return err
-}
-
-func readXattrs(list func(into []byte) (int, error), get func(name string, into []byte) (int, error)) (xattrs []tree.Xattr, err error) {
-	names, err := sized(list)
-	if errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.ENOSYS) {
-		return nil, nil
-	}
-	if err != nil || names == "" {
-		return nil, err
-	}
-	for name := range strings.SplitSeq(strings.TrimSuffix(names, "\x00"), "\x00") {
-		value, err := sized(func(into []byte) (int, error) { return get(name, into) })
-		if errors.Is(err, errNoXattr) || errors.Is(err, unix.ENOTSUP) { // removed meanwhile, or only listed
-			continue
-		}
-		if err != nil {
-			return nil, errors.New("read the attribute " + name + ": " + err.Error())
-		}
-		xattrs = append(xattrs, tree.Xattr{Name: name, Value: value})
-	}
-	slices.SortFunc(xattrs, func(a, b tree.Xattr) int { return strings.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(xattrs, func(a, b tree.Xattr) bool { return a.Name == b.Name }), nil
-}
-
-// sized asks for a value's size, and then for the value.
-func sized(read func(into []byte) (int, error)) (string, error) {
-	size, err := uninterrupted(func() (int, error) { return read(nil) })
-	if err != nil || size == 0 {
-		return "", err
-	}
-	value := make([]byte, 2*size) // it may grow meanwhile
-	if size, err = uninterrupted(func() (int, error) { return read(value) }); err != nil {
-		return "", err
-	}
-	return string(value[:size]), nil
+	return nil
 }

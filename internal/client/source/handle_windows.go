@@ -36,6 +36,7 @@ func (h handle) Close()                                        { _ = h.file.Clos
 func (h handle) names() ([]string, error)                      { return h.file.Readdirnames(-1) }
 func (h handle) ReadAt(into []byte, offset int64) (int, error) { return h.file.ReadAt(into, offset) }
 func (handle) Data(offset, size int64) (int64, int64, error)   { return offset, size, nil }
+func (handle) subfolders() map[string]bool                     { return nil }
 func (handle) madeByKernel(string) bool                        { return false }
 func (h handle) Stat(n *Node) error                            { return n.fill(h.file.Stat()) }
 func statNamed(osPath string, n *Node) error                   { return n.fill(os.Stat(osPath)) }

@@ -15,12 +15,19 @@ import (
 // ErrVanished marks what was listed in its folder but was gone when its turn came.
 var ErrVanished = errors.New("vanished")
 
+// Skip is the error of a file that turns out, as it is read, not to be for a backup.
+type Skip string
+
+func (s Skip) Error() string { return string(s) }
+
 // Node is an entry as it was listed. A file's has no content and no extended attributes yet.
 type Node struct {
 	// Entry.Kind is 0 if there is nothing to save.
 	tree.Entry
 	// Err says why the entry, or a folder's contents, could not be read.
 	Err error
+	// XattrErr says why some of its extended attributes are missing.
+	XattrErr error
 	// Skipped says why the entry, or a folder's contents, are not for a backup.
 	Skipped string
 	// Sparse marks a file that may have holes.
@@ -33,6 +40,11 @@ type Node struct {
 	excluded bool
 	// waypoint marks a folder that is saved only with the named paths under it, if any.
 	waypoint bool
+	// empty marks a folder that holds nothing; crossing, one that is mounted or is on another device than its parent.
+	empty, crossing bool
+	mount           uint32 // the identity of the mount that starts at this folder, if any
+	// unstamped marks a file that may change while its times do not; anyInode, one whose inode number says nothing.
+	unstamped, anyInode bool
 }
 
 // Tree is a folder and all that is under it. It is safe for concurrent use.
@@ -49,6 +61,8 @@ type Tree interface {
 	Locate(path string) string
 	// Workers is how many goroutines are worth using to list it, besides the caller's.
 	Workers() int
+	// Review returns one for the next walk, or nil if the tree cannot change.
+	Review() *Review
 }
 
 // Listing is a folder's names, in order.
@@ -71,10 +85,14 @@ type File interface {
 }
 
 // SameVersion reports whether two sightings of a path show the same, unchanged file.
-func SameVersion(a, b *tree.Entry) bool {
-	return a.Kind == b.Kind && a.Size == b.Size && a.Inode == b.Inode &&
-		a.ModTime.Equal(b.ModTime) && a.ChangeTime.Equal(b.ChangeTime)
+func SameVersion(a, b *tree.Entry) bool { return a.Inode == b.Inode && sameStamps(a, b) }
+
+func sameStamps(a, b *tree.Entry) bool {
+	return a.Kind == b.Kind && a.Size == b.Size && a.ModTime.Equal(b.ModTime) && a.ChangeTime.Equal(b.ChangeTime)
 }
+
+// EmptySince reports whether a listed folder holds nothing, and has not changed since a time.
+func (n *Node) EmptySince(t time.Time) bool { return n.empty && Settled(&n.Entry).Before(t) }
 
 // File systems stamp changes with a coarse clock: the kernel's tick, or whole seconds.
 const (

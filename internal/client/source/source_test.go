@@ -187,7 +187,7 @@ func FuzzPatterns(f *testing.F) {
 			t.Fatalf("got the lines %q", lines)
 		}
 		if patterns, err := ParsePatterns(lines); err == nil {
-			patterns.Match("/top", path, true)
+			patterns.Match("/top", path)
 		}
 	})
 }

@@ -40,6 +40,7 @@ func Virtual(files FS) Tree { return virtual{files} }
 type virtual struct{ files FS }
 
 func (virtual) Locate(path string) string { return "/" + path }
+func (virtual) Review() *Review           { return nil }
 func (virtual) Workers() int              { return 0 }
 func (virtual) Root() (Node, error)       { return ImpliedFolder(""), nil }
 

@@ -300,7 +300,9 @@ type Manifest struct {
 	Labels map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// When the client began to read, by its own clock, in Unix nanoseconds. It
 	// only tells the next backup which files may have changed as they were read.
-	ScanStarted   int64 `protobuf:"varint,4,opt,name=scan_started,json=scanStarted,proto3" json:"scan_started,omitempty"`
+	ScanStarted int64 `protobuf:"varint,4,opt,name=scan_started,json=scanStarted,proto3" json:"scan_started,omitempty"`
+	// Absent unless the backup is of paths, and was made by a program that records this.
+	Coverage      *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,149 @@ func (x *Manifest) GetScanStarted() int64 {
 	return 0
 }
 
+func (x *Manifest) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// Coverage says what a backup of paths has left out, and which mounts it has files from.
+type Coverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The absolute path of the tree's root is this many of the first bytes of any of the manifest's paths.
+	TopBytes uint32 `protobuf:"varint,1,opt,name=top_bytes,json=topBytes,proto3" json:"top_bytes,omitempty"`
+	// The patterns that were in force.
+	Exclude [][]byte `protobuf:"bytes,2,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	// Paths in the tree that were skipped or could not be read. A folder stands for all under it.
+	LeftOut [][]byte `protobuf:"bytes,3,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The backup may lack more than these say.
+	Partial bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	// With those that are missing, until the user has accepted that.
+	Mounts        []*Mount `protobuf:"bytes,5,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Coverage) GetTopBytes() uint32 {
+	if x != nil {
+		return x.TopBytes
+	}
+	return 0
+}
+
+func (x *Coverage) GetExclude() [][]byte {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *Coverage) GetLeftOut() [][]byte {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *Coverage) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Coverage) GetMounts() []*Mount {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
+type Mount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absolute, without symlinks.
+	Point []byte `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
+	// A checksum of the file system's type, source and root.
+	Identity      uint32 `protobuf:"fixed32,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mount) Reset() {
+	*x = Mount{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mount) ProtoMessage() {}
+
+func (x *Mount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mount.ProtoReflect.Descriptor instead.
+func (*Mount) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Mount) GetPoint() []byte {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *Mount) GetIdentity() uint32 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
 var File_internal_protocol_api_backup_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_backup_proto_rawDesc = "" +
@@ -394,15 +539,26 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
-	"\asources\x18\x05 \x01(\tR\asources\"\xcf\x01\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\x84\x02\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +
 	"\x06labels\x18\x03 \x03(\v2#.lockvault.api.Manifest.LabelsEntryR\x06labels\x12!\n" +
-	"\fscan_started\x18\x04 \x01(\x03R\vscanStarted\x1a9\n" +
+	"\fscan_started\x18\x04 \x01(\x03R\vscanStarted\x123\n" +
+	"\bcoverage\x18\n" +
+	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\bCoverage\x12\x1b\n" +
+	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
+	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
+	"\bleft_out\x18\x03 \x03(\fR\aleftOut\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12,\n" +
+	"\x06mounts\x18\x05 \x03(\v2\x14.lockvault.api.MountR\x06mounts\"9\n" +
+	"\x05Mount\x12\x14\n" +
+	"\x05point\x18\x01 \x01(\fR\x05point\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\aR\bidentityB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_backup_proto_rawDescOnce sync.Once
@@ -416,22 +572,26 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Span)(nil),     // 0: lockvault.api.Span
 	(*Backup)(nil),   // 1: lockvault.api.Backup
 	(*Hold)(nil),     // 2: lockvault.api.Hold
 	(*Manifest)(nil), // 3: lockvault.api.Manifest
-	nil,              // 4: lockvault.api.Manifest.LabelsEntry
+	(*Coverage)(nil), // 4: lockvault.api.Coverage
+	(*Mount)(nil),    // 5: lockvault.api.Mount
+	nil,              // 6: lockvault.api.Manifest.LabelsEntry
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	2, // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
-	4, // 1: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	4, // 2: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
+	5, // 3: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -445,7 +605,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,225 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/client/source"
+)
+
+// mayMount reports whether this process has a mount namespace of its own. If not, it has run the test in one that has.
+func mayMount(t *testing.T) bool {
+	const inside = "LOCKVAULT_TEST_MAY_MOUNT"
+	if os.Getenv(inside) != "" {
+		return true
+	}
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	var output strings.Builder
+	again.Env, again.Stdout, again.Stderr = append(os.Environ(), inside+"=1"), &output, &output
+	again.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWUSER, Unshareflags: unix.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	if err := again.Start(); err != nil {
+		t.Skipf("this user cannot have a mount namespace: %v", err)
+	}
+	err := again.Wait()
+	require.NoError(t, err, output.String())
+	return false
+}
+
+func mount(t *testing.T, from, at, kind string, flags uintptr, options string) (unmount func()) {
+	require.NoError(t, os.MkdirAll(at, 0o755))
+	require.NoError(t, unix.Mount(from, at, kind, flags, options))
+	unmount = sync.OnceFunc(func() { require.NoError(t, unix.Unmount(at, unix.MNT_DETACH)) })
+	t.Cleanup(unmount)
+	return unmount
+}
+
+func mountMemory(t *testing.T, at string) func() { return mount(t, "memory", at, "tmpfs", 0, "") }
+
+// paths backs up with a filter, and returns the notes as "kind path".
+func (g *gateway) paths(filter source.Filter, adjust func(*Job, *source.Disk), paths ...string) (notes []string) {
+	g.t.Helper()
+	disk, err := source.OpenDisk(paths, filter)
+	require.NoError(g.t, err)
+	defer disk.Close()
+	job := g.job()
+	job.Tree, job.Paths, job.Note = disk, disk.Named(), func(n Note) { notes = append(notes, n.Kind.String()+" "+n.Path) }
+	if adjust != nil {
+		adjust(job, disk)
+	}
+	result, err := Run(g.t.Context(), job)
+	require.NoError(g.t, err)
+	require.Equal(g.t, result.Unreadable+result.Torn > 0, g.backups[len(g.backups)-1].incomplete)
+	return notes
+}
+
+func accept(job *Job, _ *source.Disk) { job.AllowEmpty = true }
+
+// settle lets the stamps of what was just written count.
+func settle() { time.Sleep(30 * time.Millisecond) }
+
+func TestR17_AMountThatIsGoneMakesBackupsIncompleteUntilThatIsAccepted(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for _, how := range []string{"unmounted", "bound", "folder removed too", "another in its place", "above the path", "older parent"} {
+		t.Run(how, func(t *testing.T) {
+			g, dir := newGateway(t, 1024), t.TempDir()
+			share, paths := filepath.Join(dir, "srv/share"), []string{filepath.Join(dir, "srv")}
+			writeFiles(t, dir, map[string]string{"srv/local": "1", "etc/f": "2"})
+			if how == "above the path" {
+				writeFiles(t, share, map[string]string{"ana/.profile": "from before the disk was added"})
+				paths = []string{filepath.Join(dir, "etc"), filepath.Join(share, "ana")}
+			}
+			var unmount func()
+			if how == "bound" {
+				unmount = mount(t, t.TempDir(), share, "", unix.MS_BIND, "")
+			} else {
+				unmount = mountMemory(t, share)
+			}
+			writeFiles(t, share, map[string]string{"ana/doc": "3"})
+			settle()
+			require.Empty(t, g.paths(source.Filter{}, nil, paths...))
+			switch unmount(); how {
+			case "folder removed too":
+				require.NoError(t, os.Remove(share))
+			case "another in its place":
+				mount(t, t.TempDir(), share, "", unix.MS_BIND, "")
+			case "older parent":
+				g.backups[0].manifest.Coverage = nil
+			}
+			for range 2 {
+				require.Equal(t, []string{"unreadable " + share}, g.paths(source.Filter{}, nil, paths...))
+			}
+			require.Empty(t, g.paths(source.Filter{}, accept, paths...))
+			require.Empty(t, g.paths(source.Filter{}, nil, paths...))
+		})
+	}
+}
+
+func TestMountsThatAreNotMissed(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for _, how := range []string{"back again", "files deleted", "was empty", "excluded now", "bound on itself"} {
+		t.Run(how, func(t *testing.T) {
+			g, dir, filter := newGateway(t, 1024), t.TempDir(), source.Filter{}
+			share := filepath.Join(dir, "a/share")
+			writeFiles(t, dir, map[string]string{"local": "1"})
+			var unmount func()
+			if how == "bound on itself" {
+				unmount, filter.OneFileSystem = mount(t, share, share, "", unix.MS_BIND, ""), true
+			} else {
+				unmount = mountMemory(t, share)
+			}
+			if how != "was empty" {
+				writeFiles(t, share, map[string]string{"doc": "2"})
+			}
+			require.Empty(t, g.paths(filter, nil, dir))
+			if how == "files deleted" {
+				require.NoError(t, os.Remove(filepath.Join(share, "doc")))
+			} else {
+				unmount()
+			}
+			switch how {
+			case "back again":
+				require.NotEmpty(t, g.paths(filter, nil, dir))
+				mountMemory(t, share)
+				writeFiles(t, share, map[string]string{"doc": "2"})
+			case "excluded now":
+				filter.Exclude = []string{"a/"}
+			}
+			require.Empty(t, g.paths(filter, nil, dir))
+		})
+	}
+}
+
+func TestR17_AMountThatGoesDuringTheBackupMakesItIncomplete(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for _, when := range []string{"before the listing", "before the reading"} {
+		g, dir := newGateway(t, 1024), t.TempDir()
+		writeFiles(t, dir, map[string]string{"a": "1", "share/sub/doc": "hidden"})
+		unmount := mountMemory(t, filepath.Join(dir, "share"))
+		writeFiles(t, dir, map[string]string{"share/sub/doc": "2"})
+		require.NotEmpty(t, g.paths(source.Filter{}, func(job *Job, disk *source.Disk) {
+			if when == "before the listing" {
+				unmount()
+			}
+			job.Tree = &meddler{Tree: disk, beforeOpen: func(string) { unmount() }}
+		}, dir), when)
+		g.requireFiles(map[string]string{"a": "1"})
+	}
+}
+
+func TestMountsThatAreLeftOutAreNeverTouched(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	dir := t.TempDir()
+	writeFiles(t, dir, map[string]string{"f": "1"})
+	mount(t, filepath.Dir(dir), filepath.Join(dir, "bound"), "", unix.MS_BIND, "")
+	left := []string{"skipped " + filepath.Join(dir, "bound")}
+	// Nothing answers this mount, so whatever touches it hangs.
+	if fuse, err := unix.Open("/dev/fuse", unix.O_RDWR, 0); err == nil {
+		mount(t, "hung", filepath.Join(dir, "hung"), "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", fuse))
+		defer unix.Close(fuse)
+		left = append(left, "skipped "+filepath.Join(dir, "hung"))
+	}
+	g := newGateway(t, 1024)
+	require.Equal(t, left, g.paths(source.Filter{OneFileSystem: true}, nil, dir))
+	g.requireFiles(map[string]string{"f": "1"})
+	for _, patterns := range [][]string{{"bound", "hung"}, {"bound/", "hung/"}, {"*/"}} {
+		require.Empty(t, g.paths(source.Filter{Exclude: patterns}, nil, dir))
+		g.requireFiles(map[string]string{"f": "1"})
+	}
+}
+
+func requireMappedWritesAreSaved(t *testing.T, dir string) {
+	g, path := newGateway(t, 1024), filepath.Join(dir, "db")
+	writeFiles(t, dir, map[string]string{"db": "..."})
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { _ = unix.Munmap(mapped) }()
+	for _, named := range []string{dir, dir, dir, path, path} {
+		text := randomText(mapped[0]+byte(len(g.backups)), 3)
+		copy(mapped, text)
+		settle()
+		require.Empty(t, g.paths(source.Filter{}, nil, named))
+		g.requireFiles(map[string]string{"db": text})
+	}
+}
+
+func TestWritesThroughAMemoryMapAreSaved(t *testing.T) { requireMappedWritesAreSaved(t, t.TempDir()) }
+
+func TestWritesThroughAMemoryMapAreSavedFromTmpfsAndOverlays(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	memory, merged := t.TempDir(), t.TempDir()
+	mountMemory(t, memory)
+	requireMappedWritesAreSaved(t, memory)
+	var fs unix.Statfs_t
+	require.NoError(t, unix.Statfs(merged, &fs))
+	if fs.Type == unix.TMPFS_MAGIC || unix.Mount("overlay", merged, "overlay", 0, "lowerdir="+t.TempDir()+",upperdir="+t.TempDir()+",workdir="+t.TempDir()) != nil {
+		t.Skip("there is no disk here to put an overlay on")
+	}
+	defer func() { _ = unix.Unmount(merged, unix.MNT_DETACH) }()
+	requireMappedWritesAreSaved(t, merged)
+}

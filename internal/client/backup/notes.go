@@ -1,0 +1,141 @@
+package backup
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// coverageBytes is what a manifest may grow to with its coverage: more than maxManifestBytes, less than the servers' limit.
+const coverageBytes = 63 << 10
+
+// NoteKind says what became of an entry that is not in the backup as it is in the source.
+type NoteKind int
+
+// The kinds of note. The first two make a backup incomplete.
+const (
+	// Unreadable is a file that is left out, a folder whose contents are, or an entry that lacks attributes.
+	Unreadable NoteKind = iota + 1
+	// Torn is a file that kept changing. Its last reading is saved.
+	Torn
+	// Vanished was deleted after its folder was listed.
+	Vanished
+	// Skipped is not for a backup, such as a socket or another file system.
+	Skipped
+	// Warning is about a pattern to exclude that does not do what it seems meant to. Its Path is the pattern.
+	Warning
+)
+
+func (k NoteKind) String() string {
+	return [...]string{"", "unreadable", "torn", "vanished", "skipped", "warning"}[k]
+}
+
+// Note is about one entry.
+type Note struct {
+	Kind   NoteKind
+	Path   string
+	Reason string
+}
+
+// Counts says what a backup found.
+type Counts struct {
+	// Files counts the entries that are not folders.
+	Files, Folders uint64
+	// LogicalBytes is the sum of the regular files' sizes.
+	LogicalBytes                        uint64
+	Unreadable, Torn, Vanished, Skipped uint64
+}
+
+// Count adds a node of a tree to the counts, and returns the note that it needs, if its Kind is not 0.
+func (c *Counts) Count(in source.Tree, n *source.Node) Note {
+	switch {
+	case n.Kind == tree.Dir:
+		c.Folders++
+	case n.Kind != 0:
+		c.Files++
+		c.LogicalBytes += uint64(n.Size)
+	}
+	if skip, ok := errors.AsType[source.Skip](n.Err); ok {
+		n.Err, n.Skipped = nil, string(skip)
+	}
+	switch {
+	case errors.Is(n.Err, source.ErrVanished):
+		c.Vanished++
+		return Note{Vanished, in.Locate(n.Path), "it was gone when its turn came"}
+	case n.Err != nil:
+		c.Unreadable++
+		return Note{Unreadable, in.Locate(n.Path), n.Err.Error()}
+	case n.Torn:
+		c.Torn++
+		return Note{Torn, in.Locate(n.Path), "it kept changing while it was read"}
+	case n.Skipped != "":
+		c.Skipped++
+		return Note{Skipped, in.Locate(n.Path), n.Skipped}
+	case n.XattrErr != nil:
+		c.Unreadable++
+		return Note{Unreadable, in.Locate(n.Path), "it is saved, but without some of its extended attributes: " + n.XattrErr.Error()}
+	}
+	return Note{}
+}
+
+// record adds a finished node to the tree, if there is anything to save of it.
+func (r *run) record(n *source.Node) error {
+	if note := r.counts.Count(r.Tree, n); note.Kind != 0 {
+		r.tell(note)
+	}
+	if r.review != nil {
+		r.review.Add(n)
+	}
+	if n.Kind == 0 {
+		return nil
+	}
+	if n.XattrErr != nil && n.Kind == tree.File {
+		n.ChangeTime = time.Unix(0, 0) // so that the next backup tries again
+	}
+	return r.builder.Add(&n.Entry)
+}
+
+func (r *run) tell(note Note) {
+	if note.Kind == Unreadable && r.firstLoss.Kind == 0 {
+		r.firstLoss = note
+	}
+	if r.Note != nil && !r.noted[note] {
+		r.Note(note)
+	}
+	if len(r.noted) < maxSteps {
+		r.noted[note] = true
+	}
+}
+
+// startReview comes before newParent.
+func (r *run) startReview() {
+	if r.Tree != nil {
+		r.review = r.Tree.Review()
+	}
+}
+
+// markUncovered finds a mount that is gone though the parent recorded none. Deleting a folder's
+// files moves its change time, so one that has long been empty was hidden when the parent saw files there.
+func (r *run) markUncovered(n *source.Node) {
+	if p := r.parent; p.distrusted && !r.AllowEmpty && n.EmptySince(p.scanStarted) && p.hadContents(n.Path) {
+		n.Err = source.ErrMountGone
+	}
+}
+
+// finishReview counts what the walk has missed, and notes in the manifest all that the backup lacks.
+func (r *run) finishReview(manifest *api.Manifest) {
+	if r.review == nil {
+		return
+	}
+	var expected []*api.Mount
+	if !r.AllowEmpty {
+		expected = r.parent.coverage.GetMounts()
+	}
+	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), func(path string, why error) {
+		r.counts.Unreadable++
+		r.tell(Note{Unreadable, path, why.Error()})
+	})
+}

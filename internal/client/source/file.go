@@ -1,0 +1,74 @@
+package source
+
+import (
+	"io"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// diskFile judges a file by the first bytes that are read of it anyway.
+type diskFile struct {
+	handle
+	secrets Secrets
+	size    int64
+}
+
+// Open implements Tree.
+func (d *Disk) Open(file *Node) (File, error) {
+	h, err := d.open(file, false)
+	if err != nil {
+		return nil, err
+	}
+	return d.prepare(h, file), nil
+}
+
+// Reopen implements Tree.
+func (d *Disk) Reopen(file *Node) (File, error) {
+	h, err := d.reopen(file)
+	if err != nil {
+		return nil, err
+	}
+	return d.prepare(h, file), nil
+}
+
+func (d *Disk) prepare(h handle, n *Node) File {
+	h.cleanPages(d.mappingOf(n.Device, h))
+	if d.Secrets == nil || d.places[n.Path] != nil {
+		return h
+	}
+	return &diskFile{h, d.Secrets, n.Size}
+}
+
+func (f *diskFile) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := f.handle.ReadAt(into, offset)
+	if offset == 0 && f.secrets.MayBe(into[:n], f.size) && f.secrets.Is(io.NewSectionReader(f.handle, 0, f.size)) {
+		return 0, Skip(skippedSecret)
+	}
+	return n, err
+}
+
+// mappingOf asks each device once, through something that is open on it.
+func (d *Disk) mappingOf(device uint64, on handle) mapping {
+	how, known := d.mappings.Load(device)
+	if !known {
+		how, _ = d.mappings.LoadOrStore(device, on.mapping())
+	}
+	return how.(mapping)
+}
+
+// weighStamps sets how far a listed file's stamps can be trusted.
+func (d *Disk) weighStamps(n *Node) {
+	how, known := d.mappings.Load(n.Device)
+	if !known { // it was named, or is mounted by itself
+		if h, err := d.open(n, false); err == nil {
+			how = d.mappingOf(n.Device, h)
+			h.Close()
+		}
+	}
+	n.unstamped, n.anyInode = how == inMemory, d.IgnoreInode
+}
+
+// Unchanged reports whether a listed file's stamps show it to be as it was in an earlier backup.
+func (n *Node) Unchanged(old *tree.Entry) bool {
+	return !n.unstamped && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
+}

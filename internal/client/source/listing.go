@@ -1,0 +1,194 @@
+package source
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// The Cache Directory Tagging Specification.
+const (
+	cacheTagName      = "CACHEDIR.TAG"
+	cacheTagSignature = "Signature: 8a477f597d28d172789f06886806bc55"
+)
+
+// nameOverhead is a string's header, and what its bytes are rounded up by.
+const nameOverhead = 24
+
+type diskListing struct {
+	disk      *Disk
+	dir       string
+	realDir   string // set only if something is mounted in it
+	device    uint64
+	waypoint  bool
+	hasPlaces bool
+	handle    handle // unless waypoint
+	names     []string
+	// subfolders tells a mount point's kind without touching it.
+	subfolders func() map[string]bool
+}
+
+// List implements Tree.
+func (d *Disk) List(dir *Node) (Listing, error) {
+	l := &diskListing{disk: d, dir: dir.Path, waypoint: dir.waypoint}
+	p := d.places[dir.Path]
+	if p != nil {
+		l.names, l.hasPlaces = slices.Clone(p.children), true
+	}
+	if !dir.waypoint {
+		found, err := l.open(dir, p != nil && p.named)
+		if err != nil {
+			return nil, err
+		}
+		l.names = append(found, l.names...)
+	}
+	slices.Sort(l.names)
+	l.names = slices.Compact(l.names) // a folder that changes may list a name twice
+	for _, name := range l.names {
+		dir.ListingBytes += len(name) + nameOverhead
+	}
+	return l, nil
+}
+
+// open returns the folder's names, less those that its kind leaves out.
+func (l *diskListing) open(dir *Node, named bool) (found []string, err error) {
+	d, listedOn, realDir := l.disk, dir.Device, l.disk.realPath(dir.Path)
+	if l.handle, err = d.openFolder(dir); err != nil {
+		return nil, err
+	}
+	if dir.crossing || dir.Device != listedOn { // opening it may have had it mounted
+		if m := readMounts()[realDir]; m != nil {
+			dir.mount = mountIdentity(m)
+		} else if d.mounts[realDir] != nil {
+			err = errUnmounted
+		}
+	}
+	if err == nil {
+		found, err = l.handle.names()
+	}
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
+	l.device, dir.empty, dir.Deserted = dir.Device, len(found) == 0, named && len(found) == 0
+	if d.mappingOf(dir.Device, l.handle); d.mountParents[realDir] {
+		l.realDir, l.subfolders = realDir+"/", sync.OnceValue(l.handle.subfolders)
+	}
+	tagged := func(name string, test func(io.Reader) bool) bool {
+		return slices.Contains(found, name) && contentIs(l.handle, name, test)
+	}
+	switch {
+	case d.Secrets != nil && tagged(d.Secrets.TagName(), d.Secrets.IsTag):
+		found, dir.Skipped = nil, skippedNode
+	case d.filter.ExcludeCaches && !named && tagged(cacheTagName, isCacheTag):
+		found, dir.Skipped = []string{cacheTagName}, skippedCache
+	}
+	return found, nil
+}
+
+// openFolder makes sure that a symlink put in the way does not lead it elsewhere.
+func (d *Disk) openFolder(dir *Node) (handle, error) {
+	if h, err := d.open(dir, false); err == nil {
+		now := *dir
+		if h.Stat(&now) == nil && now.Inode == dir.Inode && now.Device == dir.Device {
+			dir.Xattrs, dir.XattrErr = now.Xattrs, now.XattrErr
+			return h, nil
+		}
+		h.Close()
+	}
+	return d.reopen(dir)
+}
+
+// contentIs reports whether a name in a folder is a regular file that passes the test.
+func contentIs(dir handle, name string, test func(io.Reader) bool) bool {
+	var n Node
+	if dir.lstat(name, &n) != nil || n.Kind != tree.File {
+		return false
+	}
+	file, err := dir.open(name, &n, true)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return test(io.NewSectionReader(file, 0, n.Size))
+}
+
+func isCacheTag(content io.Reader) bool {
+	start := make([]byte, len(cacheTagSignature))
+	_, _ = io.ReadFull(content, start) // what is not read does not match
+	return bytes.Equal(start, []byte(cacheTagSignature))
+}
+
+func (l *diskListing) Len() int { return len(l.names) }
+
+func (l *diskListing) Close() {
+	if !l.waypoint {
+		l.handle.Close()
+	}
+}
+
+func (l *diskListing) Stat(from int, into []Node) {
+	var previous *Node
+	for i := range into {
+		n, name := &into[i], l.names[from+i]
+		n.Path = tree.Join(l.dir, name)
+		var p *place
+		if l.hasPlaces {
+			p = l.disk.places[n.Path]
+		}
+		if p == nil || !p.named && !l.waypoint {
+			l.stat(name, n)
+		}
+		switch {
+		case p != nil && (n.Kind != tree.Dir || n.excluded):
+			*n = p.node
+		case p != nil && n.Implied:
+			n.Entry = p.node.Entry
+		}
+		if n.Kind == tree.File && !n.excluded {
+			l.disk.weighStamps(n)
+		}
+		if n.Kind != 0 {
+			l.disk.owners.name(n, previous)
+			previous = n
+		}
+	}
+}
+
+// stat touches nothing that is to be left out, since that may be a mount that hangs or refuses.
+func (l *diskListing) stat(name string, n *Node) {
+	d := l.disk
+	asFile, asFolder := d.patterns.Match(d.top, n.Path)
+	mounted := l.realDir != "" && d.mounts[l.realDir+name] != nil && l.subfolders()[name]
+	if n.excluded = asFolder && (asFile || mounted); n.excluded {
+		return
+	}
+	if mounted && d.filter.OneFileSystem {
+		*n = ImpliedFolder(n.Path)
+		n.waypoint, n.Skipped = true, skippedMount
+		return
+	}
+	err := l.handle.lstat(name, n)
+	if n.excluded = asFile; n.Kind == tree.Dir {
+		n.excluded, n.crossing = asFolder, mounted || n.Device != l.device
+	}
+	switch {
+	case n.excluded:
+		return
+	case err != nil:
+	case n.Kind == 0:
+		n.Skipped = skippedSpecial
+	case n.crossing && d.filter.OneFileSystem:
+		n.waypoint, n.Skipped = true, skippedMount
+	case n.crossing && l.handle.madeByKernel(name):
+		n.waypoint, n.Skipped = true, skippedKernel
+	case n.Kind != tree.Dir && n.Kind != tree.File:
+		err = l.handle.describe(name, d.Locate(n.Path), n)
+	}
+	if err != nil {
+		n.Kind, n.Err = 0, err
+	}
+}

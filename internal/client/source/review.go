@@ -1,0 +1,165 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Limits of the parts of an api.Coverage, which goes through the log.
+const (
+	maxMountBytes   = 8 << 10
+	maxExcludeBytes = 24 << 10
+	maxLeftOutBytes = 16 << 10
+	mountOverhead   = 12
+)
+
+// ErrMountGone marks a folder whose files were on a mount that is missing now (R17).
+var ErrMountGone = errors.New("an earlier backup saved files from a file system that was mounted here, and it is not mounted now; " +
+	"if it is gone for good, back up once with --allow-empty")
+
+// Review follows one walk of a Disk. It finds what the walk has missed without an error,
+// and describes all that the backup lacks.
+type Review struct {
+	disk    *Disk
+	leftOut pathList
+	folders folderLog
+
+	// mounts holds those that the walk was in, by their real paths.
+	mounts  map[string]*mountTally
+	entered []enteredMount // the innermost last
+}
+
+type mountTally struct {
+	identity uint32
+	// files says that it had some; unread, that it may have had; gone, that the last backup alone shows it.
+	files, unread, gone bool
+}
+
+type enteredMount struct {
+	path  string // in the tree
+	point string
+}
+
+// Review implements Tree.
+func (d *Disk) Review() *Review {
+	return &Review{disk: d, folders: newFolderLog(), mounts: map[string]*mountTally{}}
+}
+
+// Add takes the walk's nodes in order, as they are saved.
+func (r *Review) Add(n *Node) {
+	vanished := errors.Is(n.Err, ErrVanished)
+	if n.Skipped != "" || n.Err != nil && !vanished {
+		if r.leftOut.add(n.Path); r.leftOut.bytes > 2*maxLeftOutBytes {
+			r.leftOut.fit(maxLeftOutBytes)
+		}
+	}
+	r.folders.add(n, vanished)
+
+	for len(r.entered) > 0 && !tree.Within(n.Path, r.entered[len(r.entered)-1].path) {
+		r.entered = r.entered[:len(r.entered)-1]
+	}
+	d := r.disk
+	if p := d.places[n.Path]; p != nil && p.named {
+		if point := d.mounts.holding(p.realPath); point != "" {
+			r.enter(n.Path, point, mountIdentity(d.mounts[point]))
+		}
+	} else if n.mount != 0 || errors.Is(n.Err, ErrMountGone) {
+		r.enter(n.Path, d.realPath(n.Path), n.mount)
+	}
+	if len(r.entered) > 0 && (n.Kind != tree.Dir || n.Err != nil) {
+		tally := r.mounts[r.entered[len(r.entered)-1].point]
+		tally.files = tally.files || n.Kind != 0 && n.Kind != tree.Dir
+		tally.gone = tally.gone || errors.Is(n.Err, ErrMountGone)
+		tally.unread = tally.unread || n.Err != nil && !vanished
+	}
+}
+
+func (r *Review) enter(path, point string, identity uint32) {
+	if r.mounts[point] == nil {
+		r.mounts[point] = &mountTally{identity: identity}
+	}
+	r.entered = append(r.entered, enteredMount{path, point})
+}
+
+// Finish is called once every file has been read. It tells missed of each folder whose files the backup
+// lacks though they were not deleted, and returns a record of about room bytes at most.
+// expected is the last backup's mounts.
+func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, missed func(osPath string, why error)) *api.Coverage {
+	d := r.disk
+	var late []string
+	r.folders.recheck(ctx, d, func(path string, why error) {
+		late = append(late, path)
+		missed(d.Locate(path), why)
+	})
+
+	keep := map[string]uint32{}
+	for point, tally := range r.mounts {
+		if tally.files || tally.gone {
+			keep[point] = tally.identity
+		}
+	}
+	for _, m := range expected {
+		point := string(m.Point)
+		paths, now := d.under(point), r.mounts[point]
+		switch {
+		case len(paths) == 0 || now != nil && (now.files || !now.unread && now.identity == m.Identity):
+			continue
+		case now != nil && now.unread || now == nil && (d.mounts[point] != nil || len(d.mounts) == 0):
+			// It could not be read tonight, which has been said already.
+		default:
+			late = append(late, paths...)
+			missed(point, ErrMountGone)
+		}
+		keep[point] = m.Identity
+	}
+	r.leftOut.set(append(r.leftOut.paths, late...))
+	return r.coverage(keep, room)
+}
+
+// under returns the tops of the parts of the tree that would lie under a mount at a real path.
+func (d *Disk) under(point string) (paths []string) {
+	for path, p := range d.places {
+		switch {
+		case !p.named:
+		case tree.Within(p.realPath, point):
+			paths = append(paths, path)
+		case tree.Within(point, p.realPath) && !d.filter.OneFileSystem:
+			below := tree.Join(path, strings.TrimPrefix(point[len(p.realPath):], "/"))
+			if scope := (Scope{top: d.top, named: map[string]bool{path: true}, patterns: d.patterns}); !scope.Spares(below, true) {
+				paths = append(paths, below)
+			}
+		}
+	}
+	return paths
+}
+
+func (r *Review) coverage(mounts map[string]uint32, room int) *api.Coverage {
+	c := &api.Coverage{TopBytes: uint32(len(r.disk.top))}
+	// If there are too many, those that hold others matter most.
+	points := slices.SortedFunc(maps.Keys(mounts), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+	left := min(room, maxMountBytes)
+	for _, point := range points {
+		if left -= len(point) + mountOverhead; left >= 0 {
+			c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(point), Identity: mounts[point]})
+		}
+	}
+	before := c.SizeVT()
+	for _, p := range r.disk.patterns.list {
+		c.Exclude = append(c.Exclude, []byte(p.text))
+	}
+	if size := c.SizeVT(); size > min(room, before+maxExcludeBytes) {
+		c.Exclude, c.Partial = nil, true
+	}
+	r.leftOut.fit(min(room-c.SizeVT(), maxLeftOutBytes))
+	for _, path := range r.leftOut.paths {
+		c.LeftOut = append(c.LeftOut, []byte(path))
+	}
+	return c
+}
