@@ -49,7 +49,7 @@ func KindOf(err error) Kind { return vault.KindOf(err) }
 // ParseBackupID reads a backup's whole ID.
 func ParseBackupID(text string) (BackupID, error) { return vault.ParseBackupID(text) }
 
-// ParseSpan reads a length of time such as "90s", "36h", "30d" or "7y".
+// ParseSpan reads a length of time such as "90s", "10min", "36h", "30d", "6mo" or "7y". It refuses "6m".
 func ParseSpan(text string) (Span, error) { return units.ParseSpan(text) }
 
 // LoadConfig reads a config file.

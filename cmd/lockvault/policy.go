@@ -65,7 +65,7 @@ func ruleFlags(command *cobra.Command) func() *client.PolicyRules {
 	var (
 		flags  = command.Flags()
 		rules  = new(client.PolicyRules)
-		within = units.Duration(defaultKeepAll)
+		within = client.Span{Duration: defaultKeepAll}
 		locks  [policy.Tiers]client.Span
 	)
 	flags.SortFlags = false
@@ -78,9 +78,10 @@ func ruleFlags(command *cobra.Command) func() *client.PolicyRules {
 		flags.Var(&locks[i], "lock-"+name, "lock each "+name+" backup for this long")
 	}
 	return func() *client.PolicyRules {
-		rules.Within = int64(within)
+		rules.Within = int64(within.Length())
 		for i, lock := range locks {
-			rules.Tiers[i].LockYears, rules.Tiers[i].LockNanos = lock.API().GetYears(), lock.API().GetNanos()
+			lock = lock.Longest()
+			rules.Tiers[i].LockYears, rules.Tiers[i].LockNanos = lock.Years, int64(lock.Duration)
 		}
 		return rules
 	}

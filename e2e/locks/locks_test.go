@@ -35,8 +35,8 @@ func TestPromise2_WrongClocksEndNoLockUnderDefaultSettings(t *testing.T) {
 	c := e2e.StartCluster(t)
 	folder := e2e.MakeTree(t, 1, 5, 20_000)
 	// Ten minutes of skew pass these dates, and no run of this test does.
-	locked := c.Backup(folder, "records", "--lock", "9m", "--keep", "1s", "--site", "east").ID
-	kept := c.Backup(folder, "laptop", "--keep", "9m", "--site", "west").ID
+	locked := c.Backup(folder, "records", "--lock", "9min", "--keep", "1s", "--site", "east").ID
+	kept := c.Backup(folder, "laptop", "--keep", "9min", "--site", "west").ID
 	nothingIsFreed := func(c *e2e.Cluster) {
 		c.T.Helper()
 		for _, site := range e2e.BothSites {

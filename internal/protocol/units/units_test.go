@@ -27,6 +27,40 @@ func TestSpans(t *testing.T) {
 	require.Error(t, new(Duration).Set("-10m"))
 }
 
+func TestABareMIsRefusedForRetention(t *testing.T) {
+	for _, text := range []string{"6m", "1y6m", "2d6m", "6m30s", "6m1h", "1.5m", "6M", "1mo6m"} {
+		_, err := ParseSpan(text)
+		require.ErrorIs(t, err, errBareM, text)
+	}
+	for text, want := range map[string]Span{
+		"6min": {Duration: 6 * time.Minute}, "1h30m": {Duration: 90 * time.Minute}, "1d6min30s": {Duration: day + 390*time.Second},
+		"6mo": {Months: 6}, "1y6mo2d": {Years: 1, Months: 6, Duration: 2 * day},
+	} {
+		got, err := ParseSpan(text)
+		require.NoError(t, err, text)
+		require.Equal(t, want, got, text)
+		again, err := ParseSpan(got.String())
+		require.NoError(t, err, text)
+		require.Equal(t, want, again, text)
+	}
+	for _, text := range []string{"6mins", "6months", "2401mo", "1d1mo"} {
+		_, err := ParseSpan(text)
+		require.Error(t, err, text)
+	}
+}
+
+func TestMonthsAreCalendarMonths(t *testing.T) {
+	for date := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC); date.Year() < 2031; date = date.Add(5 * day) {
+		for months := range uint32(26) {
+			span, want := Span{Years: 1, Months: months}, date.AddDate(1, int(months), 0)
+			end := func(s Span) time.Time { return date.AddDate(int(s.Years), 0, 0).Add(s.Duration) }
+			require.Equal(t, want, end(span.from(date)))
+			require.WithinRange(t, end(span.Longest()), want, want.Add(4*day))
+			require.WithinRange(t, date.Add(span.Length()), want, want.Add(5*day))
+		}
+	}
+}
+
 func TestSizes(t *testing.T) {
 	for text, want := range map[string]Size{"1KiB": 1 << 10, "1024KiB": 1 << 20, "1MiB": 1 << 20, "4096": 4096, "2GB": 2e9} {
 		var got Size
