@@ -160,6 +160,7 @@ func (j *backupJSON) setCounts(c client.Counts) {
 }
 
 func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
+	a.outliveOutput()
 	input, err := a.backupInput(f, args)
 	if err != nil {
 		return err
@@ -183,7 +184,11 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		}()
 	}
 	bar, summary := show.NewProgress(a.stderr, "Backing up"), &backupJSON{}
-	f.Progress, f.Note = func(done uint64) { bar.Set(done, total.Load()) }, summary.noteTo(bar)
+	notes := a.stderr
+	if show.IsTerminal(notes) {
+		notes = &lossyWriter{to: bar, patience: outputPatience}
+	}
+	f.Progress, f.Note = func(done uint64) { bar.Set(done, total.Load()) }, summary.noteTo(notes)
 	result, err := c.Backup(ctx, input, f.BackupOptions)
 	if bar.Stop(); result == nil {
 		return err

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,8 @@ func StartCommand(command *exec.Cmd) (*Command, error) {
 	}
 	WidenPipe(output)
 	command.Stdout = input
+	// A daemon that it starts, as ssh does, may keep its other streams open.
+	command.WaitDelay = cmp.Or(command.WaitDelay, stopGrace)
 	err = command.Start()
 	_ = input.Close() // the command has its own
 	if err != nil {
@@ -39,7 +42,9 @@ func StartCommand(command *exec.Cmd) (*Command, error) {
 	c := &Command{command: command, output: output, exited: make(chan struct{})}
 	go func() {
 		defer close(c.exited)
-		c.err = command.Wait()
+		if err := command.Wait(); !errors.Is(err, exec.ErrWaitDelay) {
+			c.err = err
+		}
 	}()
 	return c, nil
 }
