@@ -204,5 +204,8 @@ func Preview(ctx context.Context, paths []string, filter Filter, visit func(*Ent
 		}
 		return visit(&n.Entry)
 	})
+	if err == nil && note != nil {
+		disk.Slips(func(pattern, advice string) { note(Note{Kind: NoteWarning, Path: pattern, Reason: advice}) })
+	}
 	return counts, err
 }

@@ -130,6 +130,7 @@ func (r *run) finishReview(manifest *api.Manifest) {
 	if r.review == nil {
 		return
 	}
+	r.review.Slips(func(pattern, advice string) { r.tell(Note{Warning, pattern, advice}) })
 	var expected []*api.Mount
 	if !r.AllowEmpty {
 		expected = r.parent.coverage.GetMounts()

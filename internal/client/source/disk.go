@@ -116,6 +116,7 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 			return nil, pathError(paths[i], err)
 		}
 	}
+	d.patterns.watch(d.top, d.places[""].realPath)
 	d.mounts, d.mountParents = readMounts(), map[string]bool{} // after opening, which may have had something mounted
 	for point := range d.mounts {
 		above, _ := tree.Split(point)

@@ -33,6 +33,7 @@ const (
 // unless it starts with "/" (an absolute path) or "./" (a path from the backup's
 // root). With "/" at its end it matches only folders. With "!" before it, it
 // takes back what earlier patterns excluded. The last that matches decides.
+// "~/" and environment variables are put in.
 type Patterns struct{ list []pattern }
 
 type subject int
@@ -47,13 +48,14 @@ type pattern struct {
 	text, glob                 string
 	subject                    subject
 	literal, foldersOnly, keep bool
+	slip                       *slip // if it is watched
 }
 
 // ParsePatterns refuses a malformed pattern as vault.Invalid.
 func ParsePatterns(texts []string) (*Patterns, error) {
 	patterns := &Patterns{}
 	for _, text := range texts {
-		p, ok := parsePattern(filepath.ToSlash(text))
+		p, ok := parsePattern(expand(filepath.ToSlash(text)))
 		if !ok {
 			return nil, vault.Errorf(vault.Invalid, "%.200q is not a pattern to exclude: write [, { or \\ in a name as \\[, \\{ or \\\\", text)
 		}

@@ -162,6 +162,7 @@ func (l *diskListing) Stat(from int, into []Node) {
 func (l *diskListing) stat(name string, n *Node) {
 	d := l.disk
 	asFile, asFolder := d.patterns.Match(d.top, n.Path)
+	d.patterns.observe(d.top, n.Path, asFile || asFolder)
 	mounted := l.realDir != "" && d.mounts[l.realDir+name] != nil && l.subfolders()[name]
 	if n.excluded = asFolder && (asFile || mounted); n.excluded {
 		return

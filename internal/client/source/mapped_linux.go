@@ -33,7 +33,7 @@ func (h handle) mapping() mapping {
 const fiemapRequest, fiemapSync = 0xC020660B, 1
 
 type fiemap struct {
-	start, length                   uint64
+	start, length           uint64
 	flags, mapped, count, _ uint32
 }
 

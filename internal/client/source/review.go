@@ -123,6 +123,9 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 	return r.coverage(keep, room)
 }
 
+// Slips is Disk.Slips.
+func (r *Review) Slips(tell func(pattern, advice string)) { r.disk.Slips(tell) }
+
 // under returns the tops of the parts of the tree that would lie under a mount at a real path.
 func (d *Disk) under(point string) (paths []string) {
 	for path, p := range d.places {
