@@ -46,7 +46,11 @@ func (c *Client) Usage(ctx context.Context, source string) (*Usage, error) {
 	if err != nil {
 		return nil, err
 	}
-	used, err := api.GetUsage.Call(ctx, c.anywhere(m.CellFor(source)).Harmless(), &api.UsageRequest{Source: source})
+	cell, err := c.cluster.CellOf(ctx, m, source)
+	if err != nil {
+		return nil, err
+	}
+	used, err := api.GetUsage.Call(ctx, c.anywhere(cell).Harmless(), &api.UsageRequest{Source: source})
 	if err != nil {
 		return nil, err
 	}

@@ -165,11 +165,13 @@ func TestManyCells(t *testing.T) {
 	handle := c.Handle()
 	require.Len(t, handle.Secrets.Map.Cells, 4)
 
-	// One source for each cell, all with the same files.
+	require.Len(t, handle.Secrets.Map.OpenCells(), 2)
+
+	// One source for each catalog cell, all with the same files.
 	shared, own := e2e.MakeTree(t, 2, 8, 500_000), e2e.MakeTree(t, 3, 6, 3_000_000)
 	folders, cells := map[string]string{}, map[any]bool{}
 	var stored client.SiteStatus
-	for i := 0; len(cells) < 4; i++ {
+	for i := 0; len(cells) < 2; i++ {
 		source := fmt.Sprint("laptop-", i)
 		if cell := handle.Secrets.Map.CellFor(source); !cells[cell] {
 			backup := c.Backup(shared, source, "--site", []string{"east", "west"}[len(cells)%2])

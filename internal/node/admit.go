@@ -24,6 +24,8 @@ func (n *node) admit(from *vault.Identity, method string) error {
 		return vault.Errorf(vault.Unavailable, "%s has no leader, and cannot reach most of its cell", n.config.Self().Name)
 	case n.turnsAway(from, method):
 		return vault.Errorf(vault.Unavailable, "%s has stepped aside, since it is slow", n.config.Self().Name)
+	case strings.HasPrefix(method, "upload.") && n.peers.Map().Cells[n.peers.Self().Cell].Joining:
+		return vault.Errorf(vault.Unavailable, "%s is not in a catalog cell", n.config.Self().Name)
 	case stage >= rebuild.Stage_OPEN || n.answeredEarly(method):
 		return nil
 	case stage < rebuild.Stage_READING:

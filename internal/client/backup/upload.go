@@ -54,7 +54,10 @@ type upload struct {
 func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCauseFunc) (*upload, *api.BeginReply, error) {
 	for ended := 0; ; {
 		known := job.Cluster.Map()
-		cell := known.CellFor(job.Source)
+		cell, err := job.Cluster.CellOf(ctx, known, job.Source)
+		if err != nil {
+			return nil, nil, err
+		}
 		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
 		request := &api.BeginRequest{
 			Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock, Nonce: rand.Uint64(), AskedAt: u.began.UnixMilli(),
@@ -74,8 +77,8 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 		}
 		u.route = route.At(u.id.Home())
 		if reply.MapVersion > known.Version {
-			// Cells may have been added. The source's next backup would look for this one in its new cell.
-			if newer, _ := job.Cluster.RefreshFrom(ctx, u.route); newer.CellFor(job.Source) != cell {
+			// Cells may have been added. The source may have its backups in one of those.
+			if newer, _ := job.Cluster.RefreshFrom(ctx, u.route); newer.CellFor(job.Source) != known.CellFor(job.Source) {
 				u.abort(ctx)
 				continue
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -90,7 +91,11 @@ func (s *Service) limitOf(u *catalog.Upload) uint64 {
 
 // checkCell keeps a source from using its quota once in every cell.
 func (s *Service) checkCell(u *catalog.Upload) error {
-	if s.config.Peers.Map().CellFor(u.Source) != u.ID().Cell() {
+	belongs := s.config.Peers.Map().CellFor(u.Source) == u.ID().Cell()
+	if !belongs {
+		s.config.Log.View(func(r kv.Reader) { belongs = catalog.Newest(r, u.Source) != nil })
+	}
+	if !belongs {
 		return vault.Errorf(vault.Failed, "source %q has a quota, and now belongs to another cell: back up again", u.Source)
 	}
 	return nil

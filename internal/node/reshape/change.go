@@ -71,7 +71,7 @@ func apply(m *site.Map, request *api.ReshapeRequest) error {
 			return invalid("%s at %s clashes with %s at %s", n.Name, n.Address, m.Nodes[at].Name, m.Nodes[at].Address)
 		}
 		if m.Nodes = append(m.Nodes, n.CloneVT()); int(n.Cell) == len(m.Cells) {
-			m.Cells = append(m.Cells, &site.Cell{Joining: true, Added: true})
+			m.Cells = append(m.Cells, &site.Cell{Joining: true})
 		}
 	}
 	for _, id := range request.Drain {

@@ -159,19 +159,21 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 	}
 }
 
-func (s *Service) joining() bool { return s.Peers.Map().Cells[s.Peers.Self().Cell].Joining }
+func (s *Service) joining() bool { return !s.Peers.Map().Cells[s.Peers.Self().Cell].TakesPacks() }
 
-// open lets a new cell take uploads. Its half at the first site sees to that.
+// open lets a new cell take packs, and any cell uploads once it is needed. Its half at the first site sees to that.
 func (s *Service) open(ctx context.Context) error {
 	self := s.Peers.Self()
-	if !s.joining() || self.Site != 0 {
+	if self.Site != 0 || !s.joining() && !s.Peers.Map().NeedsAsCatalog(self.CellID()) {
 		return nil
 	}
 	if err := s.Enlist(ctx, self.CellID()); err != nil {
 		return err
 	}
 	_, err := s.Settings.Update(ctx, func(m *site.Map) error {
-		m.Cells[self.Cell].Joining = false
+		if m.Cells[self.Cell].HoldsPacks = true; m.NeedsAsCatalog(self.CellID()) {
+			m.OpenCatalog(self.CellID())
+		}
 		return nil
 	})
 	return err
@@ -235,7 +237,7 @@ func (s *Service) Report(report *api.NodeReport) {
 		return
 	}
 	if s.joining() {
-		report.Problems = append(report.Problems, "Its cell is new, and takes backups once a cleanup cycle has listed it at both sites.")
+		report.Problems = append(report.Problems, "Its cell is new, and takes data once a cleanup cycle has listed it at both sites.")
 	}
 	for _, n := range s.Peers.Members() {
 		if n.Leaving {

@@ -3,8 +3,6 @@
 package site
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -69,19 +67,6 @@ func (m *Map) SiteNamed(name string) (vault.Site, error) {
 	return 0, vault.Errorf(vault.Invalid, "no site is named %q: the sites are %s and %s", name, m.Sites[0].Name, m.Sites[1].Name)
 }
 
-// CellFor returns the cell that a source prefers. Adding a cell moves only the
-// sources that then prefer it.
-func (m *Map) CellFor(source string) (best vault.CellID) {
-	digest := sha256.Sum256([]byte(source))
-	key, top := binary.BigEndian.Uint64(digest[:]), uint64(0)
-	for id, cell := range m.Cells {
-		if score := Rendezvous(key, uint64(id)); !cell.Joining && score >= top {
-			best, top = vault.CellID(id), score
-		}
-	}
-	return best
-}
-
 // Rendezvous scores a candidate for a key; the highest score wins. Placements
 // depend on it, so it never changes.
 func Rendezvous(key, candidate uint64) uint64 { return mix(key ^ mix(candidate+1)) }
@@ -110,14 +95,4 @@ func (m *Map) NodeNamed(name string) (*Node, error) {
 		}
 	}
 	return nil, vault.Errorf(vault.Invalid, "the cluster has no node named %q", name)
-}
-
-// OpenCells returns the cells that may hold backups.
-func (m *Map) OpenCells() (open []vault.CellID) {
-	for id, cell := range m.Cells {
-		if !cell.Joining {
-			open = append(open, vault.CellID(id))
-		}
-	}
-	return open
 }

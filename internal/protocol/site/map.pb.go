@@ -217,10 +217,12 @@ func (x *SiteInfo) GetIncarnation() uint32 {
 
 type Cell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set until the cell may take uploads and packs (R9).
+	// Set until the cell joins the catalog cells, which take uploads and hold the index.
 	Joining bool `protobuf:"varint,1,opt,name=joining,proto3" json:"joining,omitempty"`
-	// It joined a running cluster, so its sources may have earlier backups in other cells.
-	Added         bool `protobuf:"varint,40,opt,name=added,proto3" json:"added,omitempty"`
+	// The cell takes packs already (R9). Every catalog cell does, whatever this says.
+	HoldsPacks bool `protobuf:"varint,2,opt,name=holds_packs,json=holdsPacks,proto3" json:"holds_packs,omitempty"`
+	// 0 for a catalog cell from the start. The others count up, in the order in which they became one.
+	Opened        uint32 `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,11 +264,18 @@ func (x *Cell) GetJoining() bool {
 	return false
 }
 
-func (x *Cell) GetAdded() bool {
+func (x *Cell) GetHoldsPacks() bool {
 	if x != nil {
-		return x.Added
+		return x.HoldsPacks
 	}
 	return false
+}
+
+func (x *Cell) GetOpened() uint32 {
+	if x != nil {
+		return x.Opened
+	}
+	return 0
 }
 
 type Node struct {
@@ -655,10 +664,12 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x0eholds_revision\x18) \x01(\x04R\rholdsRevision\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"6\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"Y\n" +
 	"\x04Cell\x12\x18\n" +
-	"\ajoining\x18\x01 \x01(\bR\ajoining\x12\x14\n" +
-	"\x05added\x18( \x01(\bR\x05added\"\x9a\x01\n" +
+	"\ajoining\x18\x01 \x01(\bR\ajoining\x12\x1f\n" +
+	"\vholds_packs\x18\x02 \x01(\bR\n" +
+	"holdsPacks\x12\x16\n" +
+	"\x06opened\x18\x03 \x01(\rR\x06opened\"\x9a\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

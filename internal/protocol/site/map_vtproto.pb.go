@@ -111,7 +111,8 @@ func (m *Cell) CloneVT() *Cell {
 	}
 	r := new(Cell)
 	r.Joining = m.Joining
-	r.Added = m.Added
+	r.HoldsPacks = m.HoldsPacks
+	r.Opened = m.Opened
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -463,17 +464,20 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Added {
+	if m.Opened != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Opened))
 		i--
-		if m.Added {
+		dAtA[i] = 0x18
+	}
+	if m.HoldsPacks {
+		i--
+		if m.HoldsPacks {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0x10
 	}
 	if m.Joining {
 		i--
@@ -875,8 +879,11 @@ func (m *Cell) SizeVT() (n int) {
 	if m.Joining {
 		n += 2
 	}
-	if m.Added {
-		n += 3
+	if m.HoldsPacks {
+		n += 2
+	}
+	if m.Opened != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Opened))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1582,9 +1589,9 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Joining = bool(v != 0)
-		case 40:
+		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Added", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsPacks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1601,7 +1608,26 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Added = bool(v != 0)
+			m.HoldsPacks = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Opened", wireType)
+			}
+			m.Opened = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Opened |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2936,9 +2962,9 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Joining = bool(v != 0)
-		case 40:
+		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Added", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsPacks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2955,7 +2981,26 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Added = bool(v != 0)
+			m.HoldsPacks = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Opened", wireType)
+			}
+			m.Opened = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Opened |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -144,7 +144,7 @@ func (s *Service) appendShared(chunks []pack.Chunk, pending *Pending) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.open == nil || g.open.bytes >= packBytes || len(g.open.chunks)+len(chunks) > vault.MaxSlots {
-		p, wait := s.newPack(s.self.CellID()), time.Duration(0)
+		p, wait := s.newPack(s.BatchCell()), time.Duration(0)
 		if g.flushing > 0 {
 			wait = sharedGap - time.Since(g.lastStart)
 		}

@@ -41,7 +41,7 @@ func (s *Service) chooseCell() vault.CellID {
 		found, _ := s.cells.Load(cell)
 		news, known := found.(cellNews)
 		switch {
-		case cells[cell].Joining || time.Since(news.failed) < cellRest:
+		case !cells[cell].TakesPacks() || time.Since(news.failed) < cellRest:
 		case wire.Down(s.config.Peers.Cell(0, cell)) || wire.Down(s.config.Peers.Cell(1, cell)):
 		case !known || news.free == 0:
 			return cell
@@ -50,6 +50,15 @@ func (s *Service) chooseCell() vault.CellID {
 		}
 	}
 	return best
+}
+
+// BatchCell picks the cell for a pack of small backups, so that all cells fill evenly. This node's own
+// is the cheapest, and stands in for every catalog cell, since those get equal shares of the backups.
+func (s *Service) BatchCell() vault.CellID {
+	if cell := s.chooseCell(); s.config.Peers.Map().Cells[cell].Joining {
+		return cell
+	}
+	return s.self.CellID()
 }
 
 // storeTwice stores a pack at both sites at once.

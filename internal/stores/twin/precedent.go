@@ -19,7 +19,7 @@ var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.pre
 // It calls other cells only for a source's first backup in this one, if the cell was added or the backup is empty.
 func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmpty bool) error {
 	p := view(s, func(r kv.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, b.Source) })
-	if suspect := b.Empty(stream) && !allowEmpty; p == nil && (suspect || s.config.Peers.Map().Cells[s.cell].Added) {
+	if suspect := b.Empty(stream) && !allowEmpty; p == nil && (suspect || s.config.Peers.Map().Cells[s.cell].Opened > 0) {
 		var err error
 		// A mark is not worth losing a backup for.
 		if p, err = s.precedentElsewhere(ctx, b.Source); err != nil && suspect {

@@ -143,9 +143,6 @@ func layOut(addresses []string) *site.Map {
 	perSite := len(addresses) / vault.Sites
 	cells := config.CellsFor(perSite)
 	m := &site.Map{Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}}
-	for range cells {
-		m.Cells = append(m.Cells, &site.Cell{})
-	}
 	for i, address := range addresses {
 		s, number := i/perSite, i%perSite
 		m.Nodes = append(m.Nodes, &site.Node{
@@ -153,6 +150,7 @@ func layOut(addresses []string) *site.Map {
 			Site: uint32(s), Cell: uint32(number * cells / perSite), Address: address,
 		})
 	}
+	m.FoundCells(cells)
 	return m
 }
 

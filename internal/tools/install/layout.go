@@ -22,9 +22,6 @@ func (p *Plan) cells() int {
 // the plan's order, and dealt to cells rack by rack, so each cell spans all the racks that it can.
 func (p *Plan) layOut() (*site.Map, []disk) {
 	m := &site.Map{Version: 1, Settings: p.settings.Over(site.DefaultSettings())}
-	for range p.cells() {
-		m.Cells = append(m.Cells, &site.Cell{})
-	}
 	var disks []disk
 	for s, plan := range p.sites {
 		m.Sites = append(m.Sites, &site.SiteInfo{Name: plan.name})
@@ -41,9 +38,10 @@ func (p *Plan) layOut() (*site.Map, []disk) {
 			return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(disks[a.Id-1].host, disks[b.Id-1].host))
 		})
 		for i, n := range nodes {
-			n.Cell = uint32(i % len(m.Cells))
+			n.Cell = uint32(i % p.cells())
 		}
 	}
+	m.FoundCells(p.cells())
 	return m, disks
 }
 

@@ -1,0 +1,26 @@
+package remote
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// CellOf returns the cell for a source's next backup. A source stays with the backups that it has, since
+// its parent, guards, quota and policy go by them. It asks only where a catalog cell has been added since.
+func (c *Cluster) CellOf(ctx context.Context, m *site.Map, source string) (vault.CellID, error) {
+	cells := m.CellsFor(source)
+	if len(cells) == 1 {
+		return cells[0], nil
+	}
+	for _, cell := range cells {
+		route := c.Anywhere(cell).Together(source).Harmless().Graceful(Grace)
+		reply, err := api.List.Call(ctx, route, &api.ListRequest{Source: source, Limit: 1})
+		if err != nil || len(reply.Backups) > 0 {
+			return cell, err
+		}
+	}
+	return cells[0], nil
+}

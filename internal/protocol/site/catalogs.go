@@ -1,0 +1,106 @@
+package site
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"net"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// Every cell holds packs, but only the catalog cells take uploads and hold the index. The fewer
+// they are, the larger each batch of backups, and the fewer the nodes that it must call.
+const (
+	// Two catalog cells on the same hosts would only halve each other's batches.
+	hostsPerCatalog = 8
+	// There are leastCatalogs to mostCatalogs of them, unless the cells are so many that this
+	// would be fewer than one in sparsestCatalogs, or one in densestCatalogs is more.
+	leastCatalogs, mostCatalogs       = 2, 8
+	sparsestCatalogs, densestCatalogs = 32, 8
+)
+
+// TakesPacks reports whether new packs may go to the cell.
+func (c *Cell) TakesPacks() bool { return !c.Joining || c.HoldsPacks }
+
+// OpenCells returns the catalog cells. No other holds a backup.
+func (m *Map) OpenCells() (open []vault.CellID) {
+	for id, cell := range m.Cells {
+		if !cell.Joining {
+			open = append(open, vault.CellID(id))
+		}
+	}
+	return open
+}
+
+// catalogsNeeded follows the hosts of the smaller site.
+func (m *Map) catalogsNeeded() int {
+	hosts := [vault.Sites]map[string]bool{{}, {}}
+	for _, n := range m.Nodes {
+		if host, _, _ := net.SplitHostPort(n.Address); !n.Leaving {
+			hosts[n.Site][host] = true
+		}
+	}
+	least, most := max(leastCatalogs, len(m.Cells)/sparsestCatalogs), max(mostCatalogs, len(m.Cells)/densestCatalogs)
+	return min(max(min(len(hosts[0]), len(hosts[1]))/hostsPerCatalog, least), most)
+}
+
+// FoundCells gives a new map, which lists its nodes already, that many cells.
+func (m *Map) FoundCells(count int) {
+	m.Cells = make([]*Cell, count)
+	catalogs := m.catalogsNeeded()
+	for id := range m.Cells {
+		m.Cells[id] = &Cell{Joining: id >= catalogs, HoldsPacks: id >= catalogs}
+	}
+}
+
+// NeedsAsCatalog reports whether the cluster has outgrown its catalog cells, and this one is next in line.
+func (m *Map) NeedsAsCatalog(id vault.CellID) bool {
+	next := slices.IndexFunc(m.Cells, func(c *Cell) bool { return c.Joining && c.HoldsPacks })
+	return next == int(id) && len(m.OpenCells()) < m.catalogsNeeded()
+}
+
+// OpenCatalog makes a cell a catalog cell, for good.
+func (m *Map) OpenCatalog(id vault.CellID) {
+	m.Cells[id] = &Cell{Opened: m.lastOpened() + 1}
+}
+
+func (m *Map) lastOpened() (last uint32) {
+	for _, cell := range m.Cells {
+		last = max(last, cell.Opened)
+	}
+	return last
+}
+
+// CellFor returns the cell that a new source starts in. One that has backups stays with them: see CellsFor.
+func (m *Map) CellFor(source string) vault.CellID {
+	return m.preferred(sourceKey(source), math.MaxUint32)
+}
+
+// CellsFor returns each cell that CellFor has ever named for a source, the present one first.
+func (m *Map) CellsFor(source string) []vault.CellID {
+	key := sourceKey(source)
+	cells := []vault.CellID{m.preferred(key, math.MaxUint32)}
+	for opened := m.Cells[cells[0]].Opened; opened > 0; {
+		before := m.preferred(key, opened-1)
+		cells, opened = append(cells, before), min(m.Cells[before].Opened, opened-1)
+	}
+	return cells
+}
+
+func sourceKey(source string) uint64 {
+	digest := sha256.Sum256([]byte(source))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// preferred picks among the catalog cells that had been opened by then.
+func (m *Map) preferred(key uint64, by uint32) (best vault.CellID) {
+	var top uint64
+	for id, cell := range m.Cells {
+		if score := Rendezvous(key, uint64(id)); !cell.Joining && cell.Opened <= by && score >= top {
+			best, top = vault.CellID(id), score
+		}
+	}
+	return best
+}

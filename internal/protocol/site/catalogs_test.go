@@ -1,0 +1,55 @@
+package site
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+func founded(cells, hosts int) *Map {
+	m := &Map{}
+	for at := range uint32(vault.Sites) {
+		for i := range cells * 8 {
+			m.Nodes = append(m.Nodes, &Node{Site: at, Cell: uint32(i % cells), Address: fmt.Sprintf("h%d-%d:%d", at, i%hosts, i)})
+		}
+	}
+	m.FoundCells(cells)
+	return m
+}
+
+func TestCatalogCellsFollowTheClustersSize(t *testing.T) {
+	for _, want := range []struct{ cells, hosts, catalogs int }{
+		{1, 8, 1}, {2, 1, 2}, {8, 64, 8}, {50, 1, 2}, {50, 40, 5}, {50, 400, 8}, {128, 1, 4}, {128, 1024, 16},
+	} {
+		m := founded(want.cells, want.hosts)
+		require.Len(t, m.OpenCells(), want.catalogs, "%+v", want)
+		for id, cell := range m.Cells {
+			require.True(t, cell.TakesPacks())
+			require.False(t, m.NeedsAsCatalog(vault.CellID(id)))
+		}
+	}
+	m := founded(6, 16)
+	m.Nodes = founded(6, 32).Nodes
+	for _, id := range []vault.CellID{2, 3} {
+		require.False(t, m.NeedsAsCatalog(id+1))
+		require.True(t, m.NeedsAsCatalog(id))
+		m.OpenCatalog(id)
+	}
+	require.False(t, m.NeedsAsCatalog(4))
+}
+
+func TestASourceCanBeFoundWhereverItStarted(t *testing.T) {
+	m, started := founded(8, 1), map[string][]vault.CellID{}
+	for _, next := range []vault.CellID{2, 5, 3, 7, 4} {
+		for i := range 200 {
+			source := fmt.Sprint("laptop-", i)
+			started[source] = slices.Compact(slices.Insert(started[source], 0, m.CellFor(source)))
+			require.Equal(t, started[source], m.CellsFor(source))
+		}
+		m.OpenCatalog(next)
+	}
+}
