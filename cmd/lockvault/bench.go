@@ -28,6 +28,7 @@ this machine and removes it again.`,
 	}
 	cmd.AddCommand(
 		a.benchNightCommand(),
+		a.benchCommandsCommand(),
 		a.benchStormCommand(),
 		a.benchCycleCommand(),
 		a.benchSweepCommand(),

@@ -18,7 +18,7 @@ const maxScale, maxNights = 16, 1000
 
 func (a *app) benchNightCommand() *cobra.Command {
 	options := night.Options{Report: a.printNight}
-	var killLeader bool
+	var killLeader, killEntry, pauseLeader, pauseEntry bool
 	var profileNight, killNodes int
 	cmd := &cobra.Command{
 		Use:   "night",
@@ -43,7 +43,11 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	cmd.Flags().BoolVar(&options.NoCleanup, "no-cleanup", false, "leave erasure and cleanup out of night 5")
 	cmd.Flags().BoolVar(&killLeader, "kill-leader", false, "kill a cell's leader halfway through night 5")
 	cmd.Flags().IntVar(&killNodes, "kill-nodes", 0, "kill this many nodes halfway through night 5, at most two of a cell, and start them after it")
-	cmd.MarkFlagsMutuallyExclusive("kill-leader", "kill-nodes")
+	cmd.Flags().BoolVar(&killEntry, "kill-entry", false, "kill a node at which backups start, halfway through night 5")
+	cmd.Flags().BoolVar(&pauseLeader, "pause-leader", false, "pause a cell's leader from halfway through night 5 to its end")
+	cmd.Flags().BoolVar(&pauseEntry, "pause-entry", false, "pause a node at which backups start, likewise")
+	cmd.MarkFlagsMutuallyExclusive("kill-leader", "kill-entry", "pause-leader", "pause-entry", "kill-nodes")
+	cmd.Flags().BoolVar(&options.NoResume, "no-resume", false, "let no machine resume its TLS session in night 5")
 	cmd.Flags().IntVar(&profileNight, "profile", 0, "write CPU profiles of this night into the cluster's --dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !(options.Scale > 0 && options.Scale <= maxScale) || options.AtOnce < 1 {
@@ -53,11 +57,25 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			return vault.Errorf(vault.Invalid, "--nights must be from 2 to %d", maxNights)
 		}
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
-			if cluster.Dev == nil && (killLeader || killNodes != 0 || profileNight != 0) {
+			paused := pauseLeader || pauseEntry
+			if cluster.Dev == nil && (killLeader || killEntry || paused || killNodes != 0 || profileNight != 0) {
 				return errNeedsDev
 			}
-			if killLeader {
-				options.AtPeak = cluster.KillLeader
+			if killLeader || killEntry || paused {
+				choose, strike := cluster.Leader, cluster.Dev.Kill
+				if killEntry || pauseEntry {
+					choose = cluster.Entry
+				}
+				if paused {
+					strike = cluster.Dev.Pause
+				}
+				options.AtPeak = func(ctx context.Context) error {
+					victim, err := choose(ctx)
+					if err != nil {
+						return err
+					}
+					return strike(ctx, victim)
+				}
 			}
 			if killNodes != 0 {
 				victims, err := cluster.Victims(killNodes, options.Seed)
@@ -69,6 +87,11 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			options.Around = func(ctx context.Context, number int, starting bool) error {
 				if killNodes != 0 && number == options.Nights && !starting {
 					if err := cluster.Dev.Start(ctx, dev.All); err != nil {
+						return err
+					}
+				}
+				if paused && number == options.Nights && !starting {
+					if err := cluster.Dev.Resume(ctx, dev.All); err != nil {
 						return err
 					}
 				}
@@ -84,6 +107,7 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			return a.print(result, func(w io.Writer) {
 				show.Printf(w, "Both listings match, and %s gave the right answer. After cleanup, %d of %s are duplicates.\n",
 					show.Count(result.Restored, "restore"), result.DuplicateChunks, show.Count(result.Chunks, "chunk"))
+				show.Printf(w, "The fullest cell holds %.2f times the mean.\n", result.Imbalance)
 				show.Printf(w, "%.2f\n", result.Nights[options.Nights-1].Window)
 			})
 		})

@@ -47,7 +47,8 @@ func (t *Trust) NewSessions(own *Credential, date int64, cache Cache, siteOf fun
 	return s
 }
 
-func (s *Sessions) name(at vault.Site) [32]byte { return sha256.Sum256(append(s.key[:], byte(at))) }
+// Name returns the key under which the cache has the session with a site.
+func (s *Sessions) Name(at vault.Site) [32]byte { return sha256.Sum256(append(s.key[:], byte(at))) }
 
 // A kept session is when it began (8), when the node's certificate ends (8), the length of its ticket (2), the ticket, and its state.
 const keptHeadBytes = 18
@@ -58,7 +59,7 @@ func (s *Sessions) Resume(node vault.NodeID) *tls.Config {
 	if !listed {
 		return nil
 	}
-	name := s.name(at)
+	name := s.Name(at)
 	sealed := s.cache.Get(name)
 	plain, err := s.seal.Open(nil, nil, sealed, name[:])
 	if err != nil || len(plain) < keptHeadBytes {
@@ -137,6 +138,6 @@ func (k *keeper) Put(_ string, session *tls.ClientSessionState) {
 	plain := binary.BigEndian.AppendUint64(nil, uint64(time.Now().Unix()))
 	plain = binary.BigEndian.AppendUint64(plain, uint64(k.chain[0].NotAfter.Unix()))
 	plain = append(append(binary.BigEndian.AppendUint16(plain, uint16(len(ticket))), ticket...), raw...)
-	name := k.name(k.at)
+	name := k.Name(k.at)
 	k.cache.Put(name, k.seal.Seal(nil, nil, plain, name[:]))
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Every time.Duration
 	// NoCleanup leaves erasure and cleanup out of the last night, to measure their cost.
 	NoCleanup bool
+	// NoResume makes every machine start the last night without a TLS session.
+	NoResume bool
 	// AtPeak, if set, is called when half of the last night's backups have started.
 	AtPeak func(context.Context) error
 	// Around, if set, is called just before and just after each window.
@@ -85,6 +87,8 @@ type Result struct {
 	// Chunks and DuplicateChunks are the first site's, after a last cleanup.
 	Chunks          uint64 `json:"chunks"`
 	DuplicateChunks uint64 `json:"duplicate_chunks"`
+	// Imbalance is the chunk bytes of its fullest cell over the mean.
+	Imbalance float64 `json:"fullest_cell_over_mean"`
 }
 
 type run struct {
@@ -123,6 +127,9 @@ func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 	r.saved[night-1] = saved
 	if err := stage.Each(ctx, turns, runtime.GOMAXPROCS(0), func(_ context.Context, i int, turn fleet.Turn) error {
 		saved[i] = stage.Saved{Machine: turn.Machine, Digest: turn.Machine.Digest(), Locked: turn.Lock}
+		if r.NoResume && night == r.Nights {
+			r.ForgetSessions(turn.Machine)
+		}
 		return nil
 	}); err != nil {
 		return nil, err

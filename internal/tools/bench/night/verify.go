@@ -30,6 +30,9 @@ func (r *run) verify(ctx context.Context, result *Result) error {
 		return err
 	}
 	result.Chunks, result.DuplicateChunks = usage.Sites[0].Chunks, usage.Sites[0].DuplicateChunks
+	if result.Imbalance, err = r.Imbalance(ctx); err != nil {
+		return err
+	}
 
 	var chosen []*stage.Saved
 	for night, saved := range r.saved {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/tools/dev"
 )
@@ -43,23 +42,6 @@ func Remote(admin *client.Client, loaded *config.Client) *Cluster {
 		}
 		return issued[0], nil
 	}}
-}
-
-// KillLeader kills the node that leads the first cell of the first site.
-func (c *Cluster) KillLeader(ctx context.Context) error {
-	asker, err := client.New(c.Config, client.Options{Cache: cache.None{}})
-	if err != nil {
-		return err
-	}
-	defer asker.Close()
-	status, err := asker.Status(ctx)
-	if err != nil {
-		return err
-	}
-	if len(status.Sites[0].Leaders) == 0 {
-		return errors.New("there is no leader to kill")
-	}
-	return c.Dev.Kill(ctx, status.Sites[0].Leaders[0])
 }
 
 // Profile starts or stops the profiles of every node, and of this process as generator.prof.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,18 @@ func (s *Stage) Close() {
 
 // SiteName returns a site's name.
 func (s *Stage) SiteName(at int) string { return s.Config.Map.Sites[at].Name }
+
+// ConfigOf returns a machine's own config.
+func (s *Stage) ConfigOf(m *fleet.Machine) *config.Client { return s.configs[m.Number] }
+
+// ForgetSessions makes a machine's next connection need a full handshake.
+func (s *Stage) ForgetSessions(m *fleet.Machine) {
+	own := s.ConfigOf(m)
+	sessions := own.Trust.NewSessions(own.Credential, 0, nil, nil)
+	for at := range vault.Site(vault.Sites) {
+		s.caches[m.Number].remove(sessions.Name(at))
+	}
+}
 
 // Saved is an acknowledged backup, and what it must restore to.
 type Saved struct {
@@ -143,6 +156,10 @@ type cached struct {
 }
 
 func (c *memoryCache) age() { c.now, c.older = nil, c.now }
+
+func (c *memoryCache) remove(key [32]byte) {
+	c.now = slices.DeleteFunc(c.now, func(one cached) bool { return one.key == key })
+}
 
 func (c *memoryCache) Get(key [32]byte) []byte {
 	c.mu.Lock()
