@@ -55,7 +55,7 @@ func TestCellsOfEverySizeSurvivePowerLoss(t *testing.T) {
 }
 
 func TestLosingTheLeaderStallsProposalsBriefly(t *testing.T) {
-	for _, paused := range []bool{false, true} {
+	for paused, longest := range map[bool]time.Duration{false: 800 * time.Millisecond, true: 1800 * time.Millisecond} {
 		scenario(t, 8, nil, func(t *testing.T, c *cluster) {
 			time.Sleep(time.Minute)
 			leader, began := c.leader(), time.Now()
@@ -64,7 +64,7 @@ func TestLosingTheLeaderStallsProposalsBriefly(t *testing.T) {
 			}
 			require.NoError(t, c.try(c.hosts[7].cell()))
 			t.Log("paused:", paused, "stall:", time.Since(began))
-			require.Less(t, time.Since(began), 1800*time.Millisecond)
+			require.Less(t, time.Since(began), longest)
 			leader.side.Store(0)
 		})
 	}

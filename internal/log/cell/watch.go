@@ -17,7 +17,7 @@ const (
 	idleSilence = 5 * time.Second
 
 	// A follower that needs its leader asks after it at doubtTicks of silence, and gives
-	// up on it at giveUpTicks, or at once if its calls are then refused.
+	// up on it at giveUpTicks. If its calls are refused, it asks at once and gives up at doubtTicks.
 	doubtTicks  = 2
 	giveUpTicks = 9
 	// quorumTicks is how long a leader goes without a majority before it steps down.
@@ -110,7 +110,7 @@ func (r *replica) tickLeader() {
 func (r *replica) tickFollower() {
 	r.silentTicks++
 	if r.lead != 0 {
-		if r.silentTicks < giveUpTicks && (r.silentTicks <= doubtTicks || !r.linkTo(nodeOf(r.lead)).refused) {
+		if r.silentTicks < giveUpTicks && (r.silentTicks < doubtTicks || !r.linkTo(nodeOf(r.lead)).refused) {
 			r.askAfterLeader()
 			return
 		}
@@ -129,11 +129,12 @@ func (r *replica) tickFollower() {
 
 // askAfterLeader also tells the voters, so that they give up on it at about the same time.
 func (r *replica) askAfterLeader() {
-	if r.silentTicks < doubtTicks && !r.doubted {
+	l := r.linkTo(nodeOf(r.lead))
+	if r.silentTicks < doubtTicks && !r.doubted && !l.refused {
 		return
 	}
-	r.linkTo(nodeOf(r.lead)).open().Doubt = true
-	if r.silentTicks != doubtTicks {
+	l.open().Doubt = true
+	if r.silentTicks != doubtTicks && !l.refused {
 		return
 	}
 	for _, id := range r.roster.GetVoters() {
