@@ -50,14 +50,14 @@ func (f *fate) reply(refs refset.Set) *GoneReply {
 
 // gone returns those of the refs that this site does not store and will not. With
 // an error, it still returns what the other cells said.
-func (s *Service) gone(ctx context.Context, refs refset.Set) (refset.Set, error) {
-	found := s.askCells(ctx, refs)
+func (s *Service) gone(ctx context.Context, refs refset.Set, fresh bool) (refset.Set, error) {
+	found := s.askCells(ctx, refs, fresh)
 	s.recent.spare(found.unregistered)
 	found.reclaimed.Merge(found.unregistered)
 	return found.reclaimed, found.failure
 }
 
-func (s *Service) askCells(ctx context.Context, refs refset.Set) *fate {
+func (s *Service) askCells(ctx context.Context, refs refset.Set, fresh bool) *fate {
 	var (
 		found = newFate()
 		mu    sync.Mutex
@@ -68,7 +68,7 @@ func (s *Service) askCells(ctx context.Context, refs refset.Set) *fate {
 		to := s.peers.Cell(s.peers.Self().SiteID(), cell)
 		for _, part := range share.EncodeParts(gonePartBytes) {
 			all.Go(func() error {
-				reply, err := goneMethod.Call(ctx, to, &GoneRequest{Refs: part})
+				reply, err := goneMethod.Call(ctx, to, &GoneRequest{Refs: part, Fresh: fresh})
 				mu.Lock()
 				defer mu.Unlock()
 				found.add(reply, err)
@@ -85,9 +85,19 @@ func (s *Service) serveGone(ctx context.Context, _ *vault.Identity, request *Gon
 	if err != nil {
 		return nil, err
 	}
+	if request.Fresh {
+		if found := s.fateHere(refs); len(found.unregistered) == 0 {
+			return found.reply(refs), nil
+		}
+	}
 	if err := s.log.Barrier(ctx); err != nil {
 		return nil, err
 	}
+	return s.fateHere(refs).reply(refs), nil
+}
+
+// fateHere goes by this replica, which may lag.
+func (s *Service) fateHere(refs refset.Set) *fate {
 	found := newFate()
 	for id := range refs {
 		var pack *packdir.Pack
@@ -97,5 +107,5 @@ func (s *Service) serveGone(ctx context.Context, _ *vault.Identity, request *Gon
 			found.reclaimed[id] = pack.ReclaimedSlots()
 		}
 	}
-	return found.reply(refs), nil
+	return found
 }

@@ -274,7 +274,9 @@ func (x *PullReply) GetKept() bool {
 type GoneRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded refset, as are the reply's fields.
-	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	Refs []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	// The refs are new, and what matters is whether their packs came. A replica that has those need not ask its leader.
+	Fresh         bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *GoneRequest) GetRefs() []byte {
 		return x.Refs
 	}
 	return nil
+}
+
+func (x *GoneRequest) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
 }
 
 type GoneReply struct {
@@ -482,9 +491,10 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x1f\n" +
 	"\vwhole_until\x18\x04 \x01(\x03R\n" +
 	"wholeUntil\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"!\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"7\n" +
 	"\vGoneRequest\x12\x12\n" +
-	"\x04refs\x18\x01 \x01(\fR\x04refs\"M\n" +
+	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"M\n" +
 	"\tGoneReply\x12\x1c\n" +
 	"\treclaimed\x18\x01 \x01(\fR\treclaimed\x12\"\n" +
 	"\funregistered\x18\x02 \x01(\fR\funregistered\"E\n" +

@@ -71,7 +71,7 @@ func (r *recent) spare(refs refset.Set) {
 func (s *Service) checkRecent(ctx context.Context) {
 	for s.recent.wake.Wait(ctx) {
 		due := s.recent.age()
-		if gone, err := s.gone(ctx, due); err != nil {
+		if gone, err := s.gone(ctx, due, true); err != nil {
 			s.recent.note(due, true)
 		} else if len(gone) > 0 {
 			s.gaps.open(noGap)
@@ -108,7 +108,7 @@ func (s *Service) purge(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		gone, err := s.gone(ctx, refs)
+		gone, err := s.gone(ctx, refs, false)
 		if err = cmp.Or(s.remove(rows, gone), err); err != nil {
 			return err
 		}
