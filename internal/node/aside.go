@@ -14,7 +14,7 @@ import (
 const probeFile = "probe"
 
 func (n *node) slowness() *peers.Slowness {
-	return &peers.Slowness{Prompt: prompt, TryDisk: n.tryDisk, OnVerdict: n.takeVerdict}
+	return &peers.Slowness{Prompt: prompt, TryDisk: n.tryDisk, OnSlow: n.noteSlow}
 }
 
 // prompt picks the calls to a cellmate that wait for nothing but its link and its disk.
@@ -38,7 +38,7 @@ func (n *node) tryDisk() {
 	}
 }
 
-func (n *node) takeVerdict(id vault.NodeID, slow bool) {
+func (n *node) noteSlow(id vault.NodeID, slow bool) {
 	switch {
 	case id != n.identity.Node:
 		if slow {
@@ -61,6 +61,6 @@ func (n *node) turnsAway(from *vault.Identity, method string) bool {
 	if !from.Has(vault.RoleNode) {
 		return family == "upload" || family == "restore"
 	}
-	// The twin has the verdict too. Other cells do not, and find out by being refused.
+	// The twin knows of it too. Other cells do not, and find out by being refused.
 	return n.peers.Map().Node(from.Node).GetCell() != n.peers.Self().Cell && (method == "packs.store" || method == "index.rows")
 }

@@ -21,6 +21,8 @@ type Peers interface {
 	Cell(s vault.Site, cell vault.CellID) wire.Caller
 	// Alive reports whether a node of this cell, at this site, answered lately.
 	Alive(id vault.NodeID) bool
+	// Health is shared by all of this node's services.
+	Health() *Health
 }
 
 // Twin reaches the twin of the node's cell.

@@ -3,22 +3,18 @@ package index
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // Rows go straight to their owners, in one call to each. Few cells hold the index, so the owners are few.
 
-const (
-	// ownerTimeout is how long an owner that is alive but stuck is waited for.
-	ownerTimeout = 5 * time.Second
-	// shunFor is how long such an owner is then passed over.
-	shunFor = 10 * time.Second
-)
+// ownerTimeout is how long an owner that is alive but stuck is waited for.
+const ownerTimeout = 5 * time.Second
 
 // Weights are rows. With few calls in flight they grow when CPU is short, but the link needs many to fill it.
 var (
@@ -36,22 +32,19 @@ type hop struct {
 }
 
 // lane joins all the rows that take one hop.
-type lane struct {
-	*batch.Batcher[[]byte, answers]
-	shunned atomic.Bool
-}
+type lane = batch.Batcher[[]byte, answers]
 
 func (s *Service) lane(to hop) *lane {
 	if found, ok := s.lanes.Load(to); ok {
 		return found.(*lane)
 	}
-	l, limits := &lane{}, nearLimits
+	limits := nearLimits
 	if to.site != s.peers.Self().SiteID() {
 		limits = farLimits
 	}
-	l.Batcher = batch.New(limits, func(parts [][]byte) ([]answers, error) {
+	l := batch.New(limits, func(parts [][]byte) ([]answers, error) {
 		each := make([]answers, len(parts))
-		if l.shunned.Load() || to.op != opDrop && wire.Slow(s.peers.Node(to.node)) {
+		if s.peers.Health().Has(to.node, site.Stuck) || to.op != opDrop && wire.Slow(s.peers.Node(to.node)) {
 			return each, nil
 		}
 		ctx, cancel := context.WithTimeout(s.life, ownerTimeout)
@@ -61,8 +54,8 @@ func (s *Service) lane(to hop) *lane {
 			rows = slices.Concat(parts...)
 		}
 		reply, err := rowsMethod.Call(ctx, s.peers.Node(to.node), &Rows{Op: uint32(to.op), Rows: rows})
-		if err != nil && ctx.Err() != nil && !l.shunned.Swap(true) {
-			time.AfterFunc(shunFor, func() { l.shunned.Store(false) })
+		if err != nil && ctx.Err() != nil {
+			s.peers.Health().Note(to.node, site.Stuck)
 		}
 		if all := answers(reply.GetAnswers()); len(all) == len(rows)/to.op.rowBytes()*answerBytes {
 			for i, part := range parts {

@@ -31,25 +31,20 @@ const (
 
 // roster is a node's view of who in its cell can keep shards.
 type roster struct {
-	silentSince map[uint32]time.Time
 	// keeping holds the members whose shards stay where they are; true if they may take more.
 	keeping map[uint32]bool
 }
 
 // refresh reports whether anything changed.
 func (r *roster) refresh(peers site.Peers) bool {
-	keeping, silentSince := map[uint32]bool{}, map[uint32]time.Time{}
+	keeping := map[uint32]bool{}
 	for _, node := range peers.Members() {
-		alive := peers.Alive(node.NodeID())
-		if !alive {
-			silentSince[node.Id] = cmp.Or(r.silentSince[node.Id], time.Now())
-		}
-		if !node.Leaving && (alive || time.Since(silentSince[node.Id]) < deadGrace) {
-			keeping[node.Id] = alive
+		if lasted, down := site.DownFor(peers, node.NodeID()); !node.Leaving && lasted < deadGrace {
+			keeping[node.Id] = !down
 		}
 	}
 	changed := !maps.Equal(keeping, r.keeping)
-	r.keeping, r.silentSince = keeping, silentSince
+	r.keeping = keeping
 	return changed
 }
 

@@ -37,12 +37,12 @@ type Config struct {
 
 // Slowness is what it takes to find slow nodes, and to act on it.
 type Slowness struct {
-	// Prompt picks the calls to a cellmate whose lagging is a reason to try it.
+	// Prompt picks the calls to a cellmate whose lagging is a reason to probe it.
 	Prompt func(method string) bool
 	// TryDisk makes one small durable write.
 	TryDisk func()
-	// OnVerdict is told when a node of this cell, perhaps this one, is set aside or taken back.
-	OnVerdict func(id vault.NodeID, slow bool)
+	// OnSlow is told when a node of this cell, perhaps this one, is set aside or taken back.
+	OnSlow func(id vault.NodeID, slow bool)
 }
 
 // localCaller reaches this node.
@@ -64,13 +64,14 @@ type Peers struct {
 	view     atomic.Pointer[view]
 	setting  sync.Mutex // orders SetMap
 
-	life     context.Context
-	stop     context.CancelFunc
-	slowness *Slowness
-	court    court
-	lateness lateness
-	pleas    rate.Sometimes
-	judging  sync.Mutex // orders verdicts
+	life          context.Context
+	stop          context.CancelFunc
+	slowness      *Slowness
+	slowVotes     slowVotes
+	health        site.Health
+	lateness      lateness
+	probeRequests rate.Sometimes
+	counting      sync.Mutex // orders the counts of votes
 }
 
 // view is what follows from one map. Routes are worked out when first used.
@@ -88,12 +89,12 @@ type cellKey struct {
 }
 
 type node struct {
-	remote  *wire.Remote
-	caller  wire.Caller // remote, behind the link if it is at the other site
-	pinging atomic.Bool
-	onTrial atomic.Bool
-	mate    bool // of this node's cell, at its site
-	doubts  rate.Sometimes
+	remote     *wire.Remote
+	caller     wire.Caller // remote, behind the link if it is at the other site
+	pinging    atomic.Bool
+	probing    atomic.Bool
+	mate       bool // of this node's cell, at its site
+	suspicions rate.Sometimes
 }
 
 // New returns the node's Peers, and has the server answer pings.
@@ -101,22 +102,22 @@ func New(config Config) *Peers {
 	p := &Peers{identity: config.Identity, server: config.Server, local: &localCaller{Caller: config.Server.Local(config.Identity)}}
 	p.life, p.stop = context.WithCancel(context.Background())
 	if p.slowness = config.Slowness; p.slowness != nil {
-		p.pleas.Interval = trialGap
-		plead.Handle(config.Server, p.servePlea)
-		p.court.lagged, p.court.pleaded, p.court.accusers = recent{}, recent{}, map[vault.NodeID]recent{}
+		p.probeRequests.Interval = probeGap
+		askForProbe.Handle(config.Server, p.serveProbeRequest)
+		p.slowVotes.lagged, p.slowVotes.asked, p.slowVotes.voters = recent{}, recent{}, map[vault.NodeID]recent{}
 		p.serveProbes(p.slowness.TryDisk)
-		accuse.Handle(config.Server, p.serveAccusation)
+		voteSlow.Handle(config.Server, p.serveVote)
 	}
 	p.dialling = wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify}
 	watched := p.dialling
-	watched.OnDoubt = p.spreadDoubt
+	watched.OnDoubt = p.spreadSuspicion
 	for s := range p.pools {
 		p.pools[s] = wire.NewPool(watched)
 	}
 	p.link.set(false, false)
 	p.SetMap(config.Map)
 	ping.Handle(config.Server, func(context.Context, *vault.Identity, *Ping) (*Ping, error) { return &Ping{}, nil })
-	api.Doubt.Handle(config.Server, p.serveDoubt)
+	api.Doubt.Handle(config.Server, p.serveSuspicion)
 	config.Server.Screen(p.screen)
 	return p
 }
@@ -172,7 +173,7 @@ func (p *Peers) node(id vault.NodeID) *node {
 			return nil
 		}
 		remote := p.pools[listed.Site].At(listed.Address, id)
-		n := &node{remote: remote, caller: remote, doubts: rate.Sometimes{Interval: doubtGap}}
+		n := &node{remote: remote, caller: remote, suspicions: rate.Sometimes{Interval: suspectGap}}
 		if listed.Site != v.self.Site {
 			n.caller = farCaller{&p.link, remote}
 		} else if listed.Cell == v.self.Cell && p.slowness != nil {
@@ -205,6 +206,9 @@ func (p *Peers) Cell(s vault.Site, cell vault.CellID) wire.Caller {
 	}
 	return found.(wire.Caller)
 }
+
+// Health implements site.Peers.
+func (p *Peers) Health() *site.Health { return &p.health }
 
 // Alive implements site.Peers. It never waits: a node counts as alive until it
 // fails a call, and one not heard from lately is pinged for the next asker's sake.

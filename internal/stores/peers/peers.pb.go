@@ -145,30 +145,30 @@ func (x *ProbeReply) GetLate() int64 {
 	return 0
 }
 
-// Accusation is a node's word that its own trial found a cellmate slow.
-type Accusation struct {
+// SlowVote is a node's word that its own probes found a cellmate slow.
+type SlowVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The sender has set the node aside. It tells only that node, which is hard to reach for all of its accusers.
-	Upheld        bool `protobuf:"varint,2,opt,name=upheld,proto3" json:"upheld,omitempty"`
+	// The sender has set the node aside. It tells only that node, which is hard to reach for all of its voters.
+	Carried       bool `protobuf:"varint,2,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Accusation) Reset() {
-	*x = Accusation{}
+func (x *SlowVote) Reset() {
+	*x = SlowVote{}
 	mi := &file_internal_stores_peers_peers_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Accusation) String() string {
+func (x *SlowVote) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Accusation) ProtoMessage() {}
+func (*SlowVote) ProtoMessage() {}
 
-func (x *Accusation) ProtoReflect() protoreflect.Message {
+func (x *SlowVote) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_stores_peers_peers_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -180,21 +180,21 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
-func (*Accusation) Descriptor() ([]byte, []int) {
+// Deprecated: Use SlowVote.ProtoReflect.Descriptor instead.
+func (*SlowVote) Descriptor() ([]byte, []int) {
 	return file_internal_stores_peers_peers_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Accusation) GetNode() uint32 {
+func (x *SlowVote) GetNode() uint32 {
 	if x != nil {
 		return x.Node
 	}
 	return 0
 }
 
-func (x *Accusation) GetUpheld() bool {
+func (x *SlowVote) GetCarried() bool {
 	if x != nil {
-		return x.Upheld
+		return x.Carried
 	}
 	return false
 }
@@ -210,10 +210,9 @@ const file_internal_stores_peers_peers_proto_rawDesc = "" +
 	"\n" +
 	"ProbeReply\x12\x12\n" +
 	"\x04late\x18\x01 \x01(\x03R\x04late\"8\n" +
-	"\n" +
-	"Accusation\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06upheld\x18\x02 \x01(\bR\x06upheldB6Z4github.com/lockvault/lockvault/internal/stores/peersb\x06proto3"
+	"\bSlowVote\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
+	"\acarried\x18\x02 \x01(\bR\acarriedB6Z4github.com/lockvault/lockvault/internal/stores/peersb\x06proto3"
 
 var (
 	file_internal_stores_peers_peers_proto_rawDescOnce sync.Once
@@ -232,7 +231,7 @@ var file_internal_stores_peers_peers_proto_goTypes = []any{
 	(*Ping)(nil),       // 0: lockvault.peers.Ping
 	(*Probe)(nil),      // 1: lockvault.peers.Probe
 	(*ProbeReply)(nil), // 2: lockvault.peers.ProbeReply
-	(*Accusation)(nil), // 3: lockvault.peers.Accusation
+	(*SlowVote)(nil),   // 3: lockvault.peers.SlowVote
 }
 var file_internal_stores_peers_peers_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type

@@ -69,13 +69,13 @@ func (m *ProbeReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Accusation) CloneVT() *Accusation {
+func (m *SlowVote) CloneVT() *SlowVote {
 	if m == nil {
-		return (*Accusation)(nil)
+		return (*SlowVote)(nil)
 	}
-	r := new(Accusation)
+	r := new(SlowVote)
 	r.Node = m.Node
-	r.Upheld = m.Upheld
+	r.Carried = m.Carried
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -83,7 +83,7 @@ func (m *Accusation) CloneVT() *Accusation {
 	return r
 }
 
-func (m *Accusation) CloneMessageVT() proto.Message {
+func (m *SlowVote) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -201,7 +201,7 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Accusation) MarshalVT() (dAtA []byte, err error) {
+func (m *SlowVote) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -214,12 +214,12 @@ func (m *Accusation) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Accusation) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SlowVote) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Accusation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SlowVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -231,9 +231,9 @@ func (m *Accusation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Upheld {
+	if m.Carried {
 		i--
-		if m.Upheld {
+		if m.Carried {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -285,7 +285,7 @@ func (m *ProbeReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *Accusation) SizeVT() (n int) {
+func (m *SlowVote) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -294,7 +294,7 @@ func (m *Accusation) SizeVT() (n int) {
 	if m.Node != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
 	}
-	if m.Upheld {
+	if m.Carried {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -493,7 +493,7 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Accusation) UnmarshalVT(dAtA []byte) error {
+func (m *SlowVote) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -516,10 +516,10 @@ func (m *Accusation) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Accusation: wiretype end group for non-group")
+			return fmt.Errorf("proto: SlowVote: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Accusation: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SlowVote: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -543,7 +543,7 @@ func (m *Accusation) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Upheld", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Carried", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -560,7 +560,7 @@ func (m *Accusation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Upheld = bool(v != 0)
+			m.Carried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -775,7 +775,7 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *SlowVote) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -798,10 +798,10 @@ func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Accusation: wiretype end group for non-group")
+			return fmt.Errorf("proto: SlowVote: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Accusation: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SlowVote: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -825,7 +825,7 @@ func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Upheld", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Carried", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -842,7 +842,7 @@ func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Upheld = bool(v != 0)
+			m.Carried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

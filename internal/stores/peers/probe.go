@@ -15,25 +15,25 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// A call that lags proves little, since it may be large or its node busy. It only starts a trial,
+// A call that lags proves little, since it may be large or its node busy. It only starts a round of probes,
 // in which the suspect and a few cellmates get the same small probes at the same time.
 const (
 	// More than maxSlow nodes that lag within lagMemory of each other have a common cause.
 	lagMemory = time.Second
-	// trialGap is the least time between two trials of one node.
-	trialGap = 500 * time.Millisecond
+	// probeGap is the least time between two rounds for one node.
+	probeGap = 500 * time.Millisecond
 
-	// Twelve probes meet a loss of 30% in 99 trials of 100. The first also tries the disk.
-	probesPerTrial = 12
-	yardsticks     = 3
+	// Twelve probes meet a loss of 30% in 99 rounds of 100. The first also tries the disk.
+	probesPerRound = 12
+	controls       = 3
 
-	trialTick    = 10 * time.Millisecond
-	trialTimeout = 10 * time.Second
+	probeTick    = 10 * time.Millisecond
+	probeTimeout = 10 * time.Second
 )
 
 var (
 	probe       = wire.NewMethod[Probe, ProbeReply]("peers.probe", vault.RoleNode)
-	plead       = wire.NewMethod[Ping, Ping]("peers.plead", vault.RoleNode) // asks for a trial of the caller
+	askForProbe = wire.NewMethod[Ping, Ping]("peers.askForProbe", vault.RoleNode) // asks that the caller be probed
 	probeLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 10, QueueWeight: 1 << 10}
 )
 
@@ -69,68 +69,70 @@ func (p *Peers) lagged(id vault.NodeID) {
 		return
 	}
 	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
-	p.plead()
-	if p.court.standsOut(p.court.lagged, id) {
-		p.prosecute(id)
+	p.askForProbe()
+	if p.slowVotes.standsOut(p.slowVotes.lagged, id) {
+		p.watchSlowness(id)
 	}
 }
 
-// WatchDisk asks for this node's trial unless the returned function is called promptly. A node
+// WatchDisk asks for this node to be probed unless the returned function is called promptly. A node
 // that serves all of its cell's clients gets no calls that would show its disk to the others.
-func (p *Peers) WatchDisk() (done func() bool) { return time.AfterFunc(site.LagAfter, p.plead).Stop }
+func (p *Peers) WatchDisk() (done func() bool) {
+	return time.AfterFunc(site.LagAfter, p.askForProbe).Stop
+}
 
-func (p *Peers) plead() {
+func (p *Peers) askForProbe() {
 	if p.Aside() {
 		return
 	}
-	p.pleas.Do(func() {
+	p.probeRequests.Do(func() {
 		for _, member := range p.membersBut(0, p.Self().SiteID(), p.Self().CellID()) {
-			go func() { _, _ = plead.Call(p.life, member, &Ping{}) }()
+			go func() { _, _ = askForProbe.Call(p.life, member, &Ping{}) }()
 		}
 	})
 }
 
-func (p *Peers) servePlea(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
-	if n := p.node(from.Node); n != nil && n.mate && p.court.standsOut(p.court.pleaded, from.Node) {
-		go p.prosecute(from.Node)
+func (p *Peers) serveProbeRequest(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
+	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.standsOut(p.slowVotes.asked, from.Node) {
+		go p.watchSlowness(from.Node)
 	}
 	return &Ping{}, nil
 }
 
-// prosecute tries a cellmate, and accuses it if it fails. It goes on while the node is set aside.
-func (p *Peers) prosecute(id vault.NodeID) {
+// watchSlowness probes a cellmate, and votes it slow if it fails. It goes on while the node is set aside.
+func (p *Peers) watchSlowness(id vault.NodeID) {
 	n := p.node(id)
-	if n == nil || !n.onTrial.CompareAndSwap(false, true) {
+	if n == nil || !n.probing.CompareAndSwap(false, true) {
 		return
 	}
-	defer n.onTrial.Store(false)
+	defer n.probing.Store(false)
 	for {
-		if p.failsTrial(id) {
-			p.accuse(id)
+		if p.failsProbes(id) {
+			p.voteSlow(id)
 		}
-		if !retry.Sleep(p.life, trialGap) || !n.remote.Slow() || !retry.Sleep(p.life, retrialGap) {
+		if !retry.Sleep(p.life, probeGap) || !n.remote.Slow() || !retry.Sleep(p.life, reprobeGap) {
 			return
 		}
 	}
 }
 
-func (p *Peers) failsTrial(id vault.NodeID) bool {
+func (p *Peers) failsProbes(id vault.NodeID) bool {
 	self := p.Self()
 	others := slices.DeleteFunc(p.membersBut(id, self.SiteID(), self.CellID()), func(c wire.Caller) bool { return wire.Down(c) || wire.Slow(c) })
-	if len(others) < yardsticks {
+	if len(others) < controls {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(p.life, trialTimeout)
+	ctx, cancel := context.WithTimeout(p.life, probeTimeout)
 	defer cancel()
 	p.lateness.read()
 	suspect := startProbing(ctx, p.Node(id))
 	var fellows []*probing
-	for _, i := range rand.Perm(len(others))[:yardsticks] {
+	for _, i := range rand.Perm(len(others))[:controls] {
 		fellows = append(fellows, startProbing(ctx, others[i]))
 	}
 	// Time that either end spent waiting for a processor is no evidence.
 	var late time.Duration
-	for heard := false; retry.Sleep(ctx, trialTick); {
+	for heard := false; retry.Sleep(ctx, probeTick); {
 		late = max(late, p.lateness.read())
 		over := suspect.over.Load()
 		worsts, finished := make([]time.Duration, len(fellows)), 0
@@ -141,19 +143,19 @@ func (p *Peers) failsTrial(id vault.NodeID) bool {
 			worsts[i] = fellow.worst()
 		}
 		slices.Sort(worsts)
-		switch failing := suspect.worst() > site.Allowance(worsts[yardsticks/2], late); {
+		switch failing := suspect.worst() > site.Allowance(worsts[controls/2], late); {
 		case !failing && over:
 			return false
-		case !failing || finished <= yardsticks/2:
+		case !failing || finished <= controls/2:
 			heard = false
 		case heard:
 			return true
 		default:
-			defence, err := probe.Call(ctx, p.Node(id), &Probe{})
+			reply, err := probe.Call(ctx, p.Node(id), &Probe{})
 			if err != nil {
 				return false
 			}
-			heard, late = true, max(late, time.Duration(defence.Late))
+			heard, late = true, max(late, time.Duration(reply.Late))
 		}
 	}
 	return false
@@ -173,7 +175,7 @@ func startProbing(ctx context.Context, node wire.Caller) *probing {
 	go func() {
 		defer b.over.Store(true)
 		var err error
-		for i := 1; i <= probesPerTrial && err == nil; i++ {
+		for i := 1; i <= probesPerRound && err == nil; i++ {
 			_, err = probe.Call(ctx, node, &Probe{Disk: i == 1})
 			b.mu.Lock()
 			b.longest, b.sent = max(b.longest, time.Since(b.sent)), time.Now()

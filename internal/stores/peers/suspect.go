@@ -9,38 +9,38 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// doubtGap is the least time between two doubts of one node that are acted on, whoever has them.
-const doubtGap = 2 * time.Second
+// suspectGap is the least time between two suspicions of one node that are acted on, whoever has them.
+const suspectGap = 2 * time.Second
 
 // A backup passes through several nodes, and would wait at each for the same silent one. So the
 // first to notice tells the others, and they wait side by side. None takes its word: each pings.
 
-// spreadDoubt acts on a silence that this node has seen itself.
-func (p *Peers) spreadDoubt(id vault.NodeID) {
-	p.doubt(&api.DoubtRequest{Node: uint32(id), Silence: int64(wire.DoubtAfter), Spread: api.DoubtRequest_CELLS}, false)
+// spreadSuspicion acts on a silence that this node has seen itself.
+func (p *Peers) spreadSuspicion(id vault.NodeID) {
+	p.suspect(&api.DoubtRequest{Node: uint32(id), Silence: int64(wire.DoubtAfter), Spread: api.DoubtRequest_CELLS}, false)
 }
 
-func (p *Peers) serveDoubt(_ context.Context, _ *vault.Identity, request *api.DoubtRequest) (*api.Empty, error) {
-	p.doubt(request, true)
+func (p *Peers) serveSuspicion(_ context.Context, _ *vault.Identity, request *api.DoubtRequest) (*api.Empty, error) {
+	p.suspect(request, true)
 	return &api.Empty{}, nil
 }
 
-func (p *Peers) doubt(request *api.DoubtRequest, hearsay bool) {
+func (p *Peers) suspect(request *api.DoubtRequest, reported bool) {
 	id, v := vault.NodeID(request.Node), p.view.Load()
 	suspect, n := v.siteMap.Node(id), p.node(id)
 	if id == p.identity.Node || suspect == nil || n == nil || wire.Down(n.caller) {
 		return
 	}
-	// Among very many starved nodes, forty handshakes for each doubt of a stranger would starve them further.
+	// Among very many starved nodes, forty handshakes for each suspicion of a stranger would starve them further.
 	if suspect.Cell != v.self.Cell {
 		return
 	}
 	news := false
-	if n.doubts.Do(func() { news = true }); !news {
+	if n.suspicions.Do(func() { news = true }); !news {
 		return
 	}
 	silence := min(max(time.Duration(request.Silence), 0), wire.DefaultPatience)
-	if hearsay {
+	if reported {
 		n.remote.Doubt(silence)
 	}
 	// Nodes often fail together, and two silences need not cost two waits either.

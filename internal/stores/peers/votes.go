@@ -11,25 +11,25 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// A node is set aside while half of its cell accuse it, each from a trial of its own. So a node
+// A node is set aside while half of its cell vote it slow, each from probes of its own. So a node
 // with a bad cable, to which all look slow, sets nobody aside. Every node of the cell and of its
-// twin counts the accusations for itself. The verdict only steers: no answer depends on it.
+// twin counts the votes for itself. The result only steers: no answer depends on it.
 const (
-	accusationLife = 10 * time.Second
-	retrialGap     = 2 * time.Second
+	voteLife   = 10 * time.Second
+	reprobeGap = 2 * time.Second
 	// maxSlow nodes of a cell can be aside at once, which leaves enough for a pack.
 	maxSlow = vault.ParityShards
 )
 
-var accuse = wire.NewMethod[Accusation, Ping]("peers.accuse", vault.RoleNode)
+var voteSlow = wire.NewMethod[SlowVote, Ping]("peers.voteSlow", vault.RoleNode)
 
-// court holds what this node has seen and been told of slow nodes.
-type court struct {
-	mu              sync.Mutex
-	lagged, pleaded recent
-	accusers        map[vault.NodeID]recent
-	upheld          time.Time // when this node was last told of its own verdict
-	aside           [vault.Sites][]vault.NodeID
+// slowVotes holds what this node has seen and been told of slow nodes.
+type slowVotes struct {
+	mu            sync.Mutex
+	lagged, asked recent
+	voters        map[vault.NodeID]recent
+	toldSlow      time.Time // when this node was last told that it is set aside itself
+	aside         [vault.Sites][]vault.NodeID
 }
 
 // recent is when each node last did something.
@@ -41,55 +41,55 @@ func (r recent) within(life time.Duration) int {
 }
 
 // standsOut adds a node to those that are under one kind of suspicion, and reports whether they are few.
-func (c *court) standsOut(among recent, id vault.NodeID) bool {
+func (c *slowVotes) standsOut(among recent, id vault.NodeID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	among[id] = time.Now()
 	return among.within(lagMemory) <= maxSlow
 }
 
-func (p *Peers) accuse(id vault.NodeID) {
+func (p *Peers) voteSlow(id vault.NodeID) {
 	for at := range vault.Site(vault.Sites) {
 		for _, member := range p.Map().Members(at, p.Self().CellID()) {
-			go func() { _, _ = accuse.Call(p.life, p.Node(member.NodeID()), &Accusation{Node: uint32(id)}) }()
+			go func() { _, _ = voteSlow.Call(p.life, p.Node(member.NodeID()), &SlowVote{Node: uint32(id)}) }()
 		}
 	}
 }
 
-func (p *Peers) serveAccusation(_ context.Context, from *vault.Identity, request *Accusation) (*Ping, error) {
+func (p *Peers) serveVote(_ context.Context, from *vault.Identity, request *SlowVote) (*Ping, error) {
 	v, id := p.view.Load(), vault.NodeID(request.Node)
-	accused, accuser := v.siteMap.Node(id), v.siteMap.Node(from.Node)
-	if accused == nil || accuser == nil || accused.Site != accuser.Site || accused.Cell != accuser.Cell || accused.Cell != v.self.Cell {
+	subject, voter := v.siteMap.Node(id), v.siteMap.Node(from.Node)
+	if subject == nil || voter == nil || subject.Site != voter.Site || subject.Cell != voter.Cell || subject.Cell != v.self.Cell {
 		return nil, vault.Errorf(vault.Invalid, "node %d is not a cellmate of node %d", id, from.Node)
 	}
-	at, needed := accused.SiteID(), len(v.siteMap.Members(accused.SiteID(), accused.CellID()))/2
-	p.court.mu.Lock()
-	if p.court.accusers[id] == nil {
-		p.court.accusers[id] = recent{}
+	at, needed := subject.SiteID(), len(v.siteMap.Members(subject.SiteID(), subject.CellID()))/2
+	p.slowVotes.mu.Lock()
+	if p.slowVotes.voters[id] == nil {
+		p.slowVotes.voters[id] = recent{}
 	}
-	if request.Upheld {
-		p.court.upheld = time.Now()
+	if request.Carried {
+		p.slowVotes.toldSlow = time.Now()
 	} else {
-		p.court.accusers[id][from.Node] = time.Now()
+		p.slowVotes.voters[id][from.Node] = time.Now()
 	}
-	p.court.mu.Unlock()
-	p.judge(id, at, needed)
-	time.AfterFunc(accusationLife, func() { p.judge(id, at, needed) })
+	p.slowVotes.mu.Unlock()
+	p.countVotes(id, at, needed)
+	time.AfterFunc(voteLife, func() { p.countVotes(id, at, needed) })
 	if at == v.self.SiteID() && id != p.identity.Node && from.Node != p.identity.Node {
-		go p.prosecute(id)
+		go p.watchSlowness(id)
 	}
 	return &Ping{}, nil
 }
 
-// judge sets a node aside, or takes it back, as the accusations stand.
-func (p *Peers) judge(id vault.NodeID, at vault.Site, needed int) {
-	p.judging.Lock()
-	defer p.judging.Unlock()
-	c := &p.court
+// countVotes sets a node aside, or takes it back, as the votes stand.
+func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
+	p.counting.Lock()
+	defer p.counting.Unlock()
+	c := &p.slowVotes
 	c.mu.Lock()
 	was := slices.Contains(c.aside[at], id)
-	accused := c.accusers[id].within(accusationLife) >= needed || id == p.identity.Node && time.Since(c.upheld) < accusationLife
-	slow := accused && (was || len(c.aside[at]) < maxSlow)
+	voted := c.voters[id].within(voteLife) >= needed || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
+	slow := voted && (was || len(c.aside[at]) < maxSlow)
 	if c.aside[at] = slices.DeleteFunc(c.aside[at], func(other vault.NodeID) bool { return other == id }); slow {
 		c.aside[at] = append(c.aside[at], id)
 	}
@@ -105,8 +105,8 @@ func (p *Peers) judge(id vault.NodeID, at vault.Site, needed int) {
 	if at != p.Self().SiteID() {
 		return
 	}
-	if p.slowness.OnVerdict(id, slow); slow && id != p.identity.Node {
-		go func() { _, _ = accuse.Call(p.life, p.Node(id), &Accusation{Node: uint32(id), Upheld: true}) }()
+	if p.slowness.OnSlow(id, slow); slow && id != p.identity.Node {
+		go func() { _, _ = voteSlow.Call(p.life, p.Node(id), &SlowVote{Node: uint32(id), Carried: true}) }()
 	}
 }
 
@@ -114,9 +114,9 @@ func (p *Peers) judge(id vault.NodeID, at vault.Site, needed int) {
 func (p *Peers) Aside() bool { return p.local.Slow() }
 
 func (p *Peers) slowCellmates() (ids []uint32) {
-	p.court.mu.Lock()
-	defer p.court.mu.Unlock()
-	for _, id := range p.court.aside[p.Self().Site] {
+	p.slowVotes.mu.Lock()
+	defer p.slowVotes.mu.Unlock()
+	for _, id := range p.slowVotes.aside[p.Self().Site] {
 		ids = append(ids, uint32(id))
 	}
 	return ids

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// suspicion is how long a node that failed or lagged is asked last.
-	suspicion = 2 * time.Second
 	// writeHedge is the least wait for a put before a spare node gets the shard too.
 	writeHedge = 300 * time.Millisecond
 	// callTimeout bounds a call to a node that answers probes but whose disk hangs.
@@ -25,45 +23,29 @@ const (
 type Cell struct {
 	peers site.Peers
 
-	mu    sync.Mutex
-	nodes map[vault.NodeID]*nodeState
-}
-
-// nodeState is what calls to a node have taught. The Cell's mu guards it.
-type nodeState struct {
-	free      int64 // 0 until known
-	slowWrite time.Time
-	slowRead  time.Time
+	mu   sync.Mutex
+	free map[vault.NodeID]int64 // as each node last told
 }
 
 // NewCell returns a Cell.
 func NewCell(peers site.Peers) *Cell {
-	return &Cell{peers: peers, nodes: map[vault.NodeID]*nodeState{}}
-}
-
-// with calls use on the node's state, under the lock.
-func (c *Cell) with(id vault.NodeID, use func(*nodeState)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.nodes[id] == nil {
-		c.nodes[id] = &nodeState{}
-	}
-	use(c.nodes[id])
+	return &Cell{peers: peers, free: map[vault.NodeID]int64{}}
 }
 
 // Free estimates the bytes that the cell's disks can still take.
 func (c *Cell) Free() (free int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, n := range c.nodes {
-		free += min(n.free, 1<<56)
+	for _, one := range c.free {
+		free += min(one, 1<<56)
 	}
 	return free
 }
 
-func (c *Cell) standing(node *site.Node) (known site.Standing) {
-	c.with(node.NodeID(), func(n *nodeState) { known = site.Standing{Slow: time.Since(n.slowWrite) < suspicion, Free: n.free} })
-	return known
+func (c *Cell) freeOn(node *site.Node) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.free[node.NodeID()]
 }
 
 type putOutcome struct {
@@ -93,7 +75,7 @@ func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, c
 	if pack.Sum(0, chunks) != sum {
 		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
 	}
-	w := &spread{cell: c, shards: &shards, begun: begun, spares: site.Placement(c.peers, c.standing)}
+	w := &spread{cell: c, shards: &shards, begun: begun, spares: site.Placement(c.peers, c.freeOn)}
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
 	}
@@ -151,7 +133,7 @@ func writeError(last error, full bool) error {
 func (w *spread) replaceLaggards(ctx context.Context, holders []uint32) {
 	for index, holder := range holders {
 		if holder == 0 {
-			w.cell.with(w.latest[index], func(n *nodeState) { n.slowWrite = time.Now() })
+			w.cell.peers.Health().Note(w.latest[index], site.Lagging)
 			w.send(ctx, index)
 		}
 	}
@@ -169,13 +151,13 @@ func (w *spread) send(ctx context.Context, index int) bool {
 	w.sent++
 	go func() {
 		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), &PutRequest{Shard: w.shards[index], Begun: w.begun})
-		w.cell.with(node, func(n *nodeState) {
-			if err == nil {
-				n.free = max(reply.FreeBytes, 1)
-			} else if ctx.Err() == nil {
-				n.slowWrite = time.Now()
-			}
-		})
+		if err == nil {
+			w.cell.mu.Lock()
+			w.cell.free[node] = max(reply.FreeBytes, 1)
+			w.cell.mu.Unlock()
+		} else if ctx.Err() == nil {
+			w.cell.peers.Health().Note(node, site.Lagging)
+		}
 		w.outcomes <- putOutcome{index, spare, err}
 	}()
 	return true

@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -157,8 +158,7 @@ func (f *fetch) ask(w *Want, count int) {
 func (f *fetch) doubts(node vault.NodeID) bool {
 	doubt, known := f.doubt[node]
 	if !known {
-		f.cell.with(node, func(n *nodeState) { doubt = time.Since(n.slowRead) < suspicion })
-		doubt = doubt || !f.cell.peers.Alive(node) || wire.Slow(f.cell.peers.Node(node))
+		doubt = !f.cell.peers.Alive(node) || site.Sluggish(f.cell.peers, node)
 		f.doubt[node] = doubt
 	}
 	return doubt
@@ -166,7 +166,7 @@ func (f *fetch) doubts(node vault.NodeID) bool {
 
 func (f *fetch) suspect(node vault.NodeID) {
 	f.doubt[node] = true
-	f.cell.with(node, func(n *nodeState) { n.slowRead = time.Now() })
+	f.cell.peers.Health().Note(node, site.Lagging)
 }
 
 // hedge asks for stand-ins where parity can make up for the shards that lag. When more lag than

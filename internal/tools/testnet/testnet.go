@@ -31,6 +31,7 @@ type Node struct {
 	net    *Net
 	self   *site.Node
 	routes sync.Map
+	health site.Health
 }
 
 // New makes a net. The first node of each cell leads it until ctx ends.
@@ -70,6 +71,9 @@ func (n *Node) Members() []*site.Node { return n.net.Map.Members(n.self.SiteID()
 
 // Alive implements site.Peers.
 func (n *Node) Alive(id vault.NodeID) bool { return !n.net.Nodes[id-1].Down.Load() }
+
+// Health implements site.Peers.
+func (n *Node) Health() *site.Health { return &n.health }
 
 // Node implements site.Peers.
 func (n *Node) Node(id vault.NodeID) wire.Caller {
