@@ -143,7 +143,7 @@ func askCells(ctx context.Context, m *site.Map, request *api.ListRequest, ask pa
 }
 
 func (c *Client) page(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*cellPage, error) {
-	reply, err := api.List.Call(ctx, c.anywhere(cell).Harmless(), request)
+	reply, err := c.anywhere(cell).Harmless().List(ctx, request)
 	if err == nil && len(reply.Positions) != len(reply.Backups) {
 		return nil, vault.Errorf(Failed, "cell %d sent a malformed listing", cell)
 	}

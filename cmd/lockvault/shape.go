@@ -16,7 +16,8 @@ import (
 const hardwareExample = " --hardware new.yaml --secrets secrets.json --out new"
 
 func (a *app) siteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "site", Short: "Replace a site that is lost"}
+	command := &cobra.Command{Use: "site", Short: "Replace a site that is lost, or let one on old disks serve"}
+	command.AddCommand(a.acceptOldCommand())
 	command.AddCommand(a.reshaping(&cobra.Command{
 		Use: "replace SITE", Short: "Shut a lost site out for good, and build a new one from the other", Args: cobra.ExactArgs(1),
 		Long: `Shuts a lost site out for good, and builds a new one from the other. Backups can commit

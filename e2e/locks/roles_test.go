@@ -38,6 +38,8 @@ var whoMayCall = map[string]string{
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
 	"cluster.reshape": "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
 	"peers.doubt": "srcua",
+
+	"hearsay.removed": "srcua", "rebuild.accept": "a",
 }
 
 // declaredCalls finds every call in the product's source, so that a new one cannot be left out of the table.

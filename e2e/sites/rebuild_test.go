@@ -132,6 +132,8 @@ func TestR16_ASiteThatIsRolledBackOrEmptiedCatchesUpFromItsTwin(t *testing.T) {
 	rollBack("east")
 	h.Dev("kill", "west")
 	h.Dev("start", "east")
+	h.Fails(5, "restore", doomed[0], filepath.Join(t.TempDir(), "none"), "--site", "east")
+	require.Contains(t, h.OK("site", "accept-old", "east", "--reason", "a test", "--yes"), "serves again")
 	h.Restores(kept[0], h.folders[kept[0]], "--site", "east")
 	h.Dev("start", "west")
 	h.standsAlone("east", "west")

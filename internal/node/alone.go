@@ -46,10 +46,23 @@ func (w wary) Register(route wire.Route) {
 			if alone && w.deniesUnsurely(request, reply, err) {
 				return nil, w.errAlone("has no record of that, and cannot tell whether it has lost one")
 			}
+			if err == nil {
+				noteAlone(reply, alone)
+			}
 			return reply, err
 		}
 	}
 	w.server.Register(route)
+}
+
+// noteAlone has the client check, with the other site, an answer that may hold an erased backup.
+func noteAlone(reply wire.Message, alone bool) {
+	switch reply := reply.(type) {
+	case *api.OpenReply:
+		reply.Alone = alone
+	case *api.ListReply:
+		reply.Alone = alone
+	}
 }
 
 // deniesUnsurely reports whether an answer says that a backup of this cell, or its erasure, does not exist, with no tombstone to show for it.

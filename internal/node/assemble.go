@@ -53,7 +53,7 @@ type services struct {
 
 // assemble builds the services from the bottom up.
 func (n *node) assemble() error {
-	for _, step := range []func() error{n.openCell, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
+	for _, step := range []func() error{n.openState, n.openCell, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -100,6 +100,7 @@ func (n *node) openSettings() (err error) {
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)
+			n.keepMap(m)
 			if n.index != nil {
 				n.index.MapChanged()
 			}
@@ -114,6 +115,7 @@ func (n *node) openSettings() (err error) {
 func (n *node) openRebuild() error {
 	n.rebuild = rebuild.New(rebuild.Config{
 		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
+		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
 	})
 	n.gated = n.rebuild.Gated()
 	return nil
@@ -143,7 +145,7 @@ func (n *node) openStorage() (err error) {
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("keys"), Logger: n.logger,
-		Master: n.config.Derive(KeyWrapping), Clients: n.clients,
+		Master: n.config.Derive(KeyWrapping), Mark: n.mark, Clients: n.clients,
 	}); err != nil {
 		return err
 	}

@@ -91,6 +91,7 @@ func newClusterOf(t *testing.T, shape shape) *cluster {
 	for _, n := range m.Nodes {
 		cfg, err := secrets.Node(n.NodeID(), "/data")
 		require.NoError(t, err)
+		cfg.StateDir = stateDir
 		c.machines = append(c.machines, &machine{config: cfg, disk: disktest.New()})
 	}
 	c.start(c.machines)

@@ -28,9 +28,9 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/peers"
-	"github.com/lockvault/lockvault/internal/stores/settings"
 )
 
 // ErrRestart means that the process must end at once. A new one will rejoin the cell.
@@ -54,6 +54,7 @@ type node struct {
 	peers  *peers.Peers
 	cell   *cell.Cell
 	keys   *keys.Service
+	mark   *highwater.Mark // nil without a state folder
 	services
 
 	identity *vault.Identity
@@ -95,11 +96,11 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	n.server = wire.NewServer(wire.ServerConfig{
 		TLS: accepting, Identify: pki.Identify, Admit: n.admit, Logger: n.logger, Reads: api.Restores, ClientBytes: host.ClientBytes,
 	})
-	known, err := settings.Cached(host.FS, n.dir(settingsDir), cfg.Map)
+	n.identity, n.retired = identity, make(chan struct{})
+	known, err := n.knownMap()
 	if err != nil {
 		return err
 	}
-	n.identity, n.retired = identity, make(chan struct{})
 	if n.takeRoll(known); n.roll.Load().retires(identity) {
 		n.logger.Error("stopping", "reason", n.errRetired())
 		return nil

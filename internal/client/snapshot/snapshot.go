@@ -47,10 +47,11 @@ type Snapshot struct {
 	Backup   *api.Backup
 	Manifest *api.Manifest
 
-	ctx    context.Context // ends with the reason why reading must stop
-	stop   context.CancelCauseFunc
-	root   vault.Pointer
-	chunks fetch.Reader
+	ctx     context.Context // ends with the reason why reading must stop
+	stop    context.CancelCauseFunc
+	root    vault.Pointer
+	cluster *remote.Cluster
+	chunks  fetch.Reader
 
 	leases    [vault.Sites]atomic.Pointer[lease]
 	heldUntil atomic.Int64 // by clock.Boot
@@ -73,7 +74,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	}
 	// Only the home lists a backup that is unconfirmed (R6).
 	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home()).Harmless()
-	s := &Snapshot{chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
+	s := &Snapshot{cluster: config.Cluster, chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
 	s.opening, s.holding = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
 	var reply *api.OpenReply
 	var opened vault.Site
@@ -114,10 +115,23 @@ func knowCell(ctx context.Context, cluster *remote.Cluster, id vault.BackupID) e
 func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {
 	sent := clock.Boot()
 	reply, err := api.Open.Call(ctx, node, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical})
+	if err == nil && reply.Alone {
+		err = s.checkAt(ctx, site.Other())
+	}
 	if err == nil {
 		s.granted(site, sent, &lease{reply.Lease, time.Duration(reply.LeaseFor), node})
 	}
 	return reply, err
+}
+
+// checkAt fails if a site knows that the backup is gone.
+func (s *Snapshot) checkAt(ctx context.Context, site vault.Site) error {
+	id := s.chunks.ID
+	removed, err := s.cluster.Removed(ctx, site, id.Cell(), [][]byte{id[:]})
+	if len(removed) > 0 {
+		return vault.Errorf(vault.NotFound, "no such backup: %s", id)
+	}
+	return err
 }
 
 // granted counts a lease from when it was asked for, so it ends here before it ends at the site.

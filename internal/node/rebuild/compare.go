@@ -74,7 +74,13 @@ func (st *starter) compare(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := st.Log.Propose(ctx, rsm.Rebuild, []byte{formatVersion}); err != nil {
+	// A twin that is old or empty too has not given back what this cell has forgotten. Two empty ones hold nothing.
+	if from.Established && from.Old || !from.Established && view(st.Service, established) {
+		if err := st.checkMarks(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := st.Log.Propose(ctx, rsm.Rebuild, []byte{establishCommand}); err != nil {
 		return err
 	}
 	st.level = true

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -40,8 +41,9 @@ var (
 
 func (s *Service) registerHearsay() {
 	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
-		return &Standing{Applied: s.Log.Applied()}, nil
+		return &Standing{Applied: s.Log.Applied(), Mark: s.Mark.Value()}, nil
 	})
+	api.Removed.Handle(s.Server, fromSnapshot(s, serveRemoved))
 	hearsayCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
 	hearsayCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
 	hearsayCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))
@@ -60,7 +62,7 @@ func fromSnapshot[Request, Reply any](
 	}
 }
 
-// readAlone serves reads, once the cell has all that the twin's nodes within reach have to tell.
+// readAlone serves reads, once the cell has all that the twin's nodes within reach have to tell, and all that its marks count.
 func (st *starter) readAlone(ctx context.Context) error {
 	heard := st.heardUpTo.Load()
 	words := slices.DeleteFunc(st.askTwinsNodes(ctx, st.known), func(w word) bool { return w.applied <= heard })
@@ -77,9 +79,10 @@ func (st *starter) readAlone(ctx context.Context) error {
 	if len(words) > 0 {
 		st.heardUpTo.Store(words[0].applied)
 	}
-	if st.Stage() == Stage_READING {
-		return nil
+	if err := st.checkMarks(ctx); err != nil || st.Stage() == Stage_READING {
+		return err
 	}
+	st.Logger.Warn("serving only reads, since the twin is out of reach")
 	return st.enter(ctx, Stage_READING)
 }
 
@@ -100,10 +103,11 @@ func (st *starter) givesUpOn(ctx context.Context, id vault.NodeID) bool {
 	return st.failedToTell[id] >= hearsayTries
 }
 
-// word is how far one node of the twin has applied its log.
+// word is how far one node has applied its log, and its high-water mark.
 type word struct {
-	from    vault.NodeID
-	applied uint64
+	from          vault.NodeID
+	applied, mark uint64
+	answered      bool
 }
 
 // askTwinsNodes returns a word for each, the furthest first. One that does not answer is at 0.
@@ -124,8 +128,8 @@ func askNodes(ctx context.Context, nodes []*site.Node, reach func(vault.NodeID) 
 		all.Go(func() {
 			to, done := reach(node.NodeID())
 			defer done()
-			standing, _ := appliedCall.Call(ctx, to, &Nothing{})
-			words[i] = word{node.NodeID(), standing.GetApplied()}
+			standing, err := appliedCall.Call(ctx, to, &Nothing{})
+			words[i] = word{node.NodeID(), standing.GetApplied(), standing.GetMark(), err == nil}
 		})
 	}
 	all.Wait()

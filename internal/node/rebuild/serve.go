@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
 	"github.com/lockvault/lockvault/internal/node/enrol"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -51,6 +52,7 @@ var registries = map[rsm.Machine]func(kv.Reader) iter.Seq[[]byte]{rsm.Enrol: enr
 func (s *Service) register() {
 	standingCall.Handle(s.Server, s.serveStanding)
 	pullCall.Handle(s.Server, s.servePull)
+	api.AcceptOld.Handle(s.Server, s.serveAcceptOld)
 	handle(s, cycleCall, s.serveCycle)
 	handle(s, lackCall, s.serveLack)
 	handle(s, outlineCall, s.serveOutline)
@@ -127,7 +129,13 @@ func (s *Service) serveOutline(ctx context.Context, state kv.Reader, _ *Nothing)
 			return nil, err
 		}
 	}
-	return outlineOf(ctx, state, nil)
+	outline, err := outlineOf(ctx, state, nil)
+	if err == nil && s.Stage() < Stage_OPEN {
+		var count uint64
+		_, count, err = s.forgotten(ctx)
+		outline.Old = count > 0
+	}
+	return outline, err
 }
 
 func outlineOf(_ context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {

@@ -25,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // callTimeout bounds one call to another node.
@@ -38,6 +39,8 @@ type Config struct {
 	Log      rsm.Log // with Apply as its rsm.Rebuild machine
 	Clock    *clock.Wall
 	Logger   *slog.Logger
+	Mark     *highwater.Mark // may be nil
+	Audit    func(context.Context, *catalog.Event) error
 	Settings interface {
 		Refresh(ctx context.Context, from wire.Caller) error
 	}
@@ -159,19 +162,3 @@ func call[Request, Reply any](ctx context.Context, method wire.Method[Request, R
 	defer cancel()
 	return method.Call(ctx, to, request)
 }
-
-// formatVersion is the machine's only command, and the value of its only key.
-const formatVersion = 1
-
-var establishedKey = []byte{byte(rsm.Rebuild), 'e'}
-
-// Apply records that the cell has caught up with its twin once. Until then it is not known to hold anything.
-func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
-	if len(command) != 1 || command[0] != formatVersion {
-		return nil, vault.Errorf(vault.Invalid, "the rebuild command's format is not known to this release")
-	}
-	store.Set(establishedKey, command)
-	return nil, nil
-}
-
-func established(r kv.Reader) bool { return r.Get(establishedKey) != nil }

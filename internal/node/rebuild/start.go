@@ -1,7 +1,9 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -41,9 +43,13 @@ func (s *Service) Run(ctx context.Context, serve func()) {
 			continue
 		}
 		s.Logger.Debug("the cell is not level with its twin yet", "error", err)
+		twinCame := s.twinCame
+		if errors.Is(err, errBehindMarks) {
+			twinCame = nil // two old cells would keep waking each other
+		}
 		select {
 		case <-ctx.Done():
-		case <-s.twinCame:
+		case <-twinCame:
 		case <-time.After(pause):
 		}
 		pause = min(2*pause, longestPause)
@@ -92,6 +98,11 @@ func (st *starter) enter(ctx context.Context, stage Stage) error {
 		if err := st.keys.Reconcile(ctx); err != nil {
 			st.Logger.Warn("key slots could not be checked", "error", err)
 			return err
+		}
+		if stage >= Stage_OPEN {
+			if err := st.Mark.Reset(view(st.Service, removedIn)); err != nil {
+				st.Logger.Warn("the high-water mark is out of date", "error", err)
+			}
 		}
 	}
 	if st.setStage(stage); stage > Stage_CLOSED {
@@ -146,12 +157,13 @@ func (st *starter) lead(ctx context.Context) error {
 
 // readMeanwhile lets a cell that is held up serve reads from its own quorum, unless it is a new copy (R16).
 func (st *starter) readMeanwhile(ctx context.Context, cause error) error {
-	st.tell("Its cell cannot tell yet whether it is behind its twin: %v.", cause)
 	if st.Stage() == Stage_CLOSED && time.Since(st.lastHeard) > twinPatience && view(st.Service, established) {
-		st.Logger.Warn("serving only reads", "reason", cause)
-		if err := st.readAlone(ctx); err != nil {
-			return err
-		}
+		cause = cmp.Or(st.readAlone(ctx), cause)
+	}
+	if errors.Is(cause, errBehindMarks) {
+		st.tell("It serves nothing: %v. Bring the other site within reach, or see lockvault site accept-old --help.", cause)
+	} else {
+		st.tell("Its cell cannot tell yet whether it is behind its twin: %v.", cause)
 	}
 	return cause
 }

@@ -143,9 +143,11 @@ type ListReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Backups []*Backup              `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
 	// One for each backup. Positions compare as bytes, across cells too.
-	Positions     [][]byte `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	More          bool     `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
-	MapVersion    uint64   `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Positions  [][]byte `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	More       bool     `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	MapVersion uint64   `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// As in OpenReply.
+	Alone         bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *ListReply) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *ListReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // ChangeRequest locks, holds, releases or erases. Any node takes it.
@@ -663,13 +672,14 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x06erased\x18\x06 \x01(\bR\x06erased\x12%\n" +
 	"\x0esource_pattern\x18\x14 \x01(\tR\rsourcePattern\x12\x14\n" +
 	"\x05since\x18\x15 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x16 \x01(\x03R\x05until\"\x8f\x01\n" +
+	"\x05until\x18\x16 \x01(\x03R\x05until\"\xa5\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
-	"mapVersion\"\x96\x01\n" +
+	"mapVersion\x12\x14\n" +
+	"\x05alone\x18\x14 \x01(\bR\x05alone\"\x96\x01\n" +
 	"\rChangeRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12'\n" +

@@ -80,7 +80,9 @@ type OpenReply struct {
 	Manifest *Manifest              `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Lease    uint64                 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The lease lasts this many nanoseconds from when the request was sent.
-	LeaseFor      int64 `protobuf:"varint,4,opt,name=lease_for,json=leaseFor,proto3" json:"lease_for,omitempty"`
+	LeaseFor int64 `protobuf:"varint,4,opt,name=lease_for,json=leaseFor,proto3" json:"lease_for,omitempty"`
+	// The cell has not heard from its twin since it started, so the client asks the other site too (R16).
+	Alone         bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *OpenReply) GetLeaseFor() int64 {
 		return x.LeaseFor
 	}
 	return 0
+}
+
+func (x *OpenReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // LeaseRequest renews a lease, after a linearizable check that the backup is
@@ -781,12 +790,13 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"A\n" +
 	"\vOpenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x1a\n" +
-	"\bcritical\x18\x02 \x01(\bR\bcritical\"\xa2\x01\n" +
+	"\bcritical\x18\x02 \x01(\bR\bcritical\"\xb8\x01\n" +
 	"\tOpenReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x123\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x04R\x05lease\x12\x1b\n" +
-	"\tlease_for\x18\x04 \x01(\x03R\bleaseFor\"V\n" +
+	"\tlease_for\x18\x04 \x01(\x03R\bleaseFor\x12\x14\n" +
+	"\x05alone\x18\x14 \x01(\bR\x05alone\"V\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x18\n" +

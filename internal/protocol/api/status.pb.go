@@ -49,7 +49,9 @@ type NodeReport struct {
 	ShardReads     uint64 `protobuf:"varint,50,opt,name=shard_reads,json=shardReads,proto3" json:"shard_reads,omitempty"`
 	ShardBytesRead uint64 `protobuf:"varint,51,opt,name=shard_bytes_read,json=shardBytesRead,proto3" json:"shard_bytes_read,omitempty"`
 	// The nodes of its cell that it knows to have been set aside as slow.
-	SlowNodes     []uint32 `protobuf:"varint,60,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	SlowNodes []uint32 `protobuf:"varint,60,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	// What needs attention but leaves it healthy, each as words that follow the names of such nodes.
+	Warnings      []string `protobuf:"bytes,70,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *NodeReport) GetShardBytesRead() uint64 {
 func (x *NodeReport) GetSlowNodes() []uint32 {
 	if x != nil {
 		return x.SlowNodes
+	}
+	return nil
+}
+
+func (x *NodeReport) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -426,7 +435,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x96\x05\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xb2\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -454,7 +463,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"shardReads\x12(\n" +
 	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\x12\x1d\n" +
 	"\n" +
-	"slow_nodes\x18< \x03(\rR\tslowNodes\"\xad\x05\n" +
+	"slow_nodes\x18< \x03(\rR\tslowNodes\x12\x1a\n" +
+	"\bwarnings\x18F \x03(\tR\bwarnings\"\xad\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -19,6 +19,8 @@ type Node struct {
 	ID vault.NodeID `json:"id"`
 	// DataDir holds all that the node stores. In a file, it may be relative to that file.
 	DataDir string `json:"data_dir"`
+	// StateDir is for the high-water mark, and belongs on another disk than DataDir. See StateRoot.
+	StateDir string `json:"state_dir,omitempty"`
 	// Listen is where to listen, if not at the node's address in the map.
 	Listen string `json:"listen,omitempty"`
 	// MetricsAddress is where to serve metrics; empty for nowhere.
@@ -51,8 +53,10 @@ func LoadNode(path string) (*Node, error) {
 	if err := load(path, nodeKind, n); err != nil {
 		return nil, err
 	}
-	if !filepath.IsAbs(n.DataDir) {
-		n.DataDir = filepath.Join(dir, n.DataDir)
+	for _, folder := range []*string{&n.DataDir, &n.StateDir} {
+		if *folder != "" && !filepath.IsAbs(*folder) {
+			*folder = filepath.Join(dir, *folder)
+		}
 	}
 	return n, nil
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -100,13 +102,25 @@ func (s *Service) serveDestroy(ctx context.Context, _ *vault.Identity, request *
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.diskWipes.Do(ctx, names, len(names))
+	_, err = s.diskWipes.Do(ctx, wipe{names, request.Removed}, len(names))
 	return &Blob{}, err
 }
 
-func (s *Service) wipeSlots(requests [][]secretName) ([]struct{}, error) {
-	names := slices.Concat(requests...)
-	return make([]struct{}, len(requests)), errors.Join(s.slots.bar(names), s.slots.destroy(names))
+// wipe is the secrets of removed backups, and the high-water mark that covers those.
+type wipe struct {
+	names   []secretName
+	removed uint64
+}
+
+// wipeSlots syncs the mark beside the slots, once for all the requests.
+func (s *Service) wipeSlots(requests []wipe) ([]struct{}, error) {
+	var all wipe
+	for _, w := range requests {
+		all.names, all.removed = append(all.names, w.names...), max(all.removed, w.removed)
+	}
+	var marking errgroup.Group
+	marking.Go(func() error { return s.Mark.Raise(all.removed) })
+	return make([]struct{}, len(requests)), errors.Join(s.slots.bar(all.names), s.slots.destroy(all.names), marking.Wait())
 }
 
 func (s *Service) serveWrap(ctx context.Context, _ *vault.Identity, request *Blob) (*WrapReply, error) {

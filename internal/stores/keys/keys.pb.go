@@ -24,8 +24,10 @@ const (
 
 // Blob is fixed-size items end to end: slots, secret names, or backup IDs.
 type Blob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []byte                 `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []byte                 `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
+	// In a request to destroy: how many backups the cell has removed, these among them.
+	Removed       uint64 `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +67,13 @@ func (x *Blob) GetItems() []byte {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Blob) GetRemoved() uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
 }
 
 type WrapReply struct {
@@ -115,9 +124,10 @@ var File_internal_stores_keys_keys_proto protoreflect.FileDescriptor
 
 const file_internal_stores_keys_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/stores/keys/keys.proto\x12\x0elockvault.keys\x1a\"internal/log/catalog/records.proto\"\x1c\n" +
+	"\x1finternal/stores/keys/keys.proto\x12\x0elockvault.keys\x1a\"internal/log/catalog/records.proto\"6\n" +
 	"\x04Blob\x12\x14\n" +
-	"\x05items\x18\x01 \x01(\fR\x05items\":\n" +
+	"\x05items\x18\x01 \x01(\fR\x05items\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\x04R\aremoved\":\n" +
 	"\tWrapReply\x12-\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x17.lockvault.catalog.WrapR\x05wrapsB5Z3github.com/lockvault/lockvault/internal/stores/keysb\x06proto3"
 

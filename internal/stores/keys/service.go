@@ -24,6 +24,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // callTimeout bounds one batch, however its peers behave.
@@ -48,6 +49,8 @@ type Config struct {
 	Dir    string
 	Logger *slog.Logger
 	Master [32]byte
+	// Mark is raised whenever a removed backup's shards are destroyed. It may be nil.
+	Mark *highwater.Mark
 	// Clients is the node's meter. Without one, the service has its own.
 	Clients *yield.Meter
 }
@@ -59,7 +62,7 @@ type Service struct {
 	clients *yield.Meter
 
 	diskWrites  *batch.Batcher[[]Slot, struct{}]
-	diskWipes   *batch.Batcher[[]secretName, struct{}]
+	diskWipes   *batch.Batcher[wipe, struct{}]
 	writes      *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
 	earlyWrites *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
 	rewrites    *batch.Batcher[namedKey, *catalog.Wrap]

@@ -50,7 +50,8 @@ func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
 	return first, nil
 }
 
-func saveCache(disk vfs.FS, dir string, m *site.Map) error {
+// Cache stores a map for Cached.
+func Cache(disk vfs.FS, dir string, m *site.Map) error {
 	body, err := encodeMap(m)
 	if err != nil {
 		return err

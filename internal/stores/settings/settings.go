@@ -60,6 +60,7 @@ func New(config Config) (*Service, error) {
 		return &api.GetMapReply{Map: s.Map()}, nil
 	})
 	fetchMethod.Handle(config.Server, s.serveFetch)
+	offerMethod.Handle(config.Server, s.serveOffer)
 	noticeMethod.Handle(config.Server, s.serveNotice)
 	proposeMethod.Handle(config.Server, s.servePropose)
 	config.Log.Watch(rsm.Settings, func([]byte) { s.logged.Ring() })
@@ -86,7 +87,7 @@ func (s *Service) take(m *site.Map) error {
 		s.changed.Ring()
 	}
 	if m = s.Map(); m.Version > s.saved {
-		if err := saveCache(s.config.FS, s.config.Dir, m); err != nil {
+		if err := Cache(s.config.FS, s.config.Dir, m); err != nil {
 			return vault.Errorf(vault.Unavailable, "cache the cluster's map: %w", err)
 		}
 		s.saved = m.Version

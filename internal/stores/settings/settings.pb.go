@@ -185,8 +185,10 @@ func (x *FetchRequest) GetLogged() bool {
 }
 
 type FetchReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Map           *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Map   *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// The version that the node has.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,58 @@ func (x *FetchReply) GetMap() *site.Map {
 	return nil
 }
 
+func (x *FetchReply) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Offer is a map for a node that has an older one.
+type Offer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Map           *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_internal_stores_settings_settings_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_settings_settings_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_internal_stores_settings_settings_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Offer) GetMap() *site.Map {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
 // Notice says that the sender has a map of this version.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +292,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_stores_settings_settings_proto_msgTypes[4]
+	mi := &file_internal_stores_settings_settings_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +304,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_settings_settings_proto_msgTypes[4]
+	mi := &file_internal_stores_settings_settings_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +317,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_stores_settings_settings_proto_rawDescGZIP(), []int{4}
+	return file_internal_stores_settings_settings_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Notice) GetVersion() uint64 {
@@ -281,7 +335,7 @@ type Noted struct {
 
 func (x *Noted) Reset() {
 	*x = Noted{}
-	mi := &file_internal_stores_settings_settings_proto_msgTypes[5]
+	mi := &file_internal_stores_settings_settings_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +347,7 @@ func (x *Noted) String() string {
 func (*Noted) ProtoMessage() {}
 
 func (x *Noted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_settings_settings_proto_msgTypes[5]
+	mi := &file_internal_stores_settings_settings_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +360,7 @@ func (x *Noted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noted.ProtoReflect.Descriptor instead.
 func (*Noted) Descriptor() ([]byte, []int) {
-	return file_internal_stores_settings_settings_proto_rawDescGZIP(), []int{5}
+	return file_internal_stores_settings_settings_proto_rawDescGZIP(), []int{6}
 }
 
 var File_internal_stores_settings_settings_proto protoreflect.FileDescriptor
@@ -322,9 +376,12 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\bconflict\x18\x01 \x01(\bR\bconflict\":\n" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x16\n" +
-	"\x06logged\x18\x02 \x01(\bR\x06logged\"3\n" +
+	"\x06logged\x18\x02 \x01(\bR\x06logged\"M\n" +
 	"\n" +
 	"FetchReply\x12%\n" +
+	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\".\n" +
+	"\x05Offer\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"\"\n" +
 	"\x06Notice\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\a\n" +
@@ -342,24 +399,26 @@ func file_internal_stores_settings_settings_proto_rawDescGZIP() []byte {
 	return file_internal_stores_settings_settings_proto_rawDescData
 }
 
-var file_internal_stores_settings_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_stores_settings_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_stores_settings_settings_proto_goTypes = []any{
 	(*Command)(nil),      // 0: lockvault.settings.Command
 	(*Outcome)(nil),      // 1: lockvault.settings.Outcome
 	(*FetchRequest)(nil), // 2: lockvault.settings.FetchRequest
 	(*FetchReply)(nil),   // 3: lockvault.settings.FetchReply
-	(*Notice)(nil),       // 4: lockvault.settings.Notice
-	(*Noted)(nil),        // 5: lockvault.settings.Noted
-	(*site.Map)(nil),     // 6: lockvault.site.Map
+	(*Offer)(nil),        // 4: lockvault.settings.Offer
+	(*Notice)(nil),       // 5: lockvault.settings.Notice
+	(*Noted)(nil),        // 6: lockvault.settings.Noted
+	(*site.Map)(nil),     // 7: lockvault.site.Map
 }
 var file_internal_stores_settings_settings_proto_depIdxs = []int32{
-	6, // 0: lockvault.settings.Command.map:type_name -> lockvault.site.Map
-	6, // 1: lockvault.settings.FetchReply.map:type_name -> lockvault.site.Map
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 0: lockvault.settings.Command.map:type_name -> lockvault.site.Map
+	7, // 1: lockvault.settings.FetchReply.map:type_name -> lockvault.site.Map
+	7, // 2: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_settings_settings_proto_init() }
@@ -373,7 +432,7 @@ func file_internal_stores_settings_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_settings_settings_proto_rawDesc), len(file_internal_stores_settings_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

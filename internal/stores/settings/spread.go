@@ -26,6 +26,8 @@ const (
 var (
 	fetchMethod  = wire.NewMethod[FetchRequest, FetchReply]("settings.fetch", vault.RoleNode)
 	noticeMethod = wire.NewMethod[Notice, Noted]("settings.notice", vault.RoleNode)
+	// A node takes an offer at any stage, as it does all of that family.
+	offerMethod = wire.NewMethod[Offer, Noted]("hearsay.map", vault.RoleNode)
 )
 
 // Run follows the map until ctx ends. A node of cell 0 reads its log. Any other
@@ -66,12 +68,21 @@ func (s *Service) warn(err error) {
 	}
 }
 
+// fetch leaves both nodes with the newer of their maps. One whose disk is old or empty
+// may know no node that still exists, and so cannot ask for itself.
 func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
 	reply, err := fetchMethod.Call(ctx, from, &FetchRequest{Have: s.Map().Version})
 	if err != nil {
 		return err
 	}
+	if m := s.Map(); reply.Version < m.Version {
+		_, _ = offerMethod.Call(ctx, from, &Offer{Map: m}) // the next poll repeats it
+	}
 	return s.take(reply.Map)
+}
+
+func (s *Service) serveOffer(_ context.Context, _ *vault.Identity, offer *Offer) (*Noted, error) {
+	return &Noted{}, s.take(offer.Map)
 }
 
 func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *FetchRequest) (reply *FetchReply, err error) {
@@ -84,7 +95,7 @@ func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *Fe
 	if m.GetVersion() <= request.Have {
 		m = nil
 	}
-	return &FetchReply{Map: m}, err
+	return &FetchReply{Map: m, Version: s.Map().Version}, err
 }
 
 // serveNotice fetches the newer map, and has the leader of this cell do so too.
@@ -131,21 +142,24 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 	}
 }
 
-// poll has cell 0 roll forward what only the other site has logged, and any other cell ask cell 0.
+// poll compares maps with the twin and each member, any of which may have lost its own, and with
+// cell 0. Cell 0 itself then logs what only the other site has logged.
 func (s *Service) poll(ctx context.Context) error {
-	self := s.config.Peers.Self()
-	if self.Cell != 0 {
-		err := s.fetch(ctx, s.config.Peers.Cell(self.SiteID(), 0))
-		if err != nil { // cell 0 may have been replaced, by a map that only the other site has
-			return errors.Join(err, s.fetch(ctx, site.Twin(s.config.Peers)))
-		}
-		return nil
+	peers := s.config.Peers
+	var members sync.WaitGroup
+	defer members.Wait()
+	for _, member := range peers.Members() {
+		members.Go(func() { _ = s.fetch(ctx, peers.Node(member.NodeID())) }) // one that is down is no reason to poll faster
 	}
-	reply, err := fetchMethod.Call(ctx, site.Twin(s.config.Peers), &FetchRequest{Have: s.Map().Version})
-	if err == nil && reply.Map != nil {
-		_, err = s.servePropose(ctx, nil, &Command{Map: reply.Map})
+	err := s.fetch(ctx, site.Twin(peers))
+	if self := peers.Self(); self.Cell != 0 {
+		return errors.Join(err, s.fetch(ctx, peers.Cell(self.SiteID(), 0)))
 	}
-	return err
+	logged, logErr := s.readLog()
+	if m := s.Map(); logErr == nil && m.Version > max(logged.GetVersion(), 1) { // every config has the first
+		_, logErr = s.servePropose(ctx, nil, &Command{Map: m})
+	}
+	return errors.Join(err, logErr)
 }
 
 // tellAll reports whether every listener has the present map. Other cells are told

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
+	"github.com/lockvault/lockvault/internal/stores/settings"
+)
+
+// The state folder lies outside the data folder, and outlives an old or empty disk (R16). It holds the
+// high-water mark and a second copy of the map. A node works without it.
+
+// stateDir names the cluster, the site's incarnation and the node, so that no successor takes up its mark.
+func (n *node) stateDir() string {
+	return filepath.Join(n.config.StateRoot(), fmt.Sprintf("state-%x-%d-%d", n.config.Map.ClusterId, n.identity.Incarnation, n.config.ID))
+}
+
+// knownMap returns the newest of the node's maps.
+func (n *node) knownMap() (*site.Map, error) {
+	known, err := settings.Cached(n.host.FS, n.dir(settingsDir), n.config.Map)
+	if err != nil || n.config.StateRoot() == "" {
+		return known, err
+	}
+	kept, err := settings.Cached(n.host.FS, n.stateDir(), known)
+	if err != nil {
+		n.logger.Warn("the map in the state folder cannot be read", "error", err)
+		return known, nil
+	}
+	return kept, nil
+}
+
+func (n *node) keepMap(m *site.Map) {
+	if n.mark == nil {
+		return
+	}
+	if err := settings.Cache(n.host.FS, n.stateDir(), m); err != nil {
+		n.logger.Warn("the map in the state folder is out of date", "error", err)
+	}
+}
+
+func (n *node) openState() (err error) {
+	if n.config.StateRoot() != "" {
+		n.mark, err = highwater.Open(n.host.FS, n.stateDir())
+	}
+	if n.mark == nil {
+		n.logger.Warn("this node keeps no high-water mark: give it a state_dir that it can write, outside its data_dir", "error", err)
+		n.reporters = append(n.reporters, func(report *api.NodeReport) {
+			report.Warnings = append(report.Warnings, "no high-water mark is kept, so old disks could bring erased backups back: give a state_dir that can be written")
+		})
+		return nil
+	}
+	n.closers = append(n.closers, n.mark.Close)
+	if m := n.peers.Map(); m != n.config.Map {
+		n.keepMap(m)
+	}
+	return nil
+}
