@@ -37,6 +37,12 @@ func (c *Cluster) RefreshFrom(ctx context.Context, route Route) (*site.Map, erro
 // the case that they have all been replaced.
 func (c *Cluster) askAround(ctx context.Context, tried []*site.Node) error {
 	nodes := slices.DeleteFunc(c.sample(), func(n *site.Node) bool { return slices.Contains(tried, n) })
+	// A successor may have taken the address of one that refuses, and any node of the cluster will do.
+	for _, n := range tried[:min(len(tried), maxAskedAround/4)] {
+		if c.pool.At(n.Address, n.NodeID()).Stopped() {
+			nodes = append(nodes, &site.Node{Site: n.Site, Address: n.Address})
+		}
+	}
 	node, err := c.connect(ctx, nodes, false)
 	if err != nil {
 		return err
