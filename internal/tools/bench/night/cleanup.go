@@ -23,8 +23,11 @@ const (
 )
 
 // cleanUp erases some of the first night's backups and then runs cleanup. It closes
-// cleaned once all are erased and both sites have reclaimed chunks since.
-func (r *run) cleanUp(ctx context.Context, background *errgroup.Group, before stage.Usage, figures *Figures, cleaned chan<- struct{}) {
+// cleaned once all are erased and both sites have reclaimed chunks since. It looks only
+// once the night is ending, since each look calls every node.
+func (r *run) cleanUp(
+	ctx context.Context, background *errgroup.Group, before stage.Usage, figures *Figures, ending <-chan struct{}, cleaned chan<- struct{},
+) {
 	var doomed []*stage.Saved
 	first := r.saved[0]
 	for i := range first {
@@ -41,7 +44,11 @@ func (r *run) cleanUp(ctx context.Context, background *errgroup.Group, before st
 			_, err := r.Sites[0].GC(ctx)
 			return err
 		})
-		for began := time.Now(); time.Since(began) < reclaimPatience && retry.Sleep(ctx, reclaimPoll); {
+		select {
+		case <-ending:
+		case <-ctx.Done():
+		}
+		for began := time.Now(); time.Since(began) < reclaimPatience && ctx.Err() == nil; retry.Sleep(ctx, reclaimPoll) {
 			now, err := r.Usage(ctx)
 			if err != nil {
 				return err

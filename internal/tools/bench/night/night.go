@@ -170,9 +170,9 @@ func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 // window runs the night's backups, and starts in background what happens beside them.
 func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fleet.Turn, before stage.Usage, figures *Figures) error {
 	last := figures.Night == r.Nights
-	cleaned := make(chan struct{})
+	ending, cleaned := make(chan struct{}), make(chan struct{})
 	if last && !r.NoCleanup {
-		r.cleanUp(ctx, background, before, figures, cleaned)
+		r.cleanUp(ctx, background, before, figures, ending, cleaned)
 	} else {
 		close(cleaned)
 	}
@@ -182,6 +182,9 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 	err := stage.Each(ctx, turns, r.AtOnce, func(ctx context.Context, i int, turn fleet.Turn) error {
 		if last && i == len(turns)/2 && r.AtPeak != nil {
 			background.Go(func() error { return r.AtPeak(context.WithoutCancel(ctx)) })
+		}
+		if i == max(len(turns)-1-r.AtOnce, 0) {
+			close(ending)
 		}
 		if i == len(turns)-1 { // the window stays open until it has held the cleanup
 			asked := time.Now()
