@@ -83,7 +83,7 @@ func (c *cluster) falsify(s, slot int, indexes ...int) {
 			}
 		}
 		for _, store := range stores {
-			_, err := store.Rewrite(c.t.Context(), nil, true)
+			_, err := store.Compact(c.t.Context(), nil, shard.Squeeze)
 			require.NoError(c.t, err)
 			require.NoError(c.t, store.Close())
 		}

@@ -23,7 +23,7 @@ func TestLostChunksAreSentAgainThoughNobodyRunsACheck(t *testing.T) {
 				require.NoError(t, err)
 				holdsTheTree := func(h shard.Held) bool { return h.Bytes < victimBytes/8 }
 				store.Remove(slices.DeleteFunc(store.List(), holdsTheTree))
-				_, err = store.Rewrite(t.Context(), nil, true)
+				_, err = store.Compact(t.Context(), nil, shard.Squeeze)
 				require.NoError(t, err)
 				require.NoError(t, store.Close())
 			}

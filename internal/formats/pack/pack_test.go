@@ -136,7 +136,7 @@ func resum(raw []byte) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	_, raws := split(5)
-	raws[0][0]++
+	raws[0][0] = wipedVersion + 1
 	resum(raws[0])
 	_, err := Parse(raws[0])
 	require.ErrorContains(t, err, "not known to this release")

@@ -67,7 +67,7 @@ func Select(into *Buffer, from *io.SectionReader, want refset.Slots, idsOnly boo
 	if err != nil {
 		return nil, false, err
 	}
-	keep := refset.Slots(nil).Or(want).And(s.Slots)
+	keep := refset.Slots(nil).Or(want).And(s.unwiped())
 	for {
 		d, err := s.copyOut(into, w, start, keep, idsOnly)
 		if err != nil {

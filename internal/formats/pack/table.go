@@ -62,7 +62,7 @@ type entry []byte
 
 func entryAt(entries []byte, i int) entry { return entries[i*entryBytes:][:entryBytes] }
 
-func (e entry) chunkBytes() int { return int(binary.BigEndian.Uint32(e)) }
+func (e entry) chunkBytes() int { return int(binary.BigEndian.Uint32(e) &^ wipedBit) }
 func (e entry) pieceBytes() int { return pieceBytes(e.chunkBytes()) }
 
 func (e entry) vouchesFor(piece []byte) bool {
@@ -115,7 +115,7 @@ func ParseTable(raw []byte) (*Shard, error) {
 	if len(raw) < length || binary.BigEndian.Uint32(raw[end:]) != Checksum(raw[:end]) {
 		return nil, damaged("its table fails its checksum")
 	}
-	if raw[0] != formatVersion || raw[1] != vault.DataShards || raw[2] != vault.ParityShards {
+	if raw[0] != formatVersion && raw[0] != wipedVersion || raw[1] != vault.DataShards || raw[2] != vault.ParityShards {
 		return nil, vault.Errorf(vault.Invalid, "shard format %d, coded %d+%d, is not known to this release", raw[0], raw[1], raw[2])
 	}
 	s := &Shard{Pack: vault.PackID(raw[8:]), Index: int(raw[3]), raw: raw, pieces: raw[length:]}
@@ -136,7 +136,7 @@ func Parse(raw []byte) (*Shard, error) {
 	for i := range len(s.entries) / entryBytes {
 		e := entryAt(s.entries, i)
 		size := e.pieceBytes()
-		if size > len(rest) || !e.vouchesFor(rest[:size]) {
+		if size > len(rest) || !e.wiped() && !e.vouchesFor(rest[:size]) {
 			return nil, damaged("a piece fails its checksum")
 		}
 		rest = rest[size:]

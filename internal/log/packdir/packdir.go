@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
@@ -27,6 +28,7 @@ const (
 	packTable      = 'p' // pack ID: Pack
 	deadTable      = 'd' // pack ID: it has reclaimed slots that are not trimmed
 	fenceTable     = 'f' // the fence
+	waitTable      = 'w' // the first cycle whose packs may wait
 	lackTable      = 'l' // the cells of this site that lack packs, two bytes each
 	lossTable      = 'x' // pack ID, of any cell of the site: its lost slots
 	lossCountTable = 'n' // how many those packs are
@@ -184,9 +186,29 @@ func get(r kv.Reader, id []byte) *Pack {
 }
 
 // All yields every record in the order of their IDs. The caller may keep them.
-func All(r kv.Reader) iter.Seq[*Pack] {
+func All(r kv.Reader) iter.Seq[*Pack] { return Between(r, nil, nil) }
+
+func scan(r kv.Reader, from, to []byte) iter.Seq2[[]byte, []byte] {
+	if to == nil {
+		return r.Scan(key(packTable, from), kv.PrefixEnd(key(packTable, nil)))
+	}
+	return r.Scan(key(packTable, from), key(packTable, to))
+}
+
+// After returns the ID of the record that comes count places after an ID, or nil.
+func After(r kv.Reader, from []byte, count int) []byte {
+	for k := range scan(r, from, nil) {
+		if count--; count < 0 {
+			return slices.Clone(k[len(k)-idSize:])
+		}
+	}
+	return nil
+}
+
+// Between is All for the IDs from one and before another. Nil is no bound.
+func Between(r kv.Reader, from, to []byte) iter.Seq[*Pack] {
 	return func(yield func(*Pack) bool) {
-		for _, raw := range kv.ScanPrefix(r, key(packTable, nil)) {
+		for _, raw := range scan(r, from, to) {
 			p := new(Pack)
 			mustRead(p.UnmarshalVT(raw))
 			if !yield(p) {

@@ -115,7 +115,12 @@ type Pack struct {
 	// a clock that may be wrong. It is only reported.
 	DeadSince int64 `protobuf:"varint,15,opt,name=dead_since,json=deadSince,proto3" json:"dead_since,omitempty"`
 	// Slots that hold wrong bytes under good checksums, and could not be put right.
-	Spoilt        []byte `protobuf:"bytes,16,opt,name=spoilt,proto3" json:"spoilt,omitempty"`
+	Spoilt []byte `protobuf:"bytes,16,opt,name=spoilt,proto3" json:"spoilt,omitempty"`
+	// Slots that no erased backup is known to have reached. Once reclaimed, only those that an expired
+	// one reached stay. Their bytes may wait on the disks until a rewrite pays; all others are due.
+	MayWait []byte `protobuf:"bytes,17,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	// How many slots were trimmed since the last one that was due. A shard may hold so many dead ones.
+	Waiting       uint32 `protobuf:"varint,18,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +237,20 @@ func (x *Pack) GetSpoilt() []byte {
 		return x.Spoilt
 	}
 	return nil
+}
+
+func (x *Pack) GetMayWait() []byte {
+	if x != nil {
+		return x.MayWait
+	}
+	return nil
+}
+
+func (x *Pack) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
 }
 
 // Totals sums up a directory.
@@ -519,7 +538,7 @@ func (x *Result) GetMissed() []byte {
 
 // Register adds a pack whose shards are durable. If the
 // pack is already there nothing changes, even if the stripe differs. A pack
-// copied from the twin names as trimmed the slots that it comes without.
+// copied from the twin names as trimmed the slots that it comes without. A new one gives may_wait.
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
@@ -684,9 +703,11 @@ func (x *Sweep) GetUnixMilli() int64 {
 // Unmarked names the slots of a pack that no root reaches. It states marks and
 // not a new state, so it stays right whatever happened since it was worked out.
 type Unmarked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	Slots         []byte                 `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Slots []byte                 `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	// Slots to take out of Pack.may_wait.
+	Due           []byte `protobuf:"bytes,3,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +752,13 @@ func (x *Unmarked) GetPack() []byte {
 func (x *Unmarked) GetSlots() []byte {
 	if x != nil {
 		return x.Slots
+	}
+	return nil
+}
+
+func (x *Unmarked) GetDue() []byte {
+	if x != nil {
+		return x.Due
 	}
 	return nil
 }
@@ -1246,8 +1274,10 @@ func (x *Lack) GetEnded() bool {
 // Resume makes every condemned slot live, and skips the cycles up to one. It is for a
 // directory that may have forgotten rescues and sweeps (R16).
 type Resume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// It is known to have forgotten some, so the bytes of the packs that it has now may not wait.
+	Behind        bool `protobuf:"varint,2,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1319,13 @@ func (x *Resume) GetCycle() uint64 {
 	return 0
 }
 
+func (x *Resume) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 var File_internal_log_packdir_packdir_proto protoreflect.FileDescriptor
 
 const file_internal_log_packdir_packdir_proto_rawDesc = "" +
@@ -1299,7 +1336,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\vdata_shards\x18\x03 \x01(\rR\n" +
 	"dataShards\x12#\n" +
 	"\rparity_shards\x18\x04 \x01(\rR\fparityShards\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xcc\x02\n" +
+	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\x81\x03\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
@@ -1315,7 +1352,9 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x04lost\x18\x0e \x01(\bR\x04lost\x12\x1d\n" +
 	"\n" +
 	"dead_since\x18\x0f \x01(\x03R\tdeadSince\x12\x16\n" +
-	"\x06spoilt\x18\x10 \x01(\fR\x06spoilt\"\x9e\x02\n" +
+	"\x06spoilt\x18\x10 \x01(\fR\x06spoilt\x12\x19\n" +
+	"\bmay_wait\x18\x11 \x01(\fR\amayWait\x12\x18\n" +
+	"\awaiting\x18\x12 \x01(\rR\awaiting\"\x9e\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1d\n" +
 	"\n" +
@@ -1352,10 +1391,11 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\v2\x1b.lockvault.packdir.UnmarkedR\x05packs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1d\n" +
 	"\n" +
-	"unix_milli\x18\x04 \x01(\x03R\tunixMilli\"4\n" +
+	"unix_milli\x18\x04 \x01(\x03R\tunixMilli\"F\n" +
 	"\bUnmarked\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\fR\x05slots\"_\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x10\n" +
+	"\x03due\x18\x03 \x01(\fR\x03due\"_\n" +
 	"\bRelocate\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\rR\x02to\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\x04R\x05begun\x12-\n" +
@@ -1386,9 +1426,10 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\"0\n" +
 	"\x04Lack\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"\x1e\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"6\n" +
 	"\x06Resume\x12\x14\n" +
-	"\x05cycle\x18\x01 \x01(\x04R\x05cycleB5Z3github.com/lockvault/lockvault/internal/log/packdirb\x06proto3"
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
+	"\x06behind\x18\x02 \x01(\bR\x06behindB5Z3github.com/lockvault/lockvault/internal/log/packdirb\x06proto3"
 
 var (
 	file_internal_log_packdir_packdir_proto_rawDescOnce sync.Once

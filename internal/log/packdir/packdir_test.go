@@ -39,7 +39,7 @@ func (f *fixture) do(commands ...*Command) (result *Result) {
 
 // plan works out the next cycle without applying it.
 func (f *fixture) plan(marked ...vault.Ref) []*Command {
-	return slices.Collect(Sweeps(&f.store, Cycle(&f.store)+1, refset.Of(marked...), 1))
+	return slices.Collect(Sweeps(&f.store, Cycle(&f.store)+1, Marks{Live: refset.Of(marked...)}, 1))
 }
 
 func (f *fixture) cycle(marked ...vault.Ref) { f.do(f.plan(marked...)...) }

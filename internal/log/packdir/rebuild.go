@@ -54,6 +54,9 @@ func (d *directory) resume(c *Resume) {
 			d.update(p, func() { p.Condemned = nil })
 		}
 	}
+	if c.Behind {
+		d.setNumber(key(waitTable, nil), max(c.Cycle, d.result.Cycle)+1)
+	}
 	if c.Cycle > d.result.Cycle {
 		d.result.Cycle = c.Cycle
 		d.store.Set(key(cycleTable, nil), binary.BigEndian.AppendUint64(nil, c.Cycle))

@@ -5,6 +5,13 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
+// NewPack begins the record of a pack that no backup has reached yet.
+func NewPack(id vault.PackID, slots int) *Pack {
+	p := &Pack{Id: id[:], Slots: uint32(slots)}
+	p.MayWait = EncodeSlots(p.AllSlots())
+	return p
+}
+
 // PackID returns the pack's ID.
 func (p *Pack) PackID() vault.PackID { return vault.PackID(p.Id) }
 

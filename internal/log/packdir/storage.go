@@ -39,6 +39,9 @@ func (d *directory) register(given *Pack) error {
 	if absent = absent.And(given.AllSlots()); err != nil || absent.Len() == int(given.Slots) {
 		return vault.Errorf(vault.Invalid, "register pack %x: malformed slots", given.Id)
 	}
+	if _, err := parseSlots(given.MayWait); err != nil {
+		return err
+	}
 	if known := get(d.store, given.Id); known != nil {
 		// Cycles may have condemned its slots since, so a repeat vouches for no later one.
 		d.result.Cycle = known.Registered
@@ -48,7 +51,7 @@ func (d *directory) register(given *Pack) error {
 		return err
 	}
 	stripe.Begun = d.at.Index
-	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle}
+	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle, MayWait: given.MayWait}
 	p.Reclaimed, p.Trimmed = EncodeSlots(absent), EncodeSlots(absent)
 	d.store.Set(key(packTable, p.Id), encode(p))
 	d.account(p, share{}, p.share())
@@ -112,6 +115,11 @@ func (d *directory) trim(c *Trim) (err error) {
 			continue
 		}
 		d.update(p, func() {
+			if fresh := slices.Clone(slots).AndNot(p.TrimmedSlots()); d.mayWait(p, fresh) {
+				p.Waiting += uint32(fresh.Len())
+			} else {
+				p.Waiting = 0
+			}
 			p.Trimmed, p.Bytes = EncodeSlots(slots), t.Bytes
 			if slots.Len() == p.ReclaimedSlots().Len() {
 				p.DeadSince = 0
@@ -120,6 +128,10 @@ func (d *directory) trim(c *Trim) (err error) {
 	}
 	d.at.Emit([]byte{SlotsTrimmed})
 	return nil
+}
+
+func (d *directory) mayWait(p *Pack, slots refset.Slots) bool {
+	return slices.Clone(slots).AndNot(storedSlots(p.MayWait)).Empty() && p.Registered >= number(d.store, key(waitTable, nil))
 }
 
 func (d *directory) markLost(c *MarkLost) {

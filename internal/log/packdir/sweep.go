@@ -51,16 +51,19 @@ func (d *directory) sweep(c *Sweep) (err error) {
 	if c.Cycle <= d.result.Cycle {
 		return nil // a late entry of a cycle that has ended
 	}
-	unmarked := make([]refset.Slots, len(c.Packs))
+	unmarked, due := make([]refset.Slots, len(c.Packs)), make([]refset.Slots, len(c.Packs))
 	for i, u := range c.Packs {
 		if unmarked[i], err = parseSlots(u.Slots); err != nil {
+			return err
+		}
+		if due[i], err = parseSlots(u.Due); err != nil {
 			return err
 		}
 	}
 	for i, u := range c.Packs {
 		// R11: a second touch would reclaim what the first condemned.
 		if p := get(d.store, u.Pack); p != nil && p.Swept < c.Cycle {
-			d.update(p, func() { d.sweepPack(p, unmarked[i], c) })
+			d.update(p, func() { d.sweepPack(p, unmarked[i], due[i], c) })
 		}
 	}
 	if c.Last {
@@ -71,7 +74,10 @@ func (d *directory) sweep(c *Sweep) (err error) {
 	return nil
 }
 
-func (d *directory) sweepPack(p *Pack, unmarked refset.Slots, c *Sweep) {
+func (d *directory) sweepPack(p *Pack, unmarked, due refset.Slots, c *Sweep) {
+	if !due.Empty() {
+		p.MayWait = EncodeSlots(storedSlots(p.MayWait).AndNot(due))
+	}
 	doomed := p.CondemnedSlots().And(unmarked)
 	reclaimed := p.ReclaimedSlots().Or(doomed)
 	p.Condemned = EncodeSlots(unmarked.And(p.AllSlots()).AndNot(reclaimed))
@@ -85,16 +91,37 @@ func (d *directory) sweepPack(p *Pack, unmarked refset.Slots, c *Sweep) {
 	}
 }
 
+// Marks are what a cycle has found out about a cell's slots.
+type Marks struct {
+	// They are complete for the packs from one ID and before the other. Nil is no bound.
+	From, To []byte
+	// Live are those that a root reaches.
+	Live refset.Set
+	// Erased and Expired are those that the backups which went lately reached.
+	Erased, Expired refset.Set
+}
+
+// due returns the slots whose bytes may no longer wait. A slot that dies with no expired backup to
+// account for it may be a second copy of erased data, or part of an upload that was given up.
+func (m Marks) due(p *Pack, unmarked refset.Slots) refset.Slots {
+	id := p.PackID()
+	if len(p.Condemned) == 0 && m.Erased[id] == nil {
+		return nil
+	}
+	return p.CondemnedSlots().And(unmarked).AndNot(m.Expired[id]).Or(m.Erased[id]).And(storedSlots(p.MayWait))
+}
+
 // Sweeps yields the commands that apply a cycle's complete marks to the directory
-// as r shows it, the last of which ends the cycle. A pack whose slots are all
+// as r shows it, the last of which ends the cycle if the marks have no upper bound. A pack whose slots are all
 // live and marked is in none of them. r may be stale: a pack that it lacks waits
 // for the next cycle.
-func Sweeps(r kv.Reader, cycle vault.Cycle, marks refset.Set, unixMilli int64) iter.Seq[*Command] {
+func Sweeps(r kv.Reader, cycle vault.Cycle, marks Marks, unixMilli int64) iter.Seq[*Command] {
 	return func(yield func(*Command) bool) {
 		sweep, size := &Sweep{Cycle: uint64(cycle), UnixMilli: unixMilli}, 0
-		for p := range All(r) {
-			unmarked := p.AllSlots().AndNot(p.ReclaimedSlots()).AndNot(marks[p.PackID()])
-			if p.Swept >= uint64(cycle) || unmarked.Empty() && len(p.Condemned) == 0 {
+		for p := range Between(r, marks.From, marks.To) {
+			unmarked := p.AllSlots().AndNot(p.ReclaimedSlots()).AndNot(marks.Live[p.PackID()])
+			due := marks.due(p, unmarked)
+			if p.Swept >= uint64(cycle) || unmarked.Empty() && len(p.Condemned) == 0 && due.Empty() {
 				continue
 			}
 			if len(sweep.Packs) == maxSweepPacks || size >= maxSweepBytes {
@@ -103,11 +130,11 @@ func Sweeps(r kv.Reader, cycle vault.Cycle, marks refset.Set, unixMilli int64) i
 				}
 				sweep, size = &Sweep{Cycle: uint64(cycle), UnixMilli: unixMilli}, 0
 			}
-			slots := EncodeSlots(unmarked)
-			sweep.Packs = append(sweep.Packs, &Unmarked{Pack: p.Id, Slots: slots})
-			size += len(slots)
+			one := &Unmarked{Pack: p.Id, Slots: EncodeSlots(unmarked), Due: EncodeSlots(due)}
+			sweep.Packs, size = append(sweep.Packs, one), size+len(one.Slots)+len(one.Due)
 		}
-		sweep.Last = true
-		yield(&Command{Sweep: sweep})
+		if sweep.Last = marks.To == nil; sweep.Last || len(sweep.Packs) > 0 {
+			yield(&Command{Sweep: sweep})
+		}
 	}
 }

@@ -215,8 +215,11 @@ type MarksRequest struct {
 	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	Cell  uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Zero at first, then from the last reply.
-	Marking       uint64 `protobuf:"varint,3,opt,name=marking,proto3" json:"marking,omitempty"`
-	Next          uint32 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	Marking uint64 `protobuf:"varint,3,opt,name=marking,proto3" json:"marking,omitempty"`
+	Next    uint32 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	// It is for the packs from one ID and before the other. An absent one is no bound.
+	From          []byte `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	To            []byte `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,10 +282,26 @@ func (x *MarksRequest) GetNext() uint32 {
 	return 0
 }
 
+func (x *MarksRequest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *MarksRequest) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 type MarksReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Encoded refsets, which may overlap.
-	Marks [][]byte `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	// Encoded refsets, which may overlap and go beyond the bounds. See packdir.Marks.
+	Live    [][]byte `protobuf:"bytes,1,rep,name=live,proto3" json:"live,omitempty"`
+	Erased  [][]byte `protobuf:"bytes,4,rep,name=erased,proto3" json:"erased,omitempty"`
+	Expired [][]byte `protobuf:"bytes,5,rep,name=expired,proto3" json:"expired,omitempty"`
 	// Names the snapshot, so that pages of two are never mixed.
 	Marking uint64 `protobuf:"varint,2,opt,name=marking,proto3" json:"marking,omitempty"`
 	// Zero on the last page.
@@ -321,9 +340,23 @@ func (*MarksReply) Descriptor() ([]byte, []int) {
 	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *MarksReply) GetMarks() [][]byte {
+func (x *MarksReply) GetLive() [][]byte {
 	if x != nil {
-		return x.Marks
+		return x.Live
+	}
+	return nil
+}
+
+func (x *MarksReply) GetErased() [][]byte {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
+func (x *MarksReply) GetExpired() [][]byte {
+	if x != nil {
+		return x.Expired
 	}
 	return nil
 }
@@ -458,15 +491,19 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\":\n" +
 	"\fSweepRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\"f\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\"\x8a\x01\n" +
 	"\fMarksRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x18\n" +
 	"\amarking\x18\x03 \x01(\x04R\amarking\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\rR\x04next\"P\n" +
+	"\x04next\x18\x04 \x01(\rR\x04next\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\x06 \x01(\fR\x02to\"\x80\x01\n" +
 	"\n" +
-	"MarksReply\x12\x14\n" +
-	"\x05marks\x18\x01 \x03(\fR\x05marks\x12\x18\n" +
+	"MarksReply\x12\x12\n" +
+	"\x04live\x18\x01 \x03(\fR\x04live\x12\x16\n" +
+	"\x06erased\x18\x04 \x03(\fR\x06erased\x12\x18\n" +
+	"\aexpired\x18\x05 \x03(\fR\aexpired\x12\x18\n" +
 	"\amarking\x18\x02 \x01(\x04R\amarking\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\"k\n" +
 	"\x06Survey\x12\x18\n" +

@@ -84,10 +84,12 @@ func agreesWithFullTrace(w *world, m *marker) bool {
 	}
 	all, err := m.unions.Mark(w.Context(), state, &m.marked)
 	require.NoError(w, err)
-	for cell, parts := range all {
-		for _, part := range parts {
+	for cell := range uint32(3) {
+		reply, err := all.Read(&MarksRequest{Cell: cell})
+		require.NoError(w, err)
+		for _, part := range reply.Live {
 			require.NoError(w, refset.Walk(part, func(pack vault.PackID, slots refset.Slots) {
-				require.Equal(w, cell, pack.Cell())
+				require.EqualValues(w, cell, pack.Cell())
 				got[pack] = got[pack].Or(slots)
 			}))
 		}
@@ -102,7 +104,7 @@ func TestR9_MarksComeInBoundedPagesOfOneSnapshot(t *testing.T) {
 			scattered = scattered.With(slot)
 		}
 		u, refs := w.begin(1, "a"), refset.Set{}
-		for range 3 * pageBytes / vault.MaxSlots {
+		for range 3 * replyBytes / vault.MaxSlots {
 			refs[w.write(0, vault.MaxSlots).Pack] = scattered
 		}
 		require.NoError(w, u.commitEncoded(0, refs.EncodeParts(catalog.PartBytes)...))
@@ -112,7 +114,7 @@ func TestR9_MarksComeInBoundedPagesOfOneSnapshot(t *testing.T) {
 		request := &MarksRequest{Cycle: CyclesToReclaim}
 		page, err := marksMethod.Call(w.Context(), w.gateway.Peers.Cell(east, 1), request)
 		require.NoError(w, err)
-		require.Less(w, page.SizeVT(), pageBytes+2*partBytes)
+		require.Less(w, page.SizeVT(), replyBytes+2*pageBytes)
 		w.cells[east][1].elect()
 		time.Sleep(time.Second)
 		request.Marking, request.Next = page.Marking, page.Next

@@ -2,15 +2,14 @@ package cleanup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/base/wake"
 )
-
-// pageBytes is about the most marks that one reply carries.
-const pageBytes = 1 << 20
 
 // marker takes this cell's marks once for each cycle, and hands them out.
 type marker struct {
@@ -20,8 +19,9 @@ type marker struct {
 	mu      sync.Mutex
 	current *marking
 
-	tracing sync.Mutex // guards unions
+	tracing wake.Lock // guards the rest, and is shared by those who read marks
 	unions  Unions
+	traced  *Marks // the only ones that can still be read
 }
 
 // marking is the marks of one snapshot.
@@ -29,12 +29,22 @@ type marking struct {
 	id    uint64
 	cycle vault.Cycle
 	done  chan struct{} // closed when the rest is set
-	marks Marks
+	marks *Marks
 	err   error
 }
 
 func newMarker(s *Service, catalogChanged *wake.All) *marker {
-	return &marker{Service: s, catalogChanged: catalogChanged, unions: Unions{}}
+	m := &marker{Service: s, catalogChanged: catalogChanged}
+	m.unions.FS, m.unions.Prefix = s.FS, fmt.Sprintf("%s/%x-", s.Dir, rand.Uint64())
+	return m
+}
+
+// forget frees all marks, so that the next request takes them from nothing.
+func (m *marker) forget() {
+	m.tracing.Lock()
+	defer m.tracing.Unlock()
+	m.unions.Close()
+	m.traced = nil
 }
 
 // page answers one request. The marking itself lasts as long as tenure, since every cell waits for it.
@@ -48,20 +58,35 @@ func (m *marker) page(ctx, tenure context.Context, request *MarksRequest) (*Mark
 	if taken.err != nil {
 		return nil, taken.err
 	}
-	parts := taken.marks[vault.CellID(request.Cell)]
-	if request.Next > 0 && request.Marking != taken.id || int(request.Next) > len(parts) {
+	reply, err := m.read(taken, request)
+	if errors.Is(err, errSpoilt) {
+		m.forget()
+	}
+	return reply, err
+}
+
+func (m *marker) read(taken *marking, request *MarksRequest) (*MarksReply, error) {
+	m.tracing.RLock()
+	defer m.tracing.RUnlock()
+	if taken.marks != m.traced {
+		m.discard(taken)
+	}
+	if taken.marks != m.traced || request.Next > 0 && request.Marking != taken.id {
 		return nil, vault.Errorf(vault.Unavailable, "its marks for cycle %d were taken again", request.Cycle)
 	}
-	reply, size := &MarksReply{Marking: taken.id}, 0
-	for at := int(request.Next); at < len(parts); at++ {
-		if size >= pageBytes {
-			reply.Next = uint32(at)
-			break
-		}
-		reply.Marks = append(reply.Marks, parts[at])
-		size += len(parts[at])
+	reply, err := taken.marks.Read(request)
+	if err == nil {
+		reply.Marking = taken.id
 	}
-	return reply, nil
+	return reply, err
+}
+
+func (m *marker) discard(taken *marking) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.current == taken {
+		m.current = nil
+	}
 }
 
 // marking returns marks that are good for the cycle, as those of a later one are too.
@@ -75,13 +100,8 @@ func (m *marker) marking(tenure context.Context, cycle vault.Cycle) *marking {
 	m.current = taken
 	go func() {
 		defer close(taken.done)
-		if taken.marks, taken.err = m.take(tenure, cycle); taken.err == nil {
-			return
-		}
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if m.current == taken {
-			m.current = nil
+		if taken.marks, taken.err = m.take(tenure, cycle); taken.err != nil {
+			m.discard(taken)
 		}
 	}()
 	return taken

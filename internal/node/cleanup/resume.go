@@ -22,8 +22,9 @@ func Begun(r kv.Reader) vault.Cycle {
 
 // Resume makes it safe for a cell that may have lost the end of its log to mark and sweep
 // again (R16). begun is the newest cycle that has begun at the site, which has that many cells.
-func Resume(ctx context.Context, log rsm.Log, cell vault.CellID, begun vault.Cycle, cells int, now time.Time) error {
-	if _, err := (&packdir.Command{Resume: &packdir.Resume{Cycle: uint64(begun)}}).Propose(ctx, log); err != nil || begun == 0 {
+// behind says that the cell is known to have lost some.
+func Resume(ctx context.Context, log rsm.Log, cell vault.CellID, begun vault.Cycle, cells int, behind bool, now time.Time) error {
+	if _, err := (&packdir.Command{Resume: &packdir.Resume{Cycle: uint64(begun), Behind: behind}}).Propose(ctx, log); err != nil || begun == 0 {
 		return err
 	}
 	if _, err := log.Propose(ctx, rsm.Catalog, catalog.EpochCommand(begun-1)); err != nil || cell != coordinatingCell {

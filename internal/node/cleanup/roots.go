@@ -3,7 +3,6 @@ package cleanup
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -15,7 +14,7 @@ import (
 
 // take returns this cell's marks for a cycle that has begun, which means that
 // every cell has applied the one before.
-func (m *marker) take(ctx context.Context, cycle vault.Cycle) (Marks, error) {
+func (m *marker) take(ctx context.Context, cycle vault.Cycle) (*Marks, error) {
 	epoch := cycle - 1
 	// Logged even if it is not new, so that the snapshot is later than the cycle's start.
 	if _, err := m.Log.Propose(ctx, rsm.Catalog, catalog.EpochCommand(epoch)); err != nil {
@@ -26,11 +25,16 @@ func (m *marker) take(ctx context.Context, cycle vault.Cycle) (Marks, error) {
 	}
 	m.tracing.Lock()
 	defer m.tracing.Unlock()
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	m.traced = nil
 	state, release := m.Log.Snapshot()
 	defer release()
 	began, before := time.Now(), m.marked.Load()
 	marks, err := m.unions.Mark(ctx, state, &m.marked)
 	if err == nil {
+		m.traced = marks
 		m.Logger.Info("marked for cleanup", "cycle", cycle, "took", time.Since(began), "pairs", m.marked.Load()-before)
 	}
 	return marks, err
@@ -62,39 +66,6 @@ func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
 		}
 	}
 	return nil
-}
-
-// Mark returns all that the roots of one snapshot reach (R9). It reads only the
-// generations that have lost a member, and the members that others have gained.
-func (kept *Unions) Mark(ctx context.Context, state kv.Reader, work *atomic.Uint64) (Marks, error) {
-	pinned, err := trace(ctx, catalog.UploadRoots(state), work)
-	if err != nil {
-		return nil, err
-	}
-	all, known := encodeMarks(pinned), *kept
-	*kept = Unions{}
-	for _, generation := range catalog.Generations(state) {
-		u := known[generation.ID]
-		if u == nil || u.lastLoss != generation.LastLoss {
-			u = &union{marks: Marks{}, lastLoss: generation.LastLoss}
-		}
-		gained, err := trace(ctx, func(yield func([]byte) bool) {
-			for index, root := range catalog.Roots(state, generation.ID, u.through) {
-				if u.through = index; !yield(root) {
-					return
-				}
-			}
-		}, work)
-		if err == nil {
-			err = u.grow(gained)
-		}
-		if err != nil {
-			return nil, err // and the union, which is now incomplete, is forgotten
-		}
-		(*kept)[generation.ID] = u
-		all.add(u.marks)
-	}
-	return all, nil
 }
 
 // Marked returns how many (backup, pack) pairs this node has read while marking.

@@ -9,9 +9,12 @@ package cleanup
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -31,6 +34,9 @@ type Config struct {
 	Log    rsm.Log
 	Clock  *clock.Wall
 	Logger *slog.Logger
+	// Dir is a folder for this service alone, for the marks that do not fit in memory. Without an FS they all must.
+	FS  vfs.FS
+	Dir string
 	// Twin expires this cell's backups whose time has come.
 	Twin interface{ ExpireDue(context.Context) error }
 	// Packs takes this cell's reclaimed chunks out of the index and off the disks.
@@ -59,6 +65,11 @@ type tenure struct {
 // New starts taking part in cycles.
 func New(config Config) (*Service, error) {
 	s := &Service{Config: config, gcWanted: wake.NewBell()}
+	if s.FS != nil {
+		if err := errors.Join(s.FS.RemoveAll(s.Dir), s.FS.MkdirAll(s.Dir, 0o700)); err != nil {
+			s.Logger.Warn("cleanup's folder cannot be emptied or made, so its marks may stay in memory", "error", err)
+		}
+	}
 	s.appliedAt.Store(new(time.Now()))
 	s.Log.Watch(rsm.Packdir, func(event []byte) {
 		if event == nil || event[0] == packdir.CycleApplied {
@@ -72,6 +83,7 @@ func New(config Config) (*Service, error) {
 		if s.Peers.Self().CellID() == coordinatingCell {
 			t.coordinator = newCoordinator(s)
 		}
+		defer t.marker.forget()
 		s.tenure.Store(t)
 		defer s.tenure.CompareAndSwap(t, nil)
 		if t.coordinator != nil {

@@ -5,10 +5,12 @@ import (
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 )
+
+// sweptPacks is how many packs' marks a sweep holds at a time.
+const sweptPacks = 128 << 10
 
 // sweep applies a cycle to this cell's packs. Any leader may do so again, in whole or in part (R11).
 func (s *Service) sweep(ctx context.Context, t *tenure, request *SweepRequest) (*Empty, error) {
@@ -24,42 +26,48 @@ func (s *Service) sweep(ctx context.Context, t *tenure, request *SweepRequest) (
 	if applied >= cycle {
 		return &Empty{}, nil
 	}
-	marks, err := s.gatherMarks(ctx, request)
+	for from := []byte(nil); ; {
+		state, release := s.Log.Snapshot()
+		to := packdir.After(state, from, sweptPacks)
+		release()
+		if err := s.sweepRange(ctx, &MarksRequest{Cycle: request.Cycle, Cell: s.Peers.Self().Cell, From: from, To: to}, int(request.Cells)); err != nil {
+			return nil, err
+		}
+		if from = to; to == nil {
+			return &Empty{}, nil
+		}
+	}
+}
+
+func (s *Service) sweepRange(ctx context.Context, request *MarksRequest, cells int) error {
+	marks, err := s.gatherMarks(ctx, request, cells)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// Taken after this cell logged the epoch, so it has every pack from before the cycle.
 	state, release := s.Log.Snapshot()
 	defer release()
-	for command := range packdir.Sweeps(state, cycle, marks, s.Clock.Now().UnixMilli()) {
+	for command := range packdir.Sweeps(state, vault.Cycle(request.Cycle), marks, s.Clock.Now().UnixMilli()) {
 		if _, err := command.Propose(ctx, s.Log); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return &Empty{}, nil
+	return nil
 }
 
-// gatherMarks returns the marks on this cell's packs, from every cell of the cycle or not at all (R9).
-func (s *Service) gatherMarks(ctx context.Context, cycle *SweepRequest) (refset.Set, error) {
+// gatherMarks returns the marks on a range of this cell's packs, from every cell of the cycle or not at all (R9).
+func (s *Service) gatherMarks(ctx context.Context, wanted *MarksRequest, cells int) (packdir.Marks, error) {
 	var mu sync.Mutex
-	marks, self := refset.Set{}, s.Peers.Self()
-	merge := func(reply *MarksReply) error {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, encoded := range reply.Marks {
-			if err := marks.MergeEncoded(encoded); err != nil {
+	marks := wanted.NewMarks()
+	return marks, s.eachCell(ctx, s.Peers.Self().SiteID(), cells, func(ctx context.Context, id vault.CellID) error {
+		for request := wanted.CloneVT(); ; {
+			reply, err := marksMethod.Call(ctx, s.cell(id), request)
+			if err != nil {
 				return err
 			}
-		}
-		return nil
-	}
-	return marks, s.eachCell(ctx, self.SiteID(), int(cycle.Cells), func(ctx context.Context, id vault.CellID) error {
-		for request := (&MarksRequest{Cycle: cycle.Cycle, Cell: self.Cell}); ; {
-			reply, err := marksMethod.Call(ctx, s.cell(id), request)
-			if err == nil {
-				err = merge(reply)
-			}
-			if err != nil || reply.Next == 0 {
+			mu.Lock()
+			err = wanted.Merge(marks, reply)
+			if mu.Unlock(); err != nil || reply.Next == 0 {
 				return err
 			}
 			request.Marking, request.Next = reply.Marking, reply.Next

@@ -5,6 +5,8 @@ import (
 	"context"
 	"iter"
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -13,99 +15,105 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
+// Marking is an external sort: sets of bounded size are written out as runs, and runs are merged.
 const (
-	// partBytes is about the size of each encoded piece of marks.
-	partBytes = 128 << 10
 	// maxTracers bounds the goroutines that read refsets, to leave cores for backups.
 	maxTracers = 4
 	// taskBytes is about how much a tracer takes at a time.
 	taskBytes = 64 << 10
-	// maxAdditions is how often a union grows before its parts are merged again.
-	maxAdditions = 16
+	// tracedPacks is the size at which a tracer's set becomes a run.
+	tracedPacks = 64 << 10
+	// mergedRuns of one level become one of the next, mergedPages at a time.
+	mergedRuns  = 16
+	mergedPages = 64
 )
 
-// Marks holds encoded refsets, which may overlap, by the cell of their packs.
-// Encoded, they are small to keep and ready to send.
-type Marks map[vault.CellID][][]byte
+// lastPack is after every pack, since no cell has the highest number.
+var lastPack = vault.PackID(bytes.Repeat([]byte{0xff}, len(vault.PackID{})))
 
-func encodeMarks(set refset.Set) Marks {
-	m := Marks{}
-	for cell, share := range set.ByCell() {
-		m[cell] = share.EncodeParts(partBytes)
-	}
-	return m
+// union is the marks of some backups, in runs that may overlap. A generation's
+// grows when the generation gains a member, and is thrown away when it loses one.
+type union struct {
+	spool    *Spool
+	lastLoss uint64 // the generation's, when the union was begun
+	through  uint64 // it has the members that joined up to this log index
+
+	mu   sync.Mutex
+	runs []*run
 }
 
-func (m Marks) add(o Marks) {
-	for cell, parts := range o {
-		m[cell] = append(m[cell], parts...)
+func (u *union) add(set refset.Set) error {
+	if len(set) == 0 {
+		return nil
+	}
+	r := u.spool.newRun(0)
+	u.spool.add(r, set)
+	for {
+		alike := u.takeOrKeep(r)
+		if alike == nil {
+			return nil
+		}
+		r = u.spool.newRun(r.level + 1)
+		if err := u.spool.merge(r, alike); err != nil {
+			return err
+		}
+		u.spool.drop(func(old *run) bool { return slices.Contains(alike, old) })
 	}
 }
 
-// merge removes the overlap.
-func (m Marks) merge() error {
-	for cell, parts := range m {
-		set := refset.Set{}
-		for _, part := range parts {
-			if err := set.MergeEncoded(part); err != nil {
-				return err
+// takeOrKeep adds a run, unless it completes a level. Then it takes those runs out and returns them.
+func (u *union) takeOrKeep(r *run) []*run {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.runs = append(u.runs, r)
+	alike := slices.DeleteFunc(slices.Clone(u.runs), func(other *run) bool { return other.level != r.level })
+	if len(alike) < mergedRuns {
+		return nil
+	}
+	u.runs = slices.DeleteFunc(u.runs, func(other *run) bool { return other.level == r.level })
+	return alike
+}
+
+func (s *Spool) merge(into *run, runs []*run) error {
+	var starts []vault.PackID
+	for _, r := range runs {
+		for _, p := range r.pages {
+			starts = append(starts, p.first)
+		}
+	}
+	slices.SortFunc(starts, vault.PackID.Compare)
+	for at := 0; at < len(starts); at += mergedPages {
+		from, to, set := starts[at], lastPack, refset.Set{}
+		if at+mergedPages < len(starts) {
+			to = starts[at+mergedPages]
+		}
+		for _, r := range runs {
+			for _, p := range r.within(from, to) {
+				encoded, err := r.read(p)
+				if err == nil {
+					err = mergeWithin(set, encoded, from, to)
+				}
+				if err != nil {
+					return err
+				}
 			}
 		}
-		m[cell] = set.EncodeParts(partBytes)
+		s.add(into, set)
 	}
 	return nil
 }
 
-// union is the marks of one generation's backups. It grows when the generation
-// gains a member, and is thrown away when it loses one.
-type union struct {
-	marks     Marks
-	lastLoss  uint64 // the generation's, when the union was begun
-	through   uint64 // it has the members that joined up to this log index
-	additions int
-}
-
-// Unions holds a union for each generation.
-type Unions map[uint32]*union
-
-func (u *union) grow(gained refset.Set) error {
-	if len(gained) == 0 {
-		return nil
-	}
-	u.marks.add(encodeMarks(gained))
-	if u.additions++; u.additions < maxAdditions {
-		return nil
-	}
-	u.additions = 0
-	return u.marks.merge()
-}
-
-// tally ORs encoded refsets together, and counts the (root, pack) pairs in them.
-type tally struct {
-	set   refset.Set
-	pairs uint64
-}
-
-func (t *tally) add(encoded []byte) error {
-	return refset.Walk(encoded, func(pack vault.PackID, slots refset.Slots) {
-		t.set[pack] = t.set[pack].Or(slots)
-		t.pairs++
-	})
-}
-
-// trace returns the union of encoded refsets, which it decodes in parallel. It adds the pairs that it read to work.
-func trace(ctx context.Context, roots iter.Seq[[]byte], work *atomic.Uint64) (refset.Set, error) {
+// trace adds encoded refsets, which it decodes in parallel. It adds the (root, pack) pairs that it read to work.
+func (u *union) trace(ctx context.Context, roots iter.Seq[[]byte], work *atomic.Uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
-	tallies := make([]tally, min(runtime.GOMAXPROCS(0), maxTracers))
+	sets := make([]refset.Set, min(runtime.GOMAXPROCS(0), maxTracers))
 	tasks := make(chan [][]byte)
-	for i := range tallies {
-		tallies[i].set = refset.Set{}
+	for i := range sets {
+		sets[i] = refset.Set{}
 		group.Go(func() error {
 			for task := range tasks {
-				for _, root := range task {
-					if err := tallies[i].add(root); err != nil {
-						return vault.Errorf(vault.Damaged, "a backup's list of chunks is unreadable: %v", err)
-					}
+				if err := u.traceTask(sets[i], task, work); err != nil {
+					return err
 				}
 			}
 			return nil
@@ -116,16 +124,29 @@ func trace(ctx context.Context, roots iter.Seq[[]byte], work *atomic.Uint64) (re
 		return deal(ctx, roots, tasks)
 	})
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	all := tallies[0].set
-	for i, t := range tallies {
-		if i > 0 {
-			all.Merge(t.set)
+	for _, set := range sets[1:] {
+		sets[0].Merge(set)
+	}
+	return u.add(sets[0])
+}
+
+func (u *union) traceTask(set refset.Set, roots [][]byte, work *atomic.Uint64) error {
+	pairs := uint64(0)
+	for _, root := range roots {
+		if err := refset.Walk(root, func(pack vault.PackID, slots refset.Slots) {
+			set[pack] = set[pack].Or(slots)
+			pairs++
+		}); err != nil {
+			return vault.Errorf(vault.Damaged, "a backup's list of chunks is unreadable: %v", err)
 		}
-		work.Add(t.pairs)
 	}
-	return all, nil
+	if work.Add(pairs); len(set) < tracedPacks {
+		return nil
+	}
+	defer clear(set)
+	return u.add(set)
 }
 
 // deal hands out a copy of every root, or fails.

@@ -132,7 +132,9 @@ func (w *world) write(cell vault.CellID, slots uint32) vault.Ref {
 		log := cells[cell].Log
 		stripe := &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1}
 		log.View(func(r kv.Reader) { stripe.Begun = uint64(packdir.Cycle(r)) })
-		_, err := (&packdir.Command{Register: &packdir.Register{Pack: &packdir.Pack{Id: id[:], Slots: slots, Stripe: stripe}}}).Propose(w.Context(), log)
+		record := packdir.NewPack(id, int(slots))
+		record.Stripe = stripe
+		_, err := (&packdir.Command{Register: &packdir.Register{Pack: record}}).Propose(w.Context(), log)
 		require.NoError(w, err)
 	}
 	return vault.Ref{Pack: id}
@@ -208,7 +210,7 @@ func (u *upload) checkpoint(refs ...vault.Ref) {
 }
 
 func (u *upload) commitEncoded(lock time.Duration, parts ...[]byte) error {
-	backup := &catalog.Backup{Files: 1, Wraps: []*catalog.Wrap{{}, {}}}
+	backup := &catalog.Backup{Files: 1, Keep: &catalog.Period{}, Wraps: []*catalog.Wrap{{}, {}}}
 	if lock > 0 {
 		backup.Lock = &catalog.Period{Until: time.Now().Add(lock).UnixMilli(), Length: int64(lock)}
 	}

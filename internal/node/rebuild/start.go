@@ -207,6 +207,6 @@ func (s *Service) askForCycle(ctx context.Context, cells int, settled bool) (vau
 	return begun, err
 }
 
-func (s *Service) resumeCleanup(ctx context.Context, begun vault.Cycle) error {
-	return cleanup.Resume(ctx, s.Log, s.Peers.Self().CellID(), begun, len(s.Peers.Map().Cells), s.Clock.Now())
+func (st *starter) resumeCleanup(ctx context.Context, begun vault.Cycle) error {
+	return cleanup.Resume(ctx, st.Log, st.Peers.Self().CellID(), begun, len(st.Peers.Map().Cells), st.behind, st.Clock.Now())
 }

@@ -77,7 +77,7 @@ func (w *world) write(cell vault.CellID, number uint64) vault.Ref {
 func (w *world) sweep(at vault.Site) {
 	state, release := w.logs[0][at].Snapshot()
 	defer release()
-	for command := range packdir.Sweeps(state, packdir.Cycle(state)+1, nil, 1) {
+	for command := range packdir.Sweeps(state, packdir.Cycle(state)+1, packdir.Marks{}, 1) {
 		_, err := command.Propose(w.Context(), w.logs[0][at])
 		require.NoError(w, err)
 	}

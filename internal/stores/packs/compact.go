@@ -61,18 +61,20 @@ func (s *Service) serveCompact(ctx context.Context, _ *vault.Identity, request *
 	if err := s.config.Log.WaitApplied(ctx, request.Applied); err != nil {
 		return nil, err
 	}
-	_, err := s.compactDisk(ctx, true)
+	_, err := s.compactDisk(ctx, shard.Thorough)
 	return &CompactReply{}, err
 }
 
-// keepCompact is thorough at the start, for what was erased while the node was away, when the
-// disk is full, and well before the deadline.
+// keepCompact wipes what is due at the start, for what was erased while the node was away, and well before the deadline.
 func (s *Service) keepCompact(ctx context.Context) {
 	for first := true; ; first = false {
 		// Cleanup's cycles may have used half of the deadline already.
 		due := time.Duration(s.config.Peers.Map().Settings.GetCompactionDeadline()) / 4
-		age := s.dead.age()
-		scan, err := s.compactDisk(ctx, first && age == 0 || age > due || s.store.Space().Free <= 0)
+		effort := shard.Routine
+		if age := s.dead.age(); first && age == 0 || age > due {
+			effort = shard.Deadline
+		}
+		scan, err := s.compactDisk(ctx, effort)
 		s.warn(ctx, "compaction failed", err)
 		if !s.trimmed.WaitFor(ctx, min(compactIdle, due/4)) || !retry.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
 			return
@@ -81,11 +83,14 @@ func (s *Service) keepCompact(ctx context.Context) {
 }
 
 // compactDisk drops from this node what the log says is dead, and tells how long finding it took.
-func (s *Service) compactDisk(ctx context.Context, thorough bool) (scan time.Duration, err error) {
+func (s *Service) compactDisk(ctx context.Context, effort shard.Effort) (scan time.Duration, err error) {
+	if space := s.store.Space(); space.Free <= 0 || effort == shard.Thorough && space.Free < max(space.Headroom, space.Used/16) {
+		effort = shard.Squeeze
+	}
 	start := time.Now()
 	found := s.findDead(s.store.List())
 	scan = time.Since(start)
-	if thorough {
+	if effort > shard.Routine {
 		found.strays = s.outwait(ctx, found.strays)
 	}
 	fence := &packdir.Fence{}
@@ -104,7 +109,7 @@ func (s *Service) compactDisk(ctx context.Context, thorough bool) (scan time.Dur
 	}
 	s.store.Remove(found.orphans)
 	keep, lagErr := s.confirm(ctx, found.keep)
-	clean, rewriteErr := s.store.Rewrite(ctx, keep, thorough)
+	clean, rewriteErr := s.store.Compact(ctx, keep, effort)
 	return scan, errors.Join(err, lagErr, rewriteErr, s.dead.note(clean && lagErr == nil))
 }
 
@@ -129,7 +134,7 @@ func (s *Service) addCut(cuts shard.Cuts, p *packdir.Pack, h shard.Held) {
 		return
 	}
 	if slots := p.AllSlots().AndNot(p.TrimmedSlots()); slots.Len() < h.Slots {
-		cuts[h.Key] = shard.Cut{Of: h, Slots: slots}
+		cuts[h.Key] = shard.Cut{Of: h, Slots: slots, Due: h.Slots > slots.Len()+int(p.Waiting)}
 	}
 }
 

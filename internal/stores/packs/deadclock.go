@@ -12,7 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 )
 
-// deadClock knows since when this disk has held dead bytes. A file keeps the date, so that
+// deadClock knows since when this disk has held dead bytes that are due. A file keeps the date, so that
 // restarts cannot put off the deadline.
 type deadClock struct {
 	fs    vfs.FS
@@ -23,7 +23,7 @@ type deadClock struct {
 	since time.Time // zero if there are none
 }
 
-// load leaves the date zero if the file is absent or spoilt; the first compaction is then thorough.
+// load leaves the date zero if the file is absent or spoilt; the first compaction then wipes them.
 func (d *deadClock) load(config Config) {
 	d.fs, d.path, d.clock = config.FS, config.FS.PathJoin(config.Dir, "dead-since"), config.Clock
 	if file, err := d.fs.Open(d.path); err == nil {

@@ -139,7 +139,7 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *St
 
 // storeHere codes a pack over this cell and registers it. It may be repeated.
 func (s *Service) storeHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
-	return s.place(ctx, &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}, chunks, sum)
+	return s.place(ctx, packdir.NewPack(id, len(chunks)), chunks, sum)
 }
 
 // place stores the chunks of the record's slots that are not trimmed. It starts again if it was

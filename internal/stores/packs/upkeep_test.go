@@ -30,10 +30,14 @@ func (c *cluster) holders(via int, s stored) (nodes []int) {
 
 // reclaim runs two cycles in east's first cell, in which only the refs are marked.
 func (c *cluster) reclaim(marked ...vault.Ref) {
+	c.sweepTwice(packdir.Marks{Live: refset.Of(marked...)})
+}
+
+func (c *cluster) sweepTwice(marks packdir.Marks) {
 	log := c.nodes[0].peer.Log
 	for range 2 {
 		state, release := log.Snapshot()
-		for command := range packdir.Sweeps(state, packdir.Cycle(state)+1, refset.Of(marked...), time.Now().UnixMilli()) {
+		for command := range packdir.Sweeps(state, packdir.Cycle(state)+1, marks, time.Now().UnixMilli()) {
 			_, err := command.Propose(c.Context(), log)
 			require.NoError(c, err)
 		}
@@ -163,6 +167,34 @@ func TestDeadBytesGoByThemselvesWithinTheDeadlineDespiteRestarts(t *testing.T) {
 		require.False(t, bytes.Contains(c.eastDisks(), s.chunks[0].Sealed[:32]))
 		require.Zero(t, c.report(0).Cell.OldestDeadByteAge)
 		c.mustBeWhole(0, s.part(1, 100))
+	})
+}
+
+func TestExpiredBytesWaitUntilAskedForOrAnErasedOneJoinsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, func(n *testNode) { n.peer.Map().Settings.CompactionDeadline = int64(time.Hour) })
+		s := c.store(0, 100, 2000)
+		stays := func(slot int) bool {
+			disks := c.eastDisks()
+			return bytes.Contains(disks, s.chunks[slot].Sealed[:32]) || bytes.Contains(disks, s.chunks[slot].ID[:8])
+		}
+		expire := func(slot int) {
+			c.sweepTwice(packdir.Marks{Live: refset.Of(s.refs[slot+1:]...), Expired: refset.Of(s.refs...)})
+			time.Sleep(2 * time.Hour)
+			require.True(t, stays(slot))
+			require.Zero(t, c.report(0).Cell.OldestDeadByteAge, "nothing is overdue")
+		}
+		expire(0)
+		c.sweepTwice(packdir.Marks{Live: refset.Of(s.refs[2:]...), Erased: refset.Of(s.refs[1])})
+		time.Sleep(time.Hour / 2)
+		require.False(t, stays(1))
+		for _, i := range east {
+			require.Less(t, c.nodes[i].store.Compacted(), uint64(4000), "two pieces and a table")
+		}
+		expire(2)
+		require.NoError(t, c.nodes[0].Compact(t.Context()))
+		require.False(t, stays(2))
+		c.mustBeWhole(0, s.part(3, 100))
 	})
 }
 
@@ -401,7 +433,7 @@ func TestALaggingNodeLeavesWholeAPackThatWasStoredAgain(t *testing.T) {
 		require.NoError(t, err)
 		for _, i := range east {
 			c.nodes[i].log.old.Store(&halfTrimmed)
-			_, err := c.nodes[i].compactDisk(t.Context(), true)
+			_, err := c.nodes[i].compactDisk(t.Context(), shard.Thorough)
 			require.NoError(t, err)
 			c.nodes[i].log.old.Store(nil)
 		}

@@ -132,6 +132,12 @@ func (s *Store) whole(key Key, p place) bool {
 
 // markDamaged reports whether p is still the shard's place.
 func (s *Store) markDamaged(key Key, p place) bool {
+	s.mu.RLock()
+	wiping := p.segment.wiping
+	s.mu.RUnlock()
+	if wiping != nil { // the reader may have seen half of a change
+		<-wiping
+	}
 	s.mu.Lock()
 	current := s.shards[key] == p
 	_, known := s.damaged[key]

@@ -86,7 +86,7 @@ func TestACopyWhoseSyncFailedNeverReplacesOneThatIsOnTheDisk(t *testing.T) {
 		disk.failing.Store(stillFailing)
 		s = open(t, disk, testDir)
 		disk.failing.Store(false)
-		_, err := s.Rewrite(t.Context(), nil, true)
+		_, err := s.Compact(t.Context(), nil, Squeeze)
 		require.NoError(t, err)
 		disk.dropCache(t)
 		require.Equal(t, raw, read(t, s, key, everySlot))

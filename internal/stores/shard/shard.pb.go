@@ -277,6 +277,164 @@ func (x *GetReply) GetShards() [][]byte {
 	return nil
 }
 
+// Wipes is the journal of the changes in place that are under way.
+type Wipes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Segments      []*SegmentWipe         `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wipes) Reset() {
+	*x = Wipes{}
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wipes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wipes) ProtoMessage() {}
+
+func (x *Wipes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wipes.ProtoReflect.Descriptor instead.
+func (*Wipes) Descriptor() ([]byte, []int) {
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Wipes) GetSegments() []*SegmentWipe {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+type SegmentWipe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Writes        []*Overwrite           `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentWipe) Reset() {
+	*x = SegmentWipe{}
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentWipe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentWipe) ProtoMessage() {}
+
+func (x *SegmentWipe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentWipe.ProtoReflect.Descriptor instead.
+func (*SegmentWipe) Descriptor() ([]byte, []int) {
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SegmentWipe) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SegmentWipe) GetWrites() []*Overwrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// Overwrite is bytes, or else so many zeros.
+type Overwrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Zeros         uint32                 `protobuf:"varint,3,opt,name=zeros,proto3" json:"zeros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overwrite) Reset() {
+	*x = Overwrite{}
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overwrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overwrite) ProtoMessage() {}
+
+func (x *Overwrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
+func (*Overwrite) Descriptor() ([]byte, []int) {
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Overwrite) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Overwrite) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Overwrite) GetZeros() uint32 {
+	if x != nil {
+		return x.Zeros
+	}
+	return 0
+}
+
 var File_internal_stores_shard_shard_proto protoreflect.FileDescriptor
 
 const file_internal_stores_shard_shard_proto_rawDesc = "" +
@@ -298,7 +456,16 @@ const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x01(\fR\x05slots\x12\x19\n" +
 	"\bids_only\x18\x04 \x01(\bR\aidsOnly\"\"\n" +
 	"\bGetReply\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shardsB6Z4github.com/lockvault/lockvault/internal/stores/shardb\x06proto3"
+	"\x06shards\x18\x01 \x03(\fR\x06shards\"A\n" +
+	"\x05Wipes\x128\n" +
+	"\bsegments\x18\x01 \x03(\v2\x1c.lockvault.shard.SegmentWipeR\bsegments\"Y\n" +
+	"\vSegmentWipe\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
+	"\x06writes\x18\x02 \x03(\v2\x1a.lockvault.shard.OverwriteR\x06writes\"M\n" +
+	"\tOverwrite\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
+	"\x05zeros\x18\x03 \x01(\rR\x05zerosB6Z4github.com/lockvault/lockvault/internal/stores/shardb\x06proto3"
 
 var (
 	file_internal_stores_shard_shard_proto_rawDescOnce sync.Once
@@ -312,21 +479,26 @@ func file_internal_stores_shard_shard_proto_rawDescGZIP() []byte {
 	return file_internal_stores_shard_shard_proto_rawDescData
 }
 
-var file_internal_stores_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_stores_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_stores_shard_shard_proto_goTypes = []any{
-	(*PutRequest)(nil), // 0: lockvault.shard.PutRequest
-	(*PutReply)(nil),   // 1: lockvault.shard.PutReply
-	(*GetRequest)(nil), // 2: lockvault.shard.GetRequest
-	(*Get)(nil),        // 3: lockvault.shard.Get
-	(*GetReply)(nil),   // 4: lockvault.shard.GetReply
+	(*PutRequest)(nil),  // 0: lockvault.shard.PutRequest
+	(*PutReply)(nil),    // 1: lockvault.shard.PutReply
+	(*GetRequest)(nil),  // 2: lockvault.shard.GetRequest
+	(*Get)(nil),         // 3: lockvault.shard.Get
+	(*GetReply)(nil),    // 4: lockvault.shard.GetReply
+	(*Wipes)(nil),       // 5: lockvault.shard.Wipes
+	(*SegmentWipe)(nil), // 6: lockvault.shard.SegmentWipe
+	(*Overwrite)(nil),   // 7: lockvault.shard.Overwrite
 }
 var file_internal_stores_shard_shard_proto_depIdxs = []int32{
 	3, // 0: lockvault.shard.GetRequest.gets:type_name -> lockvault.shard.Get
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 1: lockvault.shard.Wipes.segments:type_name -> lockvault.shard.SegmentWipe
+	7, // 2: lockvault.shard.SegmentWipe.writes:type_name -> lockvault.shard.Overwrite
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_shard_shard_proto_init() }
@@ -340,7 +512,7 @@ func file_internal_stores_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_shard_shard_proto_rawDesc), len(file_internal_stores_shard_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ func TestRewritesAndCloseWaitForASlowDiskWithoutStoppingTime(t *testing.T) {
 		putSlowly(2)
 		for range 2 {
 			all.Go(func() {
-				_, err := s.Rewrite(t.Context(), cuts, true)
+				_, err := s.Compact(t.Context(), cuts, Squeeze)
 				assert.NoError(t, err)
 			})
 		}

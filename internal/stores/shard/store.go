@@ -1,6 +1,6 @@
 // Package shard keeps shards on a node's disk, and writes and reads them across a cell.
 //
-// A put returns only once the shard is durable. Bytes are never changed in place: a segment is
+// A put returns only once the shard is durable. Live bytes are never changed in place, and a segment is
 // removed only after all that stays of it is durable in another. No byte is served unchecked.
 package shard
 
@@ -46,6 +46,7 @@ type Store struct {
 	hurried            atomic.Int32 // thorough rewrites waiting for their turn
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
+	compacted          atomic.Uint64  // bytes that rewrites and wipes have written
 	rewriting          wake.Lock      // one rewrite at a time
 	patching           wake.Lock      // and one patch
 	writing            wake.Lock      // shared by writers, so that Close can wait for them
@@ -65,8 +66,14 @@ type Store struct {
 type segment struct {
 	number uint64
 	size   int64
-	// garbage is set once it holds bytes that no shard owns, which a rewrite removes.
+	// garbage is set while it holds bytes that no shard owns, and that are not wiped.
 	garbage bool
+	// torn says that its footer cannot be trusted to name those, so that only a rewrite removes them.
+	torn bool
+	// wiped says that zeros take up some of its space.
+	wiped bool
+	// wiping, if set, is closed when its changes in place are over.
+	wiping chan struct{}
 }
 
 type place struct {
@@ -74,11 +81,11 @@ type place struct {
 	begun          uint64
 	offset, length uint32
 	stored         time.Duration // after the store was opened
-	slots          uint16
+	slots, live    uint16        // those in its table, and those not known to be wiped
 }
 
 func (s *Store) placeOf(seg *segment, r record) place {
-	return place{seg, r.begun, r.offset, r.length, time.Since(s.opened), r.slots}
+	return place{seg, r.begun, r.offset, r.length, time.Since(s.opened), r.slots, r.slots}
 }
 
 // OpenStore finds the shards in the folder, which it makes if need be.
@@ -94,6 +101,9 @@ func OpenStore(config StoreConfig) (*Store, error) {
 
 func (s *Store) load() error {
 	if err := folder.Make(s.FS, s.Dir); err != nil {
+		return err
+	}
+	if err := s.finishWipes(); err != nil {
 		return err
 	}
 	names, err := s.FS.List(s.Dir)
@@ -128,7 +138,11 @@ func (s *Store) loadSegment(number uint64) error {
 	s.used += seg.size
 	if records := readFooter(file, seg.size); records != nil {
 		for _, r := range records {
-			s.adopt(seg, r, true)
+			if r.slots == 0 {
+				seg.wiped = true
+			} else {
+				s.adopt(seg, r, true)
+			}
 		}
 		return nil
 	}
@@ -146,7 +160,7 @@ func (s *Store) loadSegment(number uint64) error {
 		records, owned, allWhole = append(records, r), owned+headerBytes+int64(r.length), allWhole && whole
 	})
 	if err != nil || owned != seg.size || !allWhole || owned == 0 {
-		seg.garbage = true
+		seg.garbage, seg.torn = true, true
 		return err
 	}
 	s.writeFooter(file, seg, records)
@@ -234,7 +248,7 @@ func (s *Store) List() []Held {
 	held, open := make([]Held, 0, len(s.shards)), time.Since(s.opened)
 	for key, p := range s.shards {
 		_, damaged := s.damaged[key]
-		held = append(held, Held{key, p.begun, int(p.length), int(p.slots), open - p.stored, damaged, p.stored})
+		held = append(held, Held{key, p.begun, int(p.length), int(p.live), open - p.stored, damaged, p.stored})
 	}
 	s.mu.RUnlock()
 	slices.SortFunc(held, func(a, b Held) int { return a.Pack.Compare(b.Pack) })

@@ -59,7 +59,7 @@ func read(t *testing.T, s *Store, key Key, want refset.Slots) []byte {
 
 func cutToFirst(s *Store, key Key) Cuts {
 	held := s.List()
-	return Cuts{key: {held[slices.IndexFunc(held, func(h Held) bool { return h.Key == key })], firstSlot}}
+	return Cuts{key: {held[slices.IndexFunc(held, func(h Held) bool { return h.Key == key })], firstSlot, true}}
 }
 
 func narrowed(raw []byte) []byte {
@@ -116,7 +116,7 @@ func TestPowerLossAtAnyStepLosesNothingAcknowledged(t *testing.T) {
 		acked.Add(1)
 		mustPut(t, s, number/2, sizes[number/2])
 		if number%2 == 1 {
-			_, err := s.Rewrite(t.Context(), cutToFirst(s, key), true)
+			_, err := s.Compact(t.Context(), cutToFirst(s, key), Squeeze)
 			require.NoError(t, err)
 		}
 	}
@@ -169,11 +169,11 @@ func TestRemovedShardsLeaveTheDisk(t *testing.T) {
 	}
 	held := s.List()
 	s.Remove(held[:1])
-	clean, err := s.Rewrite(t.Context(), nil, false)
+	clean, err := s.Compact(t.Context(), nil, Routine)
 	require.NoError(t, err)
 	require.False(t, clean, "a tenth is not worth a routine rewrite")
 	s.Remove(held)
-	clean, err = s.Rewrite(t.Context(), nil, false)
+	clean, err = s.Compact(t.Context(), nil, Routine)
 	require.NoError(t, err)
 	require.True(t, clean)
 	names, err := fs.List(testDir)
@@ -188,7 +188,7 @@ func TestShardPutAgainSurvivesAStaleRemoval(t *testing.T) {
 	stale := s.List()
 	require.NoError(t, s.Put(t.Context(), raw, 2, false))
 	s.Remove(stale)
-	_, err := s.Rewrite(t.Context(), nil, true)
+	_, err := s.Compact(t.Context(), nil, Squeeze)
 	require.NoError(t, err)
 	require.Equal(t, raw, read(t, s, key, everySlot))
 }
@@ -198,7 +198,7 @@ func TestShardPutAgainSurvivesAStaleCut(t *testing.T) {
 	key, raw := mustPut(t, s, 0, 100)
 	stale := cutToFirst(s, key)
 	require.NoError(t, s.Put(t.Context(), raw, 2, false))
-	_, err := s.Rewrite(t.Context(), stale, true)
+	_, err := s.Compact(t.Context(), stale, Squeeze)
 	require.NoError(t, err)
 	require.Equal(t, raw, read(t, s, key, everySlot))
 }
@@ -210,7 +210,7 @@ func TestReadsAndPutsRaceRewrites(t *testing.T) {
 		workers.Go(func() {
 			for i := range 40 {
 				key, raw := mustPut(t, s, worker*100+i%10, 500)
-				_, err := s.Rewrite(t.Context(), cutToFirst(s, key), true)
+				_, err := s.Compact(t.Context(), cutToFirst(s, key), Squeeze)
 				require.NoError(t, err)
 				require.Equal(t, narrowed(raw), read(t, s, key, firstSlot))
 			}
@@ -233,7 +233,7 @@ func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 	key, raw := testShard(1, 100)
 	require.ErrorIs(t, s.Put(t.Context(), raw, 1, false), vault.Full)
 	require.False(t, s.Has(key))
-	_, err := s.Rewrite(t.Context(), nil, true)
+	_, err := s.Compact(t.Context(), nil, Squeeze)
 	require.Error(t, err)
 	require.Equal(t, firstRaw, read(t, s, first, everySlot))
 	failing.Store(false)

@@ -29,6 +29,8 @@ var (
 	bulkLane  = batch.Limits{InFlight: 1, BatchWeight: 8 << 20, QueueWeight: 256 << 20}
 )
 
+var errStopping = errors.New("the node is stopping")
+
 // put is a shard on its way to the disk.
 type put struct {
 	key   Key
@@ -172,7 +174,7 @@ func (s *Store) newWriter() (*writer, error) {
 	s.next++
 	s.mu.Unlock()
 	if closed {
-		return nil, errors.New("the node is stopping")
+		return nil, errStopping
 	}
 	file, err := s.FS.Create(s.path(seg.number), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -254,5 +256,5 @@ func (w *writer) abandon() {
 	closeQuietly(w.file)
 	w.store.mu.Lock()
 	defer w.store.mu.Unlock()
-	w.segment.garbage = true
+	w.segment.garbage, w.segment.torn = true, true
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -35,7 +34,7 @@ type tenure struct {
 
 	unions cleanup.Unions
 	marked vault.Cycle
-	marks  cleanup.Marks
+	marks  *cleanup.Marks
 }
 
 func (w *world) lead(n *node) {
@@ -191,16 +190,20 @@ func (t *task) runCycle() error {
 }
 
 func (t *task) sweep(cycle vault.Cycle) error {
-	own, marks := t.node.cell, refset.Set{}
+	own := t.node.cell
+	request := &cleanup.MarksRequest{Cell: uint32(own.id)}
+	marks := request.NewMarks()
 	if packdir.Cycle(t.view()) >= cycle {
 		return nil
 	}
 	for _, c := range t.cells[own.site] {
-		all, err := call(t, c.believedLeader(), func(t *task) (cleanup.Marks, error) { return t.mark(cycle) })
+		all, err := call(t, c.believedLeader(), func(t *task) (*cleanup.Marks, error) { return t.mark(cycle) })
 		if err != nil {
 			return err
 		}
-		marks.Merge(must(catalog.Union(all[own.id])))
+		if err := request.Merge(marks, must(all.Read(request))); err != nil {
+			return err
+		}
 	}
 	for command := range packdir.Sweeps(t.view(), cycle, marks, t.node.clock()) {
 		// Two commands, as for a large directory, so that other things can come between them.
@@ -218,7 +221,7 @@ func (t *task) sweep(cycle vault.Cycle) error {
 	return nil
 }
 
-func (t *task) mark(cycle vault.Cycle) (cleanup.Marks, error) {
+func (t *task) mark(cycle vault.Cycle) (*cleanup.Marks, error) {
 	l := t.node.tenure
 	if l == nil {
 		return nil, errNotLeader

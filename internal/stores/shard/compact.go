@@ -1,0 +1,204 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+)
+
+// Effort says how far a compaction goes.
+type Effort uint8
+
+// The efforts. Each does what those before it do.
+const (
+	// Routine rewrites the segments that are a third dead, which writes two bytes at most for each that it frees.
+	Routine Effort = iota
+	// Deadline wipes, in the other segments, the dead bytes that are due.
+	Deadline
+	// Thorough takes all dead bytes as due, and rewrites the segments that are a sixteenth dead.
+	Thorough
+	// Squeeze rewrites every segment that has any space to give back.
+	Squeeze
+)
+
+// pays reports whether a segment is dead enough to be rewritten.
+func (e Effort) pays(dead, size int64) bool {
+	return e == Squeeze || dead*3 >= size || e == Thorough && dead*16 >= size
+}
+
+// rewriters is how many segments a compaction that someone waits for works on at once.
+const rewriters = 4
+
+// Cuts names the shards of which only some slots stay.
+type Cuts map[Key]Cut
+
+// Cut is what stays of one copy of a shard. A copy that was put since it was listed stays whole.
+type Cut struct {
+	Of    Held
+	Slots refset.Slots
+	// Due says that the other slots may not wait until a rewrite pays. Removed shards never may.
+	Due bool
+}
+
+func (c Cuts) at(key Key, p place) (Cut, bool) {
+	if cut, ok := c[key]; ok && cut.Of.Begun == p.begun && cut.Of.stored == p.stored {
+		return cut, true
+	}
+	return Cut{}, false
+}
+
+// Remove forgets shards that were not put again since they were listed. Compact takes their bytes away.
+func (s *Store) Remove(held []Held) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range held {
+		if p, ok := s.shards[h.Key]; ok && p.begun == h.Begun {
+			p.segment.garbage = true
+			delete(s.shards, h.Key)
+			delete(s.damaged, h.Key)
+		}
+	}
+}
+
+// Compacted returns how many bytes compactions have written.
+func (s *Store) Compacted() uint64 { return s.compacted.Load() }
+
+// Compact takes off the disk the bytes of removed shards, and of the slots that keep leaves out of
+// those that it names, as far as the effort goes. It reports whether no dead bytes that are due are left.
+func (s *Store) Compact(ctx context.Context, keep Cuts, effort Effort) (clean bool, err error) {
+	awaited := effort >= Thorough
+	if awaited {
+		s.hurried.Add(1)
+	}
+	s.rewriting.Lock()
+	defer s.rewriting.Unlock()
+	if awaited {
+		s.hurried.Add(-1)
+		for key, cut := range keep {
+			cut.Due = true
+			keep[key] = cut
+		}
+	}
+	rewrites, wipes, clean := s.plan(keep, effort)
+	var both errgroup.Group
+	var unwiped []*plan
+	both.Go(func() error {
+		for some := range slices.Chunk(wipes, segmentsPerJournal) {
+			if !s.awaitLull(ctx, awaited, 1) {
+				return errInterrupted
+			}
+			unwiped = append(unwiped, s.wipeSegments(some, keep)...)
+		}
+		return nil
+	})
+	both.Go(func() error { return s.rewriteAll(ctx, rewrites, keep, awaited) })
+	if err = both.Wait(); err == nil {
+		err = s.rewriteAll(ctx, unwiped, keep, awaited)
+	}
+	if !awaited && errors.Is(err, errInterrupted) {
+		return false, nil
+	}
+	return clean && err == nil, err
+}
+
+var errInterrupted = vault.Errorf(vault.Unavailable, "compaction was interrupted")
+
+func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaited bool) error {
+	if len(plans) == 0 {
+		return nil
+	}
+	workers := int64(1)
+	if awaited {
+		// Each rewriter holds a second copy of its segment for a moment.
+		space := s.Space()
+		workers = min(max((space.Free+space.Headroom)/(2*segmentBytes), 1), rewriters)
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range workers {
+		all.Go(func() error {
+			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
+				// Under load, all the rewriters together copy no more than one would.
+				share := 1 + float64((workers-1)*min(plans[i-1].staying, segmentBytes))/segmentBytes
+				if !s.awaitLull(ctx, awaited, share) {
+					return errInterrupted
+				}
+				if err := s.rewriteSegment(plans[i-1], keep); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := all.Wait()
+	return cmp.Or(folder.Sync(s.FS, s.Dir), err)
+}
+
+// awaitLull lets restores and backups go first, and reports whether the compaction should go on.
+// One that nobody waits for gives way to one that somebody does.
+func (s *Store) awaitLull(ctx context.Context, awaited bool, weight float64) bool {
+	wanted := func() bool { return ctx.Err() == nil && (awaited || s.hurried.Load() == 0) }
+	if s.Clients != nil {
+		s.Clients.AwaitLull(ctx, weight, func() bool { return wanted() && s.Space().Free > 0 })
+	}
+	return wanted()
+}
+
+// plan is a segment to rewrite or wipe, and the shards in it.
+type plan struct {
+	segment *segment
+	staying int64 // an estimate
+	shards  []put
+
+	cut, due bool // of any of its shards
+}
+
+// plan chooses the segments, those that free the most for the least first, and reports whether they hold all that is due.
+func (s *Store) plan(keep Cuts, effort Effort) (rewrites, wipes []*plan, allDue bool) {
+	s.mu.RLock()
+	plans := make(map[*segment]*plan, len(s.segments))
+	for _, seg := range s.segments {
+		plans[seg] = &plan{segment: seg, due: seg.garbage}
+	}
+	for key, p := range s.shards {
+		into, staying := plans[p.segment], int(p.live)
+		if cut, ok := keep.at(key, p); ok && cut.Slots.Len() < staying {
+			staying, into.cut, into.due = cut.Slots.Len(), true, into.due || cut.Due
+		}
+		into.staying += int64(p.length)*int64(staying)/int64(max(p.slots, 1)) + 2*headerBytes
+	}
+	chosen, allDue := map[*segment]bool{}, true
+	for seg, p := range plans {
+		switch {
+		case !p.cut && !seg.garbage && !seg.wiped:
+		case effort.pays(seg.size-p.staying, seg.size), seg.torn && effort >= Deadline:
+			rewrites, chosen[seg] = append(rewrites, p), true
+		case p.due && effort >= Deadline:
+			wipes, chosen[seg] = append(wipes, p), true
+		case p.due:
+			allDue = false
+		}
+	}
+	s.mu.RUnlock()
+	if len(chosen) == 0 {
+		return nil, nil, allDue
+	}
+	s.retire(chosen)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for key, p := range s.shards {
+		if chosen[p.segment] {
+			plans[p.segment].shards = append(plans[p.segment].shards, put{key: key, begun: p.begun, from: &p})
+		}
+	}
+	slices.SortFunc(rewrites, func(a, b *plan) int { return cmp.Compare(a.staying, b.staying) })
+	return rewrites, wipes, allDue
+}

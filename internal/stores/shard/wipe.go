@@ -1,0 +1,225 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+)
+
+// Wiping overwrites a segment's dead bytes with zeros. It frees no space, and writes only what is dead.
+// Tables change too, and a power cut may tear those, so every write is first made durable in a journal.
+
+const (
+	journalName    = "wipes"
+	journalVersion = 1
+	// segmentsPerJournal bounds the journal, and how long a wipe goes on without giving way.
+	segmentsPerJournal = 16
+)
+
+var zeroBytes [64 << 10]byte
+
+// wipe is what wiping one segment takes.
+type wipe struct {
+	*plan
+	writes []*Overwrite
+	live   []uint16 // of each of the plan's shards, afterwards
+}
+
+// wipeSegments returns the plans that it could not carry out, whose segments must be rewritten instead.
+func (s *Store) wipeSegments(plans []*plan, keep Cuts) (rest []*plan) {
+	var wipes []wipe
+	journal := &Wipes{}
+	for _, p := range plans {
+		if w, err := s.prepareWipe(p, keep); err != nil {
+			rest = append(rest, p)
+		} else if wipes = append(wipes, w); len(w.writes) > 0 {
+			journal.Segments = append(journal.Segments, &SegmentWipe{Number: p.segment.number, Writes: w.writes})
+		}
+	}
+	done := make(chan struct{})
+	defer close(done)
+	s.mu.Lock()
+	for _, w := range wipes {
+		w.segment.wiping = done
+	}
+	s.mu.Unlock()
+	err := s.overwrite(journal)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range wipes {
+		if w.segment.wiping = nil; err != nil {
+			w.segment.garbage, w.segment.torn = true, true
+			continue
+		}
+		w.segment.wiped = true
+		for i, one := range w.shards {
+			if p := s.shards[one.key]; p == *one.from {
+				p.live = w.live[i]
+				s.shards[one.key] = p
+			}
+		}
+	}
+	if err != nil {
+		s.Logger.Warn("wiping dead bytes failed, so their files are rewritten", "error", err)
+		return plans
+	}
+	return rest
+}
+
+func (s *Store) prepareWipe(p *plan, keep Cuts) (w wipe, err error) {
+	file, err := s.FS.Open(s.path(p.segment.number))
+	if err != nil {
+		return w, err
+	}
+	defer closeQuietly(file)
+	w = wipe{plan: p, live: make([]uint16, len(p.shards))}
+	for i, one := range p.shards {
+		want, cut := keep.at(one.key, *one.from)
+		if w.live[i] = one.from.live; !cut || !want.Due {
+			continue
+		}
+		start := int64(one.from.offset)
+		table, zeros, left, err := pack.Wipe(io.NewSectionReader(file, start, int64(one.from.length)), want.Slots)
+		if err != nil {
+			return w, err
+		}
+		if w.live[i] = uint16(left); table != nil {
+			w.writes = append(w.writes, &Overwrite{Offset: start, Data: table})
+		}
+		for _, r := range zeros {
+			w.writes = append(w.writes, &Overwrite{Offset: start + int64(r.At), Zeros: uint32(r.Length)})
+		}
+	}
+	return w, s.addUnowned(&w, file)
+}
+
+// addUnowned adds the records that no shard owns any more. Each keeps its line in the footer, with no slots.
+func (s *Store) addUnowned(w *wipe, file io.ReaderAt) error {
+	s.mu.RLock()
+	size, garbage := w.segment.size, w.segment.garbage
+	s.mu.RUnlock()
+	if !garbage {
+		return nil
+	}
+	records := readFooter(file, size)
+	if records == nil {
+		return errors.New("it has no footer")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w.segment.garbage = false
+	for i, r := range records {
+		if p := s.shards[r.key]; r.slots > 0 && (p.segment != w.segment || p.offset != r.offset) {
+			line := records[len(records)-1].end() + int64(i)*headerBytes
+			w.writes = append(w.writes,
+				&Overwrite{Offset: int64(r.offset) - headerBytes, Zeros: headerBytes + r.length},
+				&Overwrite{Offset: line, Data: record{offset: r.offset, length: r.length}.append(nil)})
+		}
+	}
+	return nil
+}
+
+func (s *Store) journalPath() string { return s.FS.PathJoin(s.Dir, journalName) }
+
+// overwrite makes the writes so that a power cut leaves none of them, or a journal of all.
+func (s *Store) overwrite(journal *Wipes) error {
+	if len(journal.Segments) == 0 {
+		return nil
+	}
+	s.writing.RLock()
+	defer s.writing.RUnlock()
+	s.mu.RLock()
+	closed := s.closed
+	s.mu.RUnlock()
+	if closed {
+		return errStopping
+	}
+	if err := s.finishWipes(); err != nil { // those that failed
+		return err
+	}
+	raw, err := journal.MarshalVT()
+	if err != nil {
+		return err
+	}
+	raw = append([]byte{journalVersion}, raw...)
+	file, err := s.FS.Create(s.journalPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(file)
+	if _, err := file.Write(binary.BigEndian.AppendUint32(raw, pack.Checksum(raw))); err != nil {
+		return err
+	}
+	if err := errors.Join(file.SyncData(), folder.Sync(s.FS, s.Dir)); err != nil {
+		return errors.Join(err, s.FS.Remove(s.journalPath()))
+	}
+	return s.replay(journal)
+}
+
+// finishWipes carries out the journal, if there is one. If it is torn, none of its writes was begun.
+func (s *Store) finishWipes() error {
+	file, err := s.FS.Open(s.journalPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	raw, err := io.ReadAll(file)
+	if closeQuietly(file); err != nil {
+		return err
+	}
+	journal := &Wipes{}
+	if end := len(raw) - 4; end > 0 && binary.BigEndian.Uint32(raw[end:]) == pack.Checksum(raw[:end]) {
+		if raw[0] != journalVersion || journal.UnmarshalVT(raw[1:end]) != nil {
+			return vault.Errorf(vault.Invalid, "the format of %s is not known to this release", s.journalPath())
+		}
+	}
+	return s.replay(journal)
+}
+
+// replay may be repeated. The journal's removal is durable before a segment's number can be used again, at a start.
+func (s *Store) replay(journal *Wipes) error {
+	var all errgroup.Group
+	all.SetLimit(rewriters)
+	for _, segment := range journal.Segments {
+		all.Go(func() error { return s.writeOver(segment) })
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	return s.FS.Remove(s.journalPath())
+}
+
+func (s *Store) writeOver(segment *SegmentWipe) error {
+	if _, err := s.FS.Stat(s.path(segment.Number)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	file, err := s.FS.OpenReadWrite(s.path(segment.Number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(file)
+	for _, w := range segment.Writes {
+		parts := [][]byte{w.Data}
+		for left := int(w.Zeros); left > 0; left -= len(zeroBytes) {
+			parts = append(parts, zeroBytes[:min(left, len(zeroBytes))])
+		}
+		at := w.Offset
+		for _, part := range parts {
+			if _, err := file.WriteAt(part, at); err != nil {
+				return err
+			}
+			at += int64(len(part))
+		}
+		s.compacted.Add(uint64(at - w.Offset))
+	}
+	return file.SyncData()
+}
