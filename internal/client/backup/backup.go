@@ -5,14 +5,15 @@
 // Only the commit itself can end with an unknown outcome.
 //
 // One goroutine walks the source beside the parent's tree and fills batches. Each
-// batch is read, cut, hashed, sealed and sent by a goroutine of its own, and one
-// more adds the finished batches to the tree in order. A source that fits in
-// one batch uses the caller's goroutine for all three.
+// batch is read, cut and hashed by a goroutine of its own. A packer gathers the chunks
+// that the parent lacks into full queries and puts, and one more goroutine adds the batches
+// to the tree in order. A source that fits in one batch uses the caller's goroutine for all.
 package backup
 
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -118,11 +119,13 @@ type run struct {
 	upload     *upload
 	parent     *parent
 	sender     sender
+	telling    sync.Mutex // held during Progress and Note
 
 	// These belong to whichever goroutine adds batches to the tree.
 	treeStore treeStore
 	builder   *tree.Builder
 	content   *tree.ContentWriter
+	held      held
 	counts    Counts
 	firstLoss Note
 	review    *source.Review // of a walk of the disk
@@ -161,7 +164,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	request, err := r.send(manifest)
 	if err != nil {
 		r.fail(err)
-		_ = r.treeStore.sending.Wait()
+		_ = r.treeStore.Flush()
 		r.upload.abort(ctx)
 		return result, false, context.Cause(r.ctx)
 	}
@@ -175,7 +178,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 
 // send stores all but the tree's root, and returns the commit to ask for.
 func (r *run) send(manifest *api.Manifest) (*api.CommitRequest, error) {
-	p := r.newPipeline(bufferBudget, 0)
+	p := r.newPipeline(0)
 	if r.Tree != nil {
 		r.check(source.Walk(r.ctx, r.Tree, p.visit))
 	} else {

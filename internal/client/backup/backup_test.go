@@ -144,25 +144,15 @@ func TestParallelCutsAreThoseOfASerialPass(t *testing.T) {
 	data := randomText(1, 7<<20) + string(make([]byte, 9<<20+123)) + randomText(2, 6<<20)
 	for _, average := range []int{chunk.MinAverage, 64 << 10, chunk.MaxAverage} {
 		g, f := newGateway(t, uint32(average)), newFolder(3, 777)
-		cutter, err := g.codec.NewCutter(average)
-		require.NoError(t, err)
-		want := append(cutter.Ends(nil, []byte(data), 0, nil), len(data))
-		ends := func(path string) (ends []int) {
-			end := 0
-			for _, x := range g.extents(g.entries()[path]) {
-				end += int(x.Length)
-				ends = append(ends, end)
-			}
-			return ends
-		}
+		want := g.serialEnds(data)
 		f.write("file-000001", data)
 		g.backUp(f)
-		require.Equal(t, want, ends("file-000001"))
+		require.Equal(t, want, g.ends("file-000001"))
 		require.Greater(t, len(g.putAt), 1, "a large upload is striped")
 
 		result, err := g.stream(t.Context(), iotest.HalfReader(strings.NewReader(data)))
 		require.NoError(t, err)
-		require.Equal(t, want, ends("dump"))
+		require.Equal(t, want, g.ends("dump"))
 		require.Less(t, result.NewBytes, uint64(len(data)/20))
 	}
 }

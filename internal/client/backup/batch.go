@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lockvault/lockvault/internal/base/huge"
 	"github.com/lockvault/lockvault/internal/base/retry"
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -30,24 +29,27 @@ type step struct {
 	firstPiece, endPiece int
 }
 
-// batch is steps that share a buffer, a Query and a Put.
+// batch is steps that are read into one buffer.
 type batch struct {
-	parcel
 	steps                        []step
 	plainBytes, reads, openFiles int
+	// weight is about what it takes in memory until it is recorded, its buffer aside.
+	weight int
 
-	start     int // of the files' bytes in the buffer
-	maxPieces int
+	buffer *huge.Buffer // nil if there is nothing to read
+	start  int          // of the files' bytes in the buffer, after room for the carry
+	held   int          // of the reading budget
+	pieces []piece
+	cut    sync.WaitGroup // done once pieces is complete
 
 	carryIn  <-chan []byte
 	carryOut chan<- []byte
 }
 
-// process takes a batch from the files to the cluster. After a failure it only
-// closes files and hands on the carry, which others wait for.
-func (p *pipeline) process(b *batch) {
-	b.pieces = make([]piece, 0, b.maxPieces/2+b.reads)
-	var ends []int
+// read cuts a batch's files into pieces, and returns the chunks that are to be asked about.
+// After a failure it only closes files and hands on the carry, which others wait for.
+func (p *pipeline) read(b *batch) (wants []want) {
+	b.pieces = make([]piece, 0, p.expectedPieces(b.plainBytes)+b.reads)
 	at := b.start
 	for i := range b.steps {
 		s := &b.steps[i]
@@ -56,49 +58,30 @@ func (p *pipeline) process(b *batch) {
 		}
 		var length int
 		if p.ctx.Err() == nil {
-			length = s.file.read(p.run, s, b.buffer.bytes[at:at+s.length])
+			length = s.file.read(p.run, s, b.buffer.Bytes[at:at+s.length])
 		}
 		if s.file.release(s.node) && s.last && s.offset == 0 && p.again(s.node, s.file) {
 			length = 0 // it may not even be the file that was listed
 		}
 		if p.ctx.Err() == nil {
-			ends = p.cut(b, s, at, at+length, ends[:0])
+			p.cut(b, s, at, at+length)
 		}
 		at += s.length
 	}
 	if b.carryOut != nil {
 		close(b.carryOut)
 	}
-	p.sender.send(&b.parcel)
-}
-
-// cut turns the bytes that a step has read into pieces. ends is room to work in.
-func (p *pipeline) cut(b *batch, s *step, from, to int, ends []int) []int {
-	data := b.buffer.bytes[:to]
-	ends = p.cutter.Ends(ends, data, from, nil)
-	if b.carryIn != nil {
-		// Those were guesses, made while the last batch was still being cut.
-		carried := <-b.carryIn
-		from -= copy(data[from-len(carried):], carried)
-		ends, b.carryIn = p.cutter.Ends(nil, data, from, ends), nil
+	for i := range b.pieces {
+		one := &b.pieces[i]
+		if !one.Ref.IsZero() {
+			continue
+		}
+		awaited, isNew := p.recent.adopt(&one.Pointer)
+		if one.pending = awaited; isNew {
+			wants = append(wants, want{awaited, b.buffer.Bytes[one.at:one.end()]})
+		}
 	}
-	rest := from
-	if len(ends) > 0 {
-		rest = ends[len(ends)-1]
-	}
-	if s.unfinished {
-		b.carryOut <- slices.Clone(data[rest:])
-	} else if rest < to {
-		ends = append(ends, to)
-	}
-	s.firstPiece = len(b.pieces)
-	for _, end := range ends {
-		one := piece{Pointer: vault.Pointer{Key: p.Codec.Key(data[from:end]), Size: uint32(end - from)}, at: int32(from)}
-		one.Ref = s.before.find(&one.Key)
-		b.pieces, from = append(b.pieces, one), end
-	}
-	s.endPiece, s.before = len(b.pieces), nearby{}
-	return ends
+	return wants
 }
 
 // file is one reading of a file, by one step or by many at once.

@@ -20,7 +20,7 @@ func (p *pipeline) visit(n *source.Node) error {
 	p.markUncovered(n)
 	switch {
 	case n.Kind != tree.File:
-		p.yield(int64(n.ListingBytes))
+		p.yield(n.ListingBytes)
 		p.add(step{node: n})
 	case !p.Reread && p.parent.unchanged(old, n):
 		n.Content, n.Xattrs = old.Content, old.Xattrs // a change of attributes shows in the change time
@@ -123,6 +123,9 @@ func (p *pipeline) stream() error {
 	}
 }
 
+// A stream that is silent for streamPause may stay so for long, so what it has given is sent off.
+const streamPause = 900 * time.Millisecond
+
 // readStream fills the open batch, or returns early with the stream's error or the run's.
 func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
 	type outcome struct {
@@ -130,21 +133,29 @@ func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
 		err    error
 	}
 	b, read := p.open, make(chan outcome, 1)
-	into := b.buffer.bytes[b.start:][:p.blockBytes]
+	into := b.buffer.Bytes[b.start:][:p.blockBytes]
+	pause := time.NewTimer(streamPause)
+	defer pause.Stop()
 	go func() {
 		var o outcome
 		// Not io.ReadFull, which could not tell the reader's own "unexpected EOF" from the end.
 		for o.length < len(into) && o.err == nil && p.ctx.Err() == nil {
+			pause.Reset(streamPause)
 			n, err := reader.Read(into[o.length:])
 			o = outcome{o.length + n, err}
 		}
 		read <- o
 	}()
 	var o outcome
-	select {
-	case o = <-read:
-	case <-p.ctx.Done():
-		b.buffer = nil // the reader may still write to it
+	for waiting := true; waiting; {
+		select {
+		case o = <-read:
+			waiting = false
+		case <-p.ctx.Done():
+			waiting = false
+		case <-pause.C:
+			p.flush()
+		}
 	}
 	switch {
 	case p.ctx.Err() != nil:

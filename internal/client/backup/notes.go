@@ -103,7 +103,9 @@ func (r *run) tell(note Note) {
 		r.firstLoss = note
 	}
 	if r.Note != nil && !r.noted[note] {
+		r.telling.Lock()
 		r.Note(note)
+		r.telling.Unlock()
 	}
 	if len(r.noted) < maxSteps {
 		r.noted[note] = true

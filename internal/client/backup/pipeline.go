@@ -2,21 +2,29 @@ package backup
 
 import (
 	"context"
+	"sync"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/lockvault/lockvault/internal/base/huge"
 	"github.com/lockvault/lockvault/internal/client/source"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 const (
-	// bufferBudget bounds the bytes between reading and being durable. With the
-	// time of a Put, it sets the top speed.
-	bufferBudget = 108 << 20
-	// A file that is read again has a budget of its own, as the first may be used up.
-	rereadBudget = 32 << 20
-	// maxBatches bounds those between the walk and the tree.
-	maxBatches = 96
+	// readBudget bounds the bytes that are being read, cut and hashed.
+	readBudget = 30 << 20
+	maxReaders = 64 // batches, however small
+	// sendBudget bounds those from there to being durable. With the time of a Put, it sets the top speed.
+	sendBudget = 76 << 20
+	// A file that is read again has budgets of its own, this many times smaller, as the first may be used up.
+	rereadShare = 6
+	// leastSendBudget is above what a packer holds while it waits for more.
+	leastSendBudget = sendBudget / rereadShare
+
+	// backlogBudget bounds the batches that wait for refs. The packer is flushed each time that half
+	// of it has been added, so those that fill it never wait for a group that only the walk can fill.
+	backlogBudget = 32 << 20
+	// About what these take in memory.
+	stepWeight, pieceWeight = 640, 72
+	maxBatches              = 8 << 10
 
 	// Limits of one batch. They keep it within one Put.
 	maxBlockBytes  = 3 << 20
@@ -25,6 +33,8 @@ const (
 	maxSteps       = 1024
 	maxReads       = 512
 	maxOpenFiles   = 16
+	// From this size on a batch takes a whole block's buffer, so that the same few go round.
+	largeBuffer = 512 << 10
 )
 
 // blockSize is how many bytes of files go in one batch.
@@ -39,36 +49,54 @@ func blockSize(average int, bytesPerSecond int64) int {
 // pipeline takes nodes in order, and records them in the same order.
 type pipeline struct {
 	*run
-	budgetBytes int64
-	yielded     int64 // of the budget
-	readings    int   // how often its files have been read before
+	readings int // how often its files have been read before
+	recent   recent
 
-	open *batch
-	// carry hands the end of an unfinished step to the next batch.
-	carry chan []byte
+	// These belong to the walk.
+	open      *batch
+	carry     chan []byte // hands the end of an unfinished step to the next batch
+	walked    uint64      // logical bytes
+	yielded   int         // of the packer's budget
+	unflushed int         // of the backlog
 
 	// These are made when there is more than one batch.
-	budget   *semaphore.Weighted
-	shelf    shelf
-	queue    chan *batch
-	recorded chan struct{}
-
-	fileBytes int64 // of the file that is being recorded
+	packer           *packer
+	reading, backlog *budget
+	queue            chan *batch
+	readers          sync.WaitGroup
+	recorder         sync.WaitGroup
 }
 
-func (r *run) newPipeline(budgetBytes int64, readings int) *pipeline {
-	return &pipeline{run: r, budgetBytes: budgetBytes, readings: readings, open: &batch{}}
+func (r *run) newPipeline(readings int) *pipeline {
+	return &pipeline{run: r, readings: readings, open: &batch{}}
+}
+
+func (p *pipeline) expectedPieces(plainBytes int) int {
+	return plainBytes / (2 * p.cutter.Min()) * 9 / 8
+}
+
+// weigh returns about what a node takes in memory, with its step.
+func weigh(n *source.Node) int {
+	weight := stepWeight + len(n.Path) + pieceWeight*len(n.Content.Extents)
+	for _, x := range n.Xattrs {
+		weight += len(x.Name) + len(x.Value)
+	}
+	return weight
 }
 
 // add puts a step in the open batch, and sends that off if it is full.
 func (p *pipeline) add(s step) {
 	b := p.open
-	b.steps = append(b.steps, s)
-	if s.file != nil {
+	b.steps, b.weight = append(b.steps, s), b.weight+weigh(s.node)
+	if s.file == nil {
+		p.walked += uint64(s.node.Size)
+	} else {
 		b.plainBytes += s.length
 		b.reads++
+		p.walked += uint64(s.hole) + uint64(s.length)
 	}
-	if s.unfinished || b.plainBytes >= p.blockBytes || len(b.steps) >= maxSteps || b.reads >= maxReads || b.openFiles >= maxOpenFiles {
+	if s.unfinished || b.plainBytes >= p.blockBytes || len(b.steps) >= maxSteps || b.reads >= maxReads ||
+		b.openFiles >= maxOpenFiles || b.weight >= backlogBudget/16 {
 		p.dispatch()
 	}
 }
@@ -76,60 +104,43 @@ func (p *pipeline) add(s step) {
 // room returns how many more bytes the open batch takes.
 func (p *pipeline) room() int { return p.blockBytes - p.open.plainBytes }
 
-// equip gives the open batch a buffer for this many bytes of files, waiting for the budget if need be.
+// equip gives the open batch a buffer for this many bytes of files, waiting for the budgets if need be.
 func (p *pipeline) equip(plainBytes, reads int) {
 	b := p.open
 	if b.buffer != nil || reads == 0 {
 		return
 	}
-	carried := 0
 	if p.carry != nil {
-		carried = p.cutter.Max()
+		b.start = p.cutter.Max()
 	}
-	b.maxPieces, b.start = p.layout(carried, plainBytes, reads)
-	_, size := bufferClass(b.start + plainBytes)
-	if p.budget == nil {
-		b.buffer = getBuffer(size)
-		return
+	size := b.start + plainBytes
+	if p.packer != nil {
+		if size >= largeBuffer {
+			size = p.cutter.Max() + p.blockBytes
+		}
+		p.reading.awaitRoom()
+		p.packer.budget.awaitRoom()
+		b.held = max(size, readBudget/maxReaders)
+		p.reading.add(b.held)
 	}
-	large := size >= largeBuffer
-	if large {
-		// With one size for all, the same buffers go round and none is garbage.
-		_, start := p.layout(p.cutter.Max(), p.blockBytes, maxReads)
-		size = start + p.blockBytes
-	}
-	// Every holder gives its share back soon, also after a failure.
-	b.budget, b.share = p.budget, int64(size)
-	if _ = p.budget.Acquire(context.WithoutCancel(p.ctx), b.share); large {
-		b.buffer = p.shelf.get(size)
-	} else {
-		b.buffer = getBuffer(size)
-	}
-}
-
-// layout returns the most pieces that a batch may have, and where its files' bytes start.
-func (p *pipeline) layout(carried, plainBytes, reads int) (maxPieces, start int) {
-	maxPieces = (carried+plainBytes)/p.cutter.Min() + reads
-	return maxPieces, sealingRoom(min(p.cutter.Max(), carried+plainBytes), maxPieces) + carried
+	b.buffer = huge.Take(size)
 }
 
 // yield gives up this much of the budget for good, if it is more than was given
 // up before, to make up for the names of a huge folder.
-func (p *pipeline) yield(bytes int64) {
-	if bytes = min(bytes, p.budgetBytes-rereadBudget); bytes > max(p.yielded, maxBlockBytes) {
+func (p *pipeline) yield(bytes int) {
+	if bytes = min(bytes, sendBudget-leastSendBudget); bytes > max(p.yielded, maxBlockBytes) {
 		p.start()
-		if p.budget.Acquire(p.ctx, bytes-p.yielded) == nil {
-			p.yielded = bytes
-			p.shelf.clear()
-		}
+		p.packer.budget.add(bytes - p.yielded)
+		p.yielded = bytes
 	}
 }
 
-// take returns the open batch, ready to be processed.
+// take returns the open batch, ready to be read.
 func (p *pipeline) take() *batch {
 	b := p.open
 	p.equip(b.plainBytes, b.reads)
-	b.done, b.carryIn = make(chan struct{}), p.carry
+	b.carryIn = p.carry
 	if p.carry = nil; len(b.steps) > 0 && b.steps[len(b.steps)-1].unfinished {
 		p.carry = make(chan []byte, 1)
 	}
@@ -139,126 +150,82 @@ func (p *pipeline) take() *batch {
 
 // start prepares for more than one batch.
 func (p *pipeline) start() {
-	if p.queue != nil {
+	if p.packer != nil {
 		return
 	}
-	p.budget, p.queue, p.recorded = semaphore.NewWeighted(p.budgetBytes), make(chan *batch, maxBatches), make(chan struct{})
-	p.shelf = make(shelf, maxBatches)
-	go func() {
-		defer close(p.recorded)
+	share := 1
+	if p.readings > 0 {
+		share = rereadShare
+	}
+	p.packer, p.reading, p.backlog = p.newPacker(sendBudget/share), newBudget(readBudget/share), newBudget(backlogBudget)
+	p.queue = make(chan *batch, maxBatches)
+	p.recorder.Go(func() {
 		for b := range p.queue {
 			p.check(p.recordBatch(b))
+			p.backlog.add(-b.weight)
 		}
-	}()
+	})
 }
 
 func (p *pipeline) dispatch() {
 	p.start()
+	p.backlog.awaitRoom()
 	b := p.take()
-	go p.process(b)
+	b.weight = max(b.weight+pieceWeight*(p.expectedPieces(b.plainBytes)+b.reads), backlogBudget/maxBatches)
+	p.backlog.add(b.weight)
+	b.cut.Add(1)
 	p.queue <- b
+	p.readers.Go(func() {
+		p.packer.add(p.read(b))
+		p.release(b.buffer)
+		b.buffer = nil
+		p.reading.add(-b.held)
+		b.cut.Done()
+	})
+	if p.unflushed += b.weight; p.unflushed >= backlogBudget/2 {
+		p.flush()
+	}
+	p.tellProgress(p.walked)
+}
+
+// flush sends off the new chunks of all dispatched batches, though they fill no call.
+func (p *pipeline) flush() {
+	if p.unflushed > 0 {
+		p.readers.Wait()
+		p.packer.flush()
+		p.unflushed = 0
+	}
+}
+
+func (p *pipeline) tellProgress(logicalBytes uint64) {
+	if p.Progress != nil && p.readings == 0 {
+		p.telling.Lock()
+		defer p.telling.Unlock()
+		p.Progress(logicalBytes)
+	}
 }
 
 // finish waits until all is recorded, or has been given up. It must always be called.
 func (p *pipeline) finish() error {
-	if p.queue == nil {
+	if p.packer == nil {
 		b := p.take()
-		b.ahead = p.mayRepeat && p.readings == 0
-		p.process(b)
+		p.sender.sendNow(p.read(b), p.mayRepeat && p.readings == 0)
+		p.release(b.buffer)
 		p.builder.Grow(len(b.steps) * recordBytesGuess)
 		p.check(p.recordBatch(b))
 	} else {
 		p.dispatch()
 		close(p.queue)
-		<-p.recorded
+		p.readers.Wait()
+		p.packer.finish()
+		p.recorder.Wait()
 	}
+	if p.readings == 0 && p.ctx.Err() == nil {
+		p.check(p.recordHeld())
+	}
+	p.tellProgress(p.counts.LogicalBytes)
 	return context.Cause(p.ctx)
 }
 
 // recordBytesGuess saves the tree of a small backup from being copied as it grows.
 const recordBytesGuess = 192
-
-func (p *pipeline) recordBatch(b *batch) error {
-	<-b.done
-	for i := range b.steps {
-		if p.ctx.Err() != nil {
-			return nil
-		}
-		if err := p.recordStep(&b.steps[i], b.pieces); err != nil {
-			return err
-		}
-	}
-	if p.Progress != nil {
-		p.Progress(p.counts.LogicalBytes + uint64(p.fileBytes))
-	}
-	return nil
-}
-
-func (p *pipeline) recordStep(s *step, pieces []piece) error {
-	if s.file == nil {
-		return p.record(s.node)
-	}
-	if s.hole > 0 {
-		if err := p.content.Add(tree.Extent{Length: s.hole}); err != nil {
-			return err
-		}
-	}
-	for i := s.firstPiece; i < s.endPiece; i++ {
-		if err := pieces[i].wait(p.ctx); err != nil {
-			return err
-		}
-		if err := p.content.Add(tree.Extent{Pointer: pieces[i].Pointer, Length: int64(pieces[i].Size)}); err != nil {
-			return err
-		}
-	}
-	if p.fileBytes += s.hole + int64(s.length); !s.last {
-		return nil
-	}
-	p.fileBytes = 0
-	defer p.content.Reset()
-	return p.recordFile(s.node, s.file)
-}
-
-// A file that changes is read this many times in all; a large one, only twice.
-const (
-	maxReadings    = 4
-	largeFileBytes = 256 << 20
-)
-
-// again reports whether a finished reading is to be thrown away for a new one.
-// Any failure earns one more, which takes the careful way to the file.
-func (p *pipeline) again(n *source.Node, f *file) bool {
-	if p.readings == 0 {
-		return f.err != nil || f.changed
-	}
-	return f.err == nil && f.changed && p.readings+1 < maxReadings && n.Size < largeFileBytes
-}
-
-func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
-	if p.again(n, f) {
-		p.content.Reset()
-		return p.reread(n, f.old)
-	}
-	if n.Err = f.err; n.Err == nil {
-		n.Torn, n.Xattrs, n.XattrErr = f.changed, f.xattrs, f.xattrErr
-		n.Err = n.CheckMetadata()
-	}
-	if n.Err != nil {
-		n.Kind = 0
-	} else if n.Content, n.Size, err = p.content.Finish(); err != nil {
-		return err
-	}
-	return p.record(n)
-}
-
-// reread records a file as it is now. The rest of the pipeline waits meanwhile.
-func (p *pipeline) reread(n *source.Node, old *tree.Entry) error {
-	handle, err := p.Tree.Reopen(n)
-	if err != nil {
-		n.Kind, n.Err = 0, err
-		return p.record(n)
-	}
-	inner := p.newPipeline(rereadBudget, p.readings+1)
-	inner.addFile(n, old, handle)
-	return inner.finish()
-}

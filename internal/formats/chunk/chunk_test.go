@@ -35,12 +35,20 @@ func cutter(t testing.TB, average int) *Cutter {
 	return c
 }
 
+func endsOf(c *Cutter, data []byte) (ends []int) {
+	for end, length := 0, c.Next(data); length > 0; length = c.Next(data[end:]) {
+		end += length
+		ends = append(ends, end)
+	}
+	return ends
+}
+
 // If this fails, new backups no longer share chunks with old ones.
 func TestCutPointsAndKeysNeverChange(t *testing.T) {
 	data, digest := randomBytes(64<<20), sha256.New()
 	for average := MinAverage; average <= MaxAverage; average *= 2 {
 		part := data[:min(len(data), 2000*average)]
-		ends := cutter(t, average).Ends(nil, part, 0, nil)
+		ends := endsOf(cutter(t, average), part)
 		require.InEpsilon(t, average, len(part)/len(ends), 0.15)
 		_, _ = fmt.Fprintln(digest, ends)
 	}
@@ -53,7 +61,7 @@ func TestCutsAreKeyed(t *testing.T) {
 	other, err := NewCodec([32]byte{9}).NewCutter(1024)
 	require.NoError(t, err)
 	data := randomBytes(1 << 16)
-	require.NotEqual(t, cutter(t, 1024).Ends(nil, data, 0, nil), other.Ends(nil, data, 0, nil))
+	require.NotEqual(t, endsOf(cutter(t, 1024), data), endsOf(other, data))
 	for _, average := range []int{-1024, 0, 512, 3000, 2 << 20} {
 		_, err := testCodec.NewCutter(average)
 		require.ErrorIs(t, err, vault.Invalid)
@@ -64,7 +72,7 @@ func FuzzCutter(f *testing.F) {
 	f.Add(randomBytes(20_000), uint16(777))
 	f.Add(append(make([]byte, 9000), text(9000)...), uint16(1))
 	c := cutter(f, 1024)
-	f.Fuzz(func(t *testing.T, data []byte, guessFrom uint16) {
+	f.Fuzz(func(t *testing.T, data []byte, short uint16) {
 		// The rule of the format, a byte at a time.
 		var want []int
 		var hash uint64
@@ -74,8 +82,12 @@ func FuzzCutter(f *testing.F) {
 				want, start = append(want, i+1), i+1
 			}
 		}
-		guesses := c.Ends(nil, data, min(int(guessFrom), len(data)), nil)
-		require.Equal(t, want, c.Ends(nil, data, 0, guesses))
+		require.Equal(t, want, endsOf(c, data))
+		first := c.Next(data)
+		require.Equal(t, first > 0, c.MayEnd(data[:first]))
+		if first > 0 {
+			require.False(t, c.MayEnd(data[:int(short)%first]))
+		}
 	})
 }
 
@@ -144,8 +156,7 @@ func BenchmarkChunk(b *testing.B) {
 			})
 		}
 		data, c := randomBytes(8<<20), cutter(b, size)
-		var ends []int
-		run("cut", len(data), func() { ends = c.Ends(ends[:0], data, 0, nil) })
+		run("cut", len(data), func() { endsOf(c, data) })
 		run("key", size, func() { testCodec.Key(data[:size]) })
 		for name, plain := range map[string][]byte{"random": data[:size], "text": text(size)} {
 			key, room := testCodec.Key(plain), make([]byte, 0, 2*size)

@@ -98,24 +98,15 @@ func (c *Cutter) Next(data []byte) int {
 	return 0
 }
 
-// Ends appends to ends where each whole chunk of data[from:] ends.
-//
-// guesses is what Ends returned for the same data from some other start. Once a
-// chunk ends at a guess, the rest are right too, and are not searched for again.
-// So the parts of one file can be cut at once, and then joined up cheaply.
-func (c *Cutter) Ends(ends []int, data []byte, from int, guesses []int) []int {
-	for {
-		length := c.Next(data[from:])
-		if length == 0 {
-			return ends
-		}
-		from += length
-		for len(guesses) > 0 && guesses[0] < from {
-			guesses = guesses[1:]
-		}
-		if len(guesses) > 0 && guesses[0] == from {
-			return append(ends, guesses...)
-		}
-		ends = append(ends, from)
+// MayEnd reports whether a chunk could end where data does. It reads only the last bytes, so it
+// says that Next would return len(data) only of bytes in which an earlier scan found no other end.
+func (c *Cutter) MayEnd(data []byte) bool {
+	if len(data) <= c.min || len(data) >= c.max {
+		return len(data) == c.max
 	}
+	var hash uint64
+	for _, b := range data[len(data)-window:] {
+		hash = hash<<1 + c.gear[b]
+	}
+	return hash < c.threshold
 }

@@ -10,7 +10,7 @@ import (
 
 // Store takes a tree's chunks.
 type Store interface {
-	// Add stores plain, which it must not keep. It sets *into by the time that Flush returns.
+	// Add stores plain, which it must not keep. It sets *into by the time that Flush returns, and only during a call.
 	Add(plain []byte, into *vault.Pointer) error
 	// Flush waits for all that was added.
 	Flush() error
@@ -208,16 +208,32 @@ func (w *ContentWriter) write(x *Extent) error {
 	return nil
 }
 
-// Finish returns the file's content and size. For a long file it flushes the store.
+// IsLong reports whether the file's extents need nodes of their own.
+func (w *ContentWriter) IsLong() bool { return w.nodes != nil }
+
+// Close gives the store a long file's last node. Only Finish or Reset may follow, at any
+// time: if the store has been flushed meanwhile, Finish need not wait for it.
+func (w *ContentWriter) Close() error {
+	if w.node.records == 0 {
+		return nil
+	}
+	err := w.close()
+	w.inline, w.node = nil, writer{}
+	return err
+}
+
+// Finish returns the file's content and size. For a long file it flushes the store, unless it has all its refs.
 func (w *ContentWriter) Finish() (Content, int64, error) {
 	if w.nodes == nil {
 		return Content{Level: w.level, Extents: w.inline}, w.size, nil
 	}
-	if err := w.close(); err != nil {
+	if err := w.Close(); err != nil {
 		return Content{}, 0, err
 	}
-	if err := w.store.Flush(); err != nil {
-		return Content{}, 0, err
+	if slices.ContainsFunc(w.nodes, func(x *Extent) bool { return x.Ref.IsZero() }) {
+		if err := w.store.Flush(); err != nil {
+			return Content{}, 0, err
+		}
 	}
 	above := &ContentWriter{store: w.store, level: w.level + 1}
 	for _, x := range w.nodes {

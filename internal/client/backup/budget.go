@@ -1,0 +1,42 @@
+package backup
+
+import "sync"
+
+// budget counts the bytes that one stage holds. Only the walk waits for room: later stages take what
+// they need at once, as they free as much upstream. So no stage can starve the one that it waits for.
+// A nil budget counts nothing.
+type budget struct {
+	mu          sync.Mutex
+	freed       sync.Cond
+	held, limit int
+}
+
+func newBudget(limit int) *budget {
+	b := &budget{limit: limit}
+	b.freed.L = &b.mu
+	return b
+}
+
+// add takes bytes, or gives them back if they are negative.
+func (b *budget) add(bytes int) {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.held += bytes; b.held < b.limit {
+		b.freed.Broadcast()
+	}
+}
+
+// awaitRoom needs no context, since every holder gives its bytes back soon after a failure.
+func (b *budget) awaitRoom() {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.held >= b.limit {
+		b.freed.Wait()
+	}
+}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// putBytes is the size of a full Put, which becomes one pack.
+const putBytes = 4 << 20
+
+// packer gathers chunks from many batches, first into full queries and then into full puts.
+// So calls and packs follow the bytes that are new, however thinly they are spread over the source.
+type packer struct {
+	run    *run
+	budget *budget
+	// cached marks chunks of the tree, which the next backup will read.
+	cached        bool
+	plain, sealed gatherer
+}
+
+func (r *run) newPacker(budgetBytes int) *packer {
+	p := &packer{run: r, budget: newBudget(budgetBytes)}
+	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.ask}
+	p.sealed = gatherer{packer: p, size: putBytes, next: p.put}
+	if r.BytesPerSecond > 0 { // a put leaves in one burst
+		p.sealed.size = int(min(putBytes, max(r.BytesPerSecond/4, minBlockBytes)))
+	}
+	return p
+}
+
+// add copies the chunks, and settles them by the time that they have filled a put, or after flush.
+func (p *packer) add(wants []want) { p.plain.add(wants) }
+
+// flush sends off all that was added. No add may be under way.
+func (p *packer) flush() {
+	p.plain.flush()
+	p.plain.running.Wait()
+	p.sealed.flush()
+}
+
+// finish is flush, and returns when no call is under way.
+func (p *packer) finish() {
+	p.flush()
+	p.sealed.running.Wait()
+}
+
+// ask seals the chunks that the cluster lacks, each over its own plain bytes and its gap.
+func (p *packer) ask(g *group) {
+	lacking := p.run.sender.query(g.wants)
+	if len(lacking) == 0 {
+		return
+	}
+	scratch := huge.Take(p.run.cutter.Max() + chunk.Overhead)
+	for i, w := range lacking {
+		sealed := p.run.Codec.Seal(scratch.Bytes[:0], &w.Key, w.bytes)
+		if lacking[i].bytes = append(w.bytes[:0], sealed...); p.cached {
+			p.run.Cache.Put(w.Key.ID(), slices.Clone(sealed))
+		}
+	}
+	p.run.release(scratch)
+	p.sealed.add(lacking)
+}
+
+func (p *packer) put(g *group) {
+	p.run.sender.put(&api.PutRequest{Sealed: g.buffer.Bytes[:g.used]}, g.wants)
+}
+
+// group is the chunks of one call, copied into one buffer.
+type group struct {
+	buffer *huge.Buffer
+	used   int
+	wants  []want
+}
+
+// gatherer fills one group after another, and hands each to next on a goroutine of its own.
+type gatherer struct {
+	*packer
+	size, gap int // of a group, and after each chunk
+	next      func(*group)
+	running   sync.WaitGroup
+
+	mu   sync.Mutex
+	open *group
+}
+
+// add keeps the chunks together, so that neighbours in a file are neighbours in a pack.
+func (g *gatherer) add(wants []want) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, w := range wants {
+		need := len(w.bytes) + g.gap
+		if g.open != nil && (g.open.used+need > len(g.open.buffer.Bytes) || len(g.open.wants) == api.MaxBatchChunks) {
+			g.dispatch()
+		}
+		if g.open == nil {
+			g.open = &group{buffer: huge.Take(max(g.size, need))}
+			g.budget.add(len(g.open.buffer.Bytes))
+		}
+		room := g.open.buffer.Bytes[g.open.used:][:0:need]
+		g.open.wants, g.open.used = append(g.open.wants, want{w.pending, append(room, w.bytes...)}), g.open.used+need
+	}
+}
+
+func (g *gatherer) flush() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open != nil {
+		g.dispatch()
+	}
+}
+
+func (g *gatherer) dispatch() {
+	full := g.open
+	g.open = nil
+	g.running.Go(func() {
+		g.next(full)
+		size := len(full.buffer.Bytes)
+		g.run.release(full.buffer)
+		g.budget.add(-size)
+	})
+}

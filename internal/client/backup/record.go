@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+func (p *pipeline) recordBatch(b *batch) error {
+	b.cut.Wait()
+	for i := 0; i < len(b.steps) && p.ctx.Err() == nil; i++ {
+		if err := p.recordStep(&b.steps[i], b.pieces); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) recordStep(s *step, pieces []piece) (err error) {
+	if s.file == nil {
+		return p.hold(s.node)
+	}
+	if s.hole > 0 {
+		if err := p.content.Add(tree.Extent{Length: s.hole}); err != nil {
+			return err
+		}
+	}
+	for i := s.firstPiece; i < s.endPiece; i++ {
+		x := tree.Extent{Pointer: pieces[i].Pointer, Length: int64(pieces[i].Size)}
+		if pieces[i].pending != nil {
+			if x.Pointer, err = pieces[i].pending.wait(p.ctx); err != nil {
+				return err
+			}
+		}
+		if err := p.content.Add(x); err != nil {
+			return err
+		}
+	}
+	if !s.last {
+		return nil
+	}
+	err = p.recordFile(s.node, s.file)
+	p.content.Reset()
+	return err
+}
+
+// A file that changes is read this many times in all; a large one, only twice.
+const (
+	maxReadings    = 4
+	largeFileBytes = 256 << 20
+)
+
+// again reports whether a finished reading is to be thrown away for a new one.
+// Any failure earns one more, which takes the careful way to the file.
+func (p *pipeline) again(n *source.Node, f *file) bool {
+	if p.readings == 0 {
+		return f.err != nil || f.changed
+	}
+	return f.err == nil && f.changed && p.readings+1 < maxReadings && n.Size < largeFileBytes
+}
+
+func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
+	if p.again(n, f) {
+		p.content.Reset()
+		return p.reread(n, f.old)
+	}
+	if n.Err = f.err; n.Err == nil {
+		n.Torn, n.Xattrs, n.XattrErr = f.changed, f.xattrs, f.xattrErr
+		n.Err = n.CheckMetadata()
+	}
+	switch {
+	case n.Err != nil:
+		n.Kind = 0
+	case p.content.IsLong():
+		long := p.content
+		p.content = tree.NewContentWriter(&p.treeStore)
+		return p.holdLong(n, long)
+	default:
+		if n.Content, n.Size, err = p.content.Finish(); err != nil {
+			return err
+		}
+	}
+	return p.hold(n)
+}
+
+// reread records a file as it is now. The rest of the pipeline waits meanwhile.
+func (p *pipeline) reread(n *source.Node, old *tree.Entry) error {
+	handle, err := p.Tree.Reopen(n)
+	if err != nil {
+		n.Kind, n.Err = 0, err
+		return p.hold(n)
+	}
+	inner := p.newPipeline(p.readings + 1)
+	inner.addFile(n, old, handle)
+	return inner.finish()
+}
