@@ -53,7 +53,7 @@ type services struct {
 
 // assemble builds the services from the bottom up.
 func (n *node) assemble() error {
-	for _, step := range []func() error{n.openState, n.openCell, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
+	for _, step := range []func() error{n.placeKeys, n.openState, n.openCell, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ func (n *node) openStorage() (err error) {
 	n.closers = append(n.closers, n.packs.Close)
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("keys"), Logger: n.logger,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.keyDir(), Logger: n.logger,
 		Master: n.config.Derive(KeyWrapping), Mark: n.mark, Clients: n.clients,
 	}); err != nil {
 		return err

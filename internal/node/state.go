@@ -41,15 +41,18 @@ func (n *node) keepMap(m *site.Map) {
 	}
 }
 
+// warnInStatus logs a warning, and has status show it for as long as the node runs.
+func (n *node) warnInStatus(warning string, logged ...any) {
+	n.logger.Warn(warning, logged...)
+	n.reporters = append(n.reporters, func(report *api.NodeReport) { report.Warnings = append(report.Warnings, warning) })
+}
+
 func (n *node) openState() (err error) {
 	if n.config.StateRoot() != "" {
 		n.mark, err = highwater.Open(n.host.FS, n.stateDir())
 	}
 	if n.mark == nil {
-		n.logger.Warn("this node keeps no high-water mark: give it a state_dir that it can write, outside its data_dir", "error", err)
-		n.reporters = append(n.reporters, func(report *api.NodeReport) {
-			report.Warnings = append(report.Warnings, "no high-water mark is kept, so old disks could bring erased backups back: give a state_dir that can be written")
-		})
+		n.warnInStatus("no high-water mark is kept, so old disks could bring erased backups back: give a state_dir that can be written", "error", err)
 		return nil
 	}
 	n.closers = append(n.closers, n.mark.Close)

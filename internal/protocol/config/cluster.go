@@ -33,6 +33,7 @@ type Installation struct {
 	DataDir     string `json:"data_dir"`
 	MetricsPort int    `json:"metrics_port,omitempty"`
 	Capacity    uint64 `json:"capacity,omitempty"`
+	KeyPlace
 }
 
 // Note keeps what it takes to make a node's config again.

@@ -15,3 +15,11 @@ func (n *Node) StateRoot() string {
 	}
 	return root
 }
+
+// KeyPlace says where a node keeps its key shards, which an erasure must be able to overwrite (R14).
+type KeyPlace struct {
+	// KeyDir is a folder for them outside the data folder, which several nodes may share.
+	KeyDir string `json:"key_dir,omitempty"`
+	// AcceptCopyOnWrite lets a new node keep them on a file system that never writes in place.
+	AcceptCopyOnWrite bool `json:"accept_copy_on_write,omitempty"`
+}

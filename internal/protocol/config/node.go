@@ -21,6 +21,7 @@ type Node struct {
 	DataDir string `json:"data_dir"`
 	// StateDir is for the high-water mark, and belongs on another disk than DataDir. See StateRoot.
 	StateDir string `json:"state_dir,omitempty"`
+	KeyPlace
 	// Listen is where to listen, if not at the node's address in the map.
 	Listen string `json:"listen,omitempty"`
 	// MetricsAddress is where to serve metrics; empty for nowhere.
@@ -53,7 +54,7 @@ func LoadNode(path string) (*Node, error) {
 	if err := load(path, nodeKind, n); err != nil {
 		return nil, err
 	}
-	for _, folder := range []*string{&n.DataDir, &n.StateDir} {
+	for _, folder := range []*string{&n.DataDir, &n.StateDir, &n.KeyDir} {
 		if *folder != "" && !filepath.IsAbs(*folder) {
 			*folder = filepath.Join(dir, *folder)
 		}

@@ -130,7 +130,9 @@ func (c *cluster) reclaimAll() {
 	c.eachLog(0, func(log rsm.Log) {
 		for range 3 {
 			var commands []*packdir.Command
-			log.View(func(r kv.Reader) { commands = slices.Collect(packdir.Sweeps(r, packdir.Cycle(r)+1, packdir.Marks{}, 1)) })
+			log.View(func(r kv.Reader) {
+				commands = slices.Collect(packdir.Sweeps(r, packdir.Cycle(r)+1, packdir.Marks{}, 1))
+			})
 			for _, command := range commands {
 				_, err := command.Propose(c.tb.Context(), log)
 				require.NoError(c.tb, err)

@@ -28,7 +28,7 @@ const (
 var freeSlot [SlotSize]byte
 
 // slotFile is a node's key shards, in fixed slots that are overwritten in place
-// (R14). The file is never copied, shrunk or renamed: that could leave old bytes behind.
+// (R14). The file is never shrunk, and only Place moves it: that could leave old bytes behind.
 type slotFile struct {
 	file vfs.File
 	// writing is held from choosing slots until they are synced.

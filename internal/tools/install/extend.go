@@ -85,7 +85,7 @@ func (d disk) take(addresses map[string]bool) {
 
 func diskOf(n *site.Node, as config.Installation) (disk, error) {
 	host, port, err := net.SplitHostPort(n.Address)
-	d := disk{host: host, dir: as.DataDir, metricsPort: as.MetricsPort, capacity: as.Capacity}
+	d := disk{host: host, dir: as.DataDir, metricsPort: as.MetricsPort, capacity: as.Capacity, keys: as.KeyPlace}
 	if err == nil {
 		d.port, err = strconv.Atoi(port)
 	}

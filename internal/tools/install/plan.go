@@ -44,6 +44,7 @@ type disk struct {
 	host, rack, dir   string
 	port, metricsPort int
 	capacity          uint64
+	keys              config.KeyPlace
 	line              int
 }
 
@@ -146,6 +147,16 @@ func (p *parser) readHost(s *sitePlan, entry *yaml.Node) error {
 	var dirs *yaml.Node
 	err := planfile.Fields(entry, map[string]func(*yaml.Node) error{
 		"disks": func(n *yaml.Node) error { dirs = n; return nil },
+		"keys": func(n *yaml.Node) (err error) {
+			d.keys.KeyDir, err = readFolder(n, "keys")
+			return err
+		},
+		"accept-copy-on-write": func(n *yaml.Node) error {
+			if n.Decode(&d.keys.AcceptCopyOnWrite) != nil {
+				return planfile.Wrong(n, "write true or false, not %q", n.Value)
+			}
+			return nil
+		},
 		"rack": func(n *yaml.Node) error {
 			if d.rack = n.Value; !isName(d.rack) {
 				return planfile.Wrong(n, "a rack's name is letters, digits, - and _, not %q", n.Value)
@@ -176,11 +187,19 @@ func (p *parser) readHost(s *sitePlan, entry *yaml.Node) error {
 	return nil
 }
 
-func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) error {
-	d.dir, d.line = path.Clean(dir.Value), dir.Line
+func readFolder(n *yaml.Node, what string) (string, error) {
+	dir := path.Clean(n.Value)
 	// A missing comma would join two paths with a space.
-	if !path.IsAbs(d.dir) || d.dir == "/" || strings.ContainsFunc(d.dir, func(r rune) bool { return r <= ' ' || r > '~' || r == ';' }) {
-		return planfile.Wrong(dir, "a disk is the absolute path of a folder, in ASCII with no spaces, not %q", dir.Value)
+	if !path.IsAbs(dir) || dir == "/" || strings.ContainsFunc(dir, func(r rune) bool { return r <= ' ' || r > '~' || r == ';' }) {
+		return "", planfile.Wrong(n, "%s is the absolute path of a folder, in ASCII with no spaces, not %q", what, n.Value)
+	}
+	return dir, nil
+}
+
+func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) (err error) {
+	d.line = dir.Line
+	if d.dir, err = readFolder(dir, "a disk"); err != nil {
+		return err
 	}
 	others := p.disksOn[d.host]
 	for _, other := range others {

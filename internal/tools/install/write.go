@@ -92,7 +92,7 @@ func Claim(dir string) error {
 }
 
 func (d disk) installation() config.Installation {
-	return config.Installation{DataDir: d.dir, MetricsPort: d.metricsPort, Capacity: d.capacity}
+	return config.Installation{DataDir: d.dir, MetricsPort: d.metricsPort, Capacity: d.capacity, KeyPlace: d.keys}
 }
 
 func writeNode(cluster *config.Cluster, n *site.Node, d disk, file string) error {
@@ -105,7 +105,7 @@ func writeNode(cluster *config.Cluster, n *site.Node, d disk, file string) error
 	if net.ParseIP(d.host) != nil || d.host == "localhost" {
 		listenHost = d.host
 	}
-	node.Listen, node.Capacity = net.JoinHostPort(listenHost, strconv.Itoa(d.port)), d.capacity
+	node.Listen, node.Capacity, node.KeyPlace = net.JoinHostPort(listenHost, strconv.Itoa(d.port)), d.capacity, d.keys
 	if d.metricsPort != 0 {
 		node.MetricsAddress = net.JoinHostPort(listenHost, strconv.Itoa(d.metricsPort))
 	}
