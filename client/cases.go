@@ -1,10 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +23,8 @@ type Case struct {
 	Reference string
 	// Paths are literal, and relative to each backup's top or, from a first slash, absolute on its source. A closed case has none.
 	Paths []string
+	// OtherNames are the hard links that those files had when the case was opened. Each counts in a backup that has it unchanged.
+	OtherNames []string
 	// Sources are the names to search. One that ends in * stands for all that start with the rest.
 	Sources            []string
 	OpenedBy, ClosedBy string
@@ -29,6 +34,23 @@ type Case struct {
 	Left time.Duration
 	// Backups are those that someone set out to erase or redact for the case.
 	Backups []BackupID
+	// RetainedUntil is set while only locks hold the case up, as of the servers' last search. The first of them ends then.
+	RetainedUntil time.Time
+
+	links []*api.Link
+}
+
+// State is "closed", "retained", "overdue" or "open".
+func (c *Case) State() string {
+	switch {
+	case !c.Closed.IsZero():
+		return "closed"
+	case !c.RetainedUntil.IsZero():
+		return "retained"
+	case c.Left < 0:
+		return "overdue"
+	}
+	return "open"
 }
 
 // Finding is a backup that holds some paths, or that could not be searched for them.
@@ -43,6 +65,13 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 		Reference: c.Reference, Sources: c.Sources, OpenedBy: c.OpenedBy, ClosedBy: c.ClosedBy,
 		Received: dateOf(c.Received), Deadline: dateOf(c.Deadline), Closed: dateOf(c.Closed), Left: dateOf(c.Deadline).Sub(dateOf(today)),
 	}
+	if c.Closed == 0 && c.RetainedUntil > today {
+		out.RetainedUntil = dateOf(c.RetainedUntil)
+	}
+	for _, link := range c.Links {
+		out.OtherNames = append(out.OtherNames, string(link.Path))
+	}
+	out.OtherNames, out.links = slices.Compact(out.OtherNames), c.Links
 	for _, path := range c.Paths {
 		out.Paths = append(out.Paths, string(path))
 	}
@@ -67,8 +96,8 @@ func cleanPaths(paths []string) (clean [][]byte) {
 	return clean
 }
 
-// checkScope refuses what is most likely a slip. It would match nothing, and the case would close with the files still there.
-func (c *Client) checkScope(ctx context.Context, paths, sources []string) error {
+// checkSources refuses what is most likely a slip.
+func (c *Client) checkSources(ctx context.Context, sources []string) error {
 	for _, pattern := range sources {
 		if pattern == vault.AnySource {
 			continue
@@ -76,35 +105,47 @@ func (c *Client) checkScope(ctx context.Context, paths, sources []string) error 
 		if found, err := c.hasBackups(ctx, pattern); err != nil {
 			return err
 		} else if !found {
-			return vault.Errorf(Invalid, "no backup's source matches %q: give each name on its own, or none to search them all", pattern)
-		}
-	}
-	for _, path := range paths {
-		advice := "paths are literal, and a folder stands for all that is in it"
-		switch {
-		case filepath.VolumeName(path) != "":
-			return vault.Errorf(Invalid, "write %q as %q", path, "/"+filepath.ToSlash(path))
-		case strings.Contains(path, "*"):
-		case strings.HasPrefix(path, "/"):
-			advice = "give the path as it was on its source, or as lockvault find prints it"
-		default:
-			continue
-		}
-		if found, err := yieldsAny(c.Search(ctx, []string{path}, sources), func(*Finding) bool { return true }); err != nil {
-			return err
-		} else if !found {
-			return vault.Errorf(Invalid, "no backup holds %q: %s", path, advice)
-		}
-	}
-	for found, err := range c.search(ctx, &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources, Elsewhere: true}) {
-		if err != nil {
-			return err
-		} else if len(found.HeldAs) > 0 {
-			return vault.Errorf(Invalid, "a backup of %q holds %q, which these paths would miss, since its top is another folder: give absolute paths",
-				found.Backup.GetSource(), found.HeldAs)
+			return vault.Errorf(Invalid, "no backup's source matches %q: give each name on its own, or * for them all", pattern)
 		}
 	}
 	return nil
+}
+
+// survey returns the other names of the paths' files. It refuses a path that is most likely a slip:
+// it would match nothing, and the case would close with the files still there.
+func (c *Client) survey(ctx context.Context, paths, sources []string) ([]*api.Link, error) {
+	for _, path := range paths {
+		if filepath.VolumeName(path) != "" {
+			return nil, vault.Errorf(Invalid, "write %q as %q", path, "/"+filepath.ToSlash(path))
+		}
+	}
+	request := &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources, Survey: true}
+	held, links, unreadable := map[string]bool{}, map[string]*api.Link{}, false
+	for found, err := range c.search(ctx, request) {
+		if err != nil {
+			return nil, err
+		} else if len(found.HeldAs) > 0 {
+			return nil, vault.Errorf(Invalid, "a backup of %q holds %q, which these paths would miss, since its top is another folder: give absolute paths",
+				found.Backup.GetSource(), found.HeldAs)
+		}
+		for _, path := range found.Held {
+			held[string(path)] = true
+		}
+		for _, link := range found.Links {
+			links[link.Key()] = link
+		}
+		unreadable = unreadable || found.Unreadable != ""
+	}
+	for i, path := range paths {
+		switch {
+		case unreadable || held[string(request.Paths[i])]:
+		case strings.Contains(path, "*"):
+			return nil, vault.Errorf(Invalid, "no backup holds %q: paths are literal, and a folder stands for all that is in it", path)
+		case strings.HasPrefix(path, "/"):
+			return nil, vault.Errorf(Invalid, "no backup holds %q: give the path as it was on its source, or as lockvault find prints it", path)
+		}
+	}
+	return slices.SortedFunc(maps.Values(links), func(a, b *api.Link) int { return bytes.Compare(a.Path, b.Path) }), nil
 }
 
 func (c *Client) hasBackups(ctx context.Context, pattern string) (bool, error) {
@@ -126,16 +167,21 @@ func yieldsAny[T any](all iter.Seq2[T, error], wanted func(T) bool) (bool, error
 
 // OpenCase records a request at both sites. A zero received means now. Each of the sources but * must have a backup.
 func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (*Case, error) {
-	if err := c.checkScope(ctx, paths, sources); err != nil {
+	if err := c.checkSources(ctx, sources); err != nil {
 		return nil, err
 	}
-	request := &api.Case{Reference: reference, Paths: cleanPaths(paths), Sources: sources, Nonce: rand.Uint64()}
+	links, err := c.survey(ctx, paths, sources)
+	if err != nil {
+		return nil, err
+	}
+	request := &api.Case{Reference: reference, Paths: cleanPaths(paths), Links: links, Sources: sources, Nonce: rand.Uint64()}
 	if !received.IsZero() {
 		request.Received = received.UnixMilli()
 	}
 	if _, err := api.OpenCase.Call(ctx, c.anywhere(0), request); err != nil {
 		return nil, err
 	}
+	_ = c.ReviewCase(ctx, reference) // the case is open all the same, and shows as due
 	return c.Case(ctx, reference)
 }
 
@@ -181,32 +227,49 @@ func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) e
 	return err
 }
 
-// CloseCase closes a case and drops its paths. It fails while any backup may still hold them,
-// as Locked if all of those are locked or held.
+// CloseCase has the servers close a case and drop its paths. They first wait for the backups of its sources that are
+// being made. It fails while any backup may still hold the paths, as Locked if all of those are locked or held.
 func (c *Client) CloseCase(ctx context.Context, open *Case) error {
-	if open.Closed.IsZero() {
-		left, kind := 0, Locked
-		for finding, err := range c.Search(ctx, open.Paths, open.Sources) {
-			if err != nil {
-				return err
-			}
-			if left++; finding.Protected == "" {
-				kind = Failed
-			}
+	return c.CloseCaseWaiting(ctx, open, func(int) {})
+}
+
+// CloseCaseWaiting is CloseCase that tells, about every second, how many running backups it waits for.
+func (c *Client) CloseCaseWaiting(ctx context.Context, open *Case, waiting func(backups int)) error {
+	return c.review(ctx, &api.CaseChange{Reference: open.Reference, Close: true}, waiting)
+}
+
+// ReviewCase has the servers search for a case's paths, and bring its RetainedUntil up to date.
+func (c *Client) ReviewCase(ctx context.Context, reference string) error {
+	return c.review(ctx, &api.CaseChange{Reference: reference, Review: true}, func(int) {})
+}
+
+func (c *Client) review(ctx context.Context, change *api.CaseChange, waiting func(int)) error {
+	for change.InSteps = true; ; {
+		reply, err := api.ChangeCase.Call(ctx, c.anywhere(0).Patient(changePatience), change)
+		if change.Progress = reply.GetProgress(); err != nil || len(change.Progress) == 0 {
+			return err
 		}
-		if left > 0 {
-			return vault.Errorf(kind, "case %q stays open: its paths may still be in %d of the backups", open.Reference, left)
-		}
+		waiting(int(reply.Uploads))
 	}
-	_, err := api.ChangeCase.Call(ctx, c.anywhere(0), &api.CaseChange{Reference: open.Reference, Close: true})
-	return err
+}
+
+// OpenCasesIn returns the references of the open cases whose files a backup holds, under some paths or, with none, anywhere.
+// It needs the right to restore the backup.
+func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) ([]string, error) {
+	reply, err := api.CasesIn.Call(ctx, c.routeTo(id).Harmless(), &api.CasesInRequest{Backup: id[:], Paths: cleanPaths(paths)})
+	return reply.GetReferences(), err
 }
 
 // Search yields the backups of the sources that hold any of the paths, cell by cell.
 // The servers read the backups' lists of files, so it needs no right to restore.
 func (c *Client) Search(ctx context.Context, paths, sources []string) iter.Seq2[*Finding, error] {
+	return c.SearchCase(ctx, &Case{Paths: paths, Sources: sources})
+}
+
+// SearchCase is Search for an open case's paths and other names.
+func (c *Client) SearchCase(ctx context.Context, of *Case) iter.Seq2[*Finding, error] {
 	return func(yield func(*Finding, error) bool) {
-		for found, err := range c.search(ctx, &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources}) {
+		for found, err := range c.search(ctx, &api.SearchRequest{Paths: cleanPaths(of.Paths), Links: of.links, Sources: of.Sources}) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -240,11 +303,16 @@ func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Se
 	}
 }
 
-// Redact replaces a backup by one without the paths, with the same date and retention, and erases
-// the original. It fails as Locked under a lock or a hold, and as NotFound if the backup holds
+// Redact swaps a backup, in one change, for a copy without the paths and their hard links, with the same date and
+// retention. It fails as Locked under a lock or a hold, and as NotFound if the backup holds
 // none of the paths. The replacement is nil if it has gone already.
 func (c *Client) Redact(ctx context.Context, id BackupID, paths []string) (replacement *Listing, erased *Receipt, err error) {
-	request := &api.RedactRequest{Backup: id[:], Request: newRequestID(), Paths: cleanPaths(paths)}
+	return c.RedactCase(ctx, id, &Case{Paths: paths})
+}
+
+// RedactCase is Redact for an open case's paths and other names.
+func (c *Client) RedactCase(ctx context.Context, id BackupID, of *Case) (replacement *Listing, erased *Receipt, err error) {
+	request := &api.RedactRequest{Backup: id[:], Request: newRequestID(), Paths: cleanPaths(of.Paths), Links: of.links}
 	reply, err := finalAnswer(ctx, c, api.Redact, id, request)
 	if err != nil {
 		return nil, nil, err

@@ -2,20 +2,17 @@ package client
 
 import (
 	"context"
-	"strings"
-
-	"github.com/bmatcuk/doublestar/v4"
+	"math/rand/v2"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 const (
 	// The backups that are searched at once weigh findAhead together. Opening a small one is nearly
-	// all waiting, so it weighs 1; a large one holds parts of its tree, and weighs up to findHeaviest.
-	findAhead, findHeaviest = 512, 32
+	// all waiting, so it weighs 1; a large one keeps a node busy, and weighs up to findHeaviest.
+	findAhead, findHeaviest = 256, 32
 	filesPerWeight          = 200
-	findBacklog             = 256 // matches that each of them holds
 )
 
 // FindOptions adjust Find.
@@ -28,36 +25,49 @@ type FindOptions struct {
 // search is one backup's part of a Find.
 type search struct {
 	backup  *Listing
-	matches chan *Entry
-	err     error // set before matches is closed
+	request *api.FindRequest
+	asked   chan struct{} // closed once page and err are set
+	page    *api.FindReply
+	err     error
 }
 
 // Find gives found each entry that matches a pattern, in each backup from the oldest on.
-// The pattern is a glob with *, ?, [...], {a,b} and **. If it has a "/" it must match
-// an entry's whole path, and otherwise its name. Backups that go meanwhile are passed over.
+// The pattern is a glob with *, ?, [...], {a,b} and **. If it has a "/" it must match an entry's whole path, from
+// the backup's top or, with a first slash, from its source's root. Otherwise it must match the name.
+//
+// The servers search, so the compliance role is enough, and entries come without content, inode numbers or
+// extended attributes. Backups that go meanwhile are passed over. The audit trail gets one entry.
 func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, found func(*Listing, *Entry) error) error {
-	matches, err := matcher(pattern, options.IgnoreCase)
-	if err != nil {
+	if _, err := api.ParsePattern(pattern, options.IgnoreCase); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	request := &api.FindRequest{Pattern: []byte(pattern), IgnoreCase: options.IgnoreCase, Source: options.Source, Nonce: rand.Uint64()}
 	var searches []*search
 	var weight uint64
 	for backup, err := range c.List(ctx, options.Source) {
 		if err != nil {
 			return err
 		}
-		for weight += searchWeight(backup); weight > findAhead; searches = searches[1:] {
-			if err := searches[0].report(found); err != nil {
+		// The first goes alone, for the ticket that keeps the others out of the audit trail.
+		for weight += searchWeight(backup); len(searches) > 0 && (weight > findAhead || request.Ticket == nil); searches = searches[1:] {
+			if err := c.report(ctx, searches[0], found); err != nil {
 				return err
 			}
-			weight -= searchWeight(searches[0].backup)
+			if weight -= searchWeight(searches[0].backup); searches[0].request.Ticket != nil {
+				request.Ticket = searches[0].request.Ticket
+			}
 		}
-		searches = append(searches, c.startSearch(ctx, backup, matches))
+		s := &search{backup: backup, request: request.CloneVT(), asked: make(chan struct{})}
+		s.request.Backup, searches = backup.ID[:], append(searches, s)
+		go func() {
+			defer close(s.asked)
+			c.nextPage(ctx, s)
+		}()
 	}
 	for _, s := range searches {
-		if err := s.report(found); err != nil {
+		if err := c.report(ctx, s, found); err != nil {
 			return err
 		}
 	}
@@ -66,50 +76,26 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 
 func searchWeight(b *Listing) uint64 { return min(1+b.Files/filesPerWeight, findHeaviest) }
 
-func matcher(pattern string, ignoreCase bool) (func(path string) bool, error) {
-	if pattern == "" || !doublestar.ValidatePattern(pattern) {
-		return nil, vault.Errorf(Invalid, "%q is not a valid pattern", pattern)
+func (c *Client) nextPage(ctx context.Context, s *search) {
+	route := c.routeTo(s.backup.ID).Harmless()
+	s.page, s.err = api.Find.Call(ctx, route, s.request)
+	if other := s.backup.ID.Home().Other(); KindOf(s.err) == vault.Damaged && route.Reaches(other) {
+		s.page, s.err = api.Find.Call(ctx, route.At(other), s.request)
 	}
-	fold := func(text string) string { return text }
-	if ignoreCase {
-		fold = strings.ToLower
-	}
-	whole := strings.Contains(pattern, "/")
-	pattern = fold(strings.Trim(strings.TrimPrefix(pattern, "./"), "/"))
-	return func(path string) bool {
-		if !whole {
-			_, path = tree.Split(path)
-		}
-		return path != "" && doublestar.MatchUnvalidated(pattern, fold(path))
-	}, nil
 }
 
-func (c *Client) startSearch(ctx context.Context, backup *Listing, matches func(path string) bool) *search {
-	s := &search{backup: backup, matches: make(chan *Entry, findBacklog)}
-	go func() {
-		defer close(s.matches)
-		s.err = c.Walk(ctx, backup.ID, "", func(e *Entry) error {
-			if !matches(e.Path) {
-				return nil
+func (c *Client) report(ctx context.Context, s *search, found func(*Listing, *Entry) error) error {
+	for <-s.asked; s.err == nil; c.nextPage(ctx, s) {
+		for _, match := range s.page.Matches {
+			if err := found(s.backup, match.Entry()); err != nil {
+				return err
 			}
-			select {
-			case s.matches <- e:
-				return nil
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		})
-	}()
-	return s
-}
-
-func (s *search) report(found func(*Listing, *Entry) error) error {
-	for e := range s.matches {
-		if err := found(s.backup, e); err != nil {
-			return err
+		}
+		if s.request.From, s.request.Ticket = s.page.Next, s.page.Ticket; len(s.page.Next) == 0 {
+			return nil
 		}
 	}
-	if s.err == nil || KindOf(s.err) == NotFound {
+	if KindOf(s.err) == NotFound {
 		return nil
 	}
 	return vault.Errorf(KindOf(s.err), "search backup %s: %w", s.backup.ID, s.err)

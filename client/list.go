@@ -25,6 +25,8 @@ type Listing struct {
 	Incomplete, Damaged             bool
 	Created, LockedUntil, KeepUntil time.Time
 	Holds                           []Hold
+	// ShrunkFrom, if not 0, is the size of the source's last backup that had not shrunk. This one is under half of it.
+	ShrunkFrom uint64
 	// Details is nil unless they were asked for, and the credential may read the backup.
 	Details *Details
 }
@@ -33,6 +35,8 @@ type Listing struct {
 type Hold struct {
 	Name, Reason, PlacedBy string
 	Placed                 time.Time
+	// Sources is set for a hold on a whole source: its name, or the start of several followed by *.
+	Sources string
 }
 
 func dateOf(unixMilli int64) time.Time {
@@ -56,11 +60,11 @@ func listingOf(b *api.Backup) (*Listing, error) {
 	}
 	l := &Listing{
 		ID: id, Source: b.Source, Unconfirmed: b.Unconfirmed, LogicalBytes: b.LogicalBytes, Files: b.Files,
-		Incomplete: b.Incomplete, Damaged: b.Damaged,
+		Incomplete: b.Incomplete, Damaged: b.Damaged, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 	}
 	for _, h := range b.Holds {
-		l.Holds = append(l.Holds, Hold{Name: h.Name, Reason: h.Reason, PlacedBy: h.PlacedBy, Placed: dateOf(h.Placed)})
+		l.Holds = append(l.Holds, holdOf(h))
 	}
 	return l, nil
 }

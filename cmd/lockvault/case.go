@@ -21,7 +21,7 @@ func (a *app) caseCommand() *cobra.Command {
 	command.AddCommand(a.caseOpenCommand(), a.caseListCommand(), a.caseRedactCommand(),
 		a.onCase(a.showCase, "show", "Show which backups hold a case's paths, and which are due"),
 		a.onCase(a.exportCase, "export", "Print a case and its receipts, as JSON"),
-		a.onCase(a.closeCase, "close", "Close a case once no backup holds its paths"))
+		a.onCase(a.closeCase, "close", "Close a case once no backup holds its paths, not even one that is running"))
 	return command
 }
 
@@ -44,33 +44,50 @@ func (a *app) onCase(run func(context.Context, *client.Client, *client.Case) err
 }
 
 type caseJSON struct {
-	Reference string     `json:"reference"`
-	State     string     `json:"state"`
-	Sources   []string   `json:"sources"`
-	OpenedBy  string     `json:"opened_by"`
-	Received  time.Time  `json:"received"`
-	Deadline  time.Time  `json:"deadline"`
-	Closed    *time.Time `json:"closed"`
+	Reference     string     `json:"reference"`
+	State         string     `json:"state"`
+	Sources       []string   `json:"sources"`
+	OpenedBy      string     `json:"opened_by"`
+	Received      time.Time  `json:"received"`
+	Deadline      time.Time  `json:"deadline"`
+	Closed        *time.Time `json:"closed"`
+	RetainedUntil *time.Time `json:"retained_until"`
 }
 
-const caseColumns = "%-7s  %-19s  %-19s  %s"
+const caseColumns = "%-8s  %-19s  %-19s  %s"
 
 func caseAsJSON(c *client.Case) *caseJSON {
-	out := &caseJSON{c.Reference, "open", c.Sources, c.OpenedBy, c.Received, c.Deadline, dateOrNull(c.Closed)}
-	if !c.Closed.IsZero() {
-		out.State = "closed"
-	} else if c.Left < 0 {
-		out.State = "overdue"
-	}
-	return out
+	return &caseJSON{c.Reference, c.State(), c.Sources, c.OpenedBy, c.Received, c.Deadline, dateOrNull(c.Closed), dateOrNull(c.RetainedUntil)}
 }
 
 func (c *caseJSON) String() string {
-	return fmt.Sprintf(caseColumns, c.State, show.Time(c.Received), show.Time(c.Deadline), show.Name(c.Reference))
+	line := fmt.Sprintf(caseColumns, c.State, show.Time(c.Received), show.Time(c.Deadline), show.Name(c.Reference))
+	if c.RetainedUntil != nil {
+		line += "  (until " + show.Time(*c.RetainedUntil) + ")"
+	}
+	return line
 }
 
 func (c *caseJSON) describe(w io.Writer) {
+	if c.RetainedUntil != nil {
+		show.Printf(w, "Case %s is retained until %s: only locked backups hold its paths.\n", show.Name(c.Reference), show.Time(*c.RetainedUntil))
+		return
+	}
 	show.Printf(w, "Case %s is %s. Its deadline is %s.\n", show.Name(c.Reference), c.State, show.Time(c.Deadline))
+}
+
+func shownPaths(paths []string) []string {
+	shown := []string{}
+	for _, path := range paths {
+		shown = append(shown, show.Name(path))
+	}
+	return shown
+}
+
+func describeOtherNames(w io.Writer, c *client.Case) {
+	if len(c.OtherNames) > 0 {
+		show.Printf(w, "Hard links to the same files, to remove at the source too: %s\n", strings.Join(shownPaths(c.OtherNames), ", "))
+	}
 }
 
 func (a *app) caseOpenCommand() *cobra.Command {
@@ -95,7 +112,10 @@ The reference stays in the audit trail for good, so it should not name the perso
 		if err != nil {
 			return err
 		}
-		a.printDone(caseAsJSON(opened), caseAsJSON(opened).describe)
+		a.printDone(caseAsJSON(opened), func(w io.Writer) {
+			caseAsJSON(opened).describe(w)
+			describeOtherNames(w, opened)
+		})
 		return nil
 	}
 	return command
@@ -120,7 +140,7 @@ func findings(ctx context.Context, c *client.Client, of *client.Case) (all []*cl
 	if !of.Closed.IsZero() {
 		return nil, nil
 	}
-	for finding, err := range c.Search(ctx, of.Paths, of.Sources) {
+	for finding, err := range c.SearchCase(ctx, of) {
 		if err != nil {
 			return nil, err
 		}
@@ -141,8 +161,26 @@ func findingStatus(f *client.Finding) string {
 	return "due"
 }
 
+// reviewed returns the case with a state that agrees with what a search has just found.
+func reviewed(ctx context.Context, c *client.Client, of *client.Case, found []*client.Finding) (*client.Case, error) {
+	var until time.Time
+	if len(found) > 0 && !slices.ContainsFunc(found, func(f *client.Finding) bool { return findingStatus(f) != "locked" }) {
+		until = slices.MinFunc(found, func(a, b *client.Finding) int { return a.Backup.LockedUntil.Compare(b.Backup.LockedUntil) }).Backup.LockedUntil
+	}
+	if until.Equal(of.RetainedUntil) {
+		return of, nil
+	}
+	if err := c.ReviewCase(ctx, of.Reference); err != nil {
+		return nil, err
+	}
+	return c.Case(ctx, of.Reference)
+}
+
 func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) error {
 	found, err := findings(ctx, c, of)
+	if err == nil {
+		of, err = reviewed(ctx, c, of, found)
+	}
 	if err != nil {
 		return err
 	}
@@ -153,13 +191,11 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 	}
 	out := struct {
 		*caseJSON
-		Paths   []string      `json:"paths"`
-		Backups []findingJSON `json:"backups"`
-	}{caseAsJSON(of), []string{}, []findingJSON{}}
+		Paths      []string      `json:"paths"`
+		OtherNames []string      `json:"other_names"`
+		Backups    []findingJSON `json:"backups"`
+	}{caseAsJSON(of), shownPaths(of.Paths), shownPaths(of.OtherNames), []findingJSON{}}
 	var rows [][]string
-	for _, path := range of.Paths {
-		out.Paths = append(out.Paths, show.Name(path))
-	}
 	for _, f := range found {
 		out.Backups = append(out.Backups, findingJSON{listingAsJSON(f.Backup), findingStatus(f), strings.TrimSpace(f.Protected + " " + f.Unreadable)})
 		rows = append(rows, []string{f.Backup.ID.String(), show.Time(f.Backup.Created), findingStatus(f), show.Time(f.Backup.LockedUntil), f.Backup.Source})
@@ -169,7 +205,7 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 			return
 		}
 		show.Printf(w, "Paths: %s\n", strings.Join(out.Paths, ", "))
-		if len(rows) == 0 {
+		if describeOtherNames(w, of); len(rows) == 0 {
 			show.Printf(w, "No backup holds them.\n")
 			return
 		}
@@ -198,7 +234,13 @@ func (a *app) exportCase(ctx context.Context, c *client.Client, of *client.Case)
 }
 
 func (a *app) closeCase(ctx context.Context, c *client.Client, of *client.Case) error {
-	if err := c.CloseCase(ctx, of); err != nil {
+	told := 0
+	if err := c.CloseCaseWaiting(ctx, of, func(running int) {
+		if running > 0 && told == 0 {
+			told = running
+			a.note("waiting for %s that began before now and may hold the paths", show.Count(running, "running backup"))
+		}
+	}); err != nil {
 		return err
 	}
 	closed, err := c.Case(ctx, of.Reference)
@@ -209,10 +251,10 @@ func (a *app) closeCase(ctx context.Context, c *client.Client, of *client.Case) 
 	return nil
 }
 
-// noteInCase adds a backup to the named case, if one is named, and returns that case's paths.
-func noteInCase(ctx context.Context, c *client.Client, reference string, id client.BackupID) ([]string, error) {
+// noteInCase adds a backup to the named case, if one is named, and returns that case or an empty one.
+func noteInCase(ctx context.Context, c *client.Client, reference string, id client.BackupID) (*client.Case, error) {
 	if reference == "" {
-		return nil, nil
+		return new(client.Case), nil
 	}
 	found, err := c.Case(ctx, reference)
 	if err != nil {
@@ -221,7 +263,7 @@ func noteInCase(ctx context.Context, c *client.Client, reference string, id clie
 	if !found.Closed.IsZero() {
 		return nil, vault.Errorf(vault.Failed, "case %q is closed", reference)
 	}
-	return found.Paths, c.AddToCase(ctx, reference, id)
+	return found, c.AddToCase(ctx, reference, id)
 }
 
 // notFoundAsFailed keeps a missing case from reading as an erased backup.

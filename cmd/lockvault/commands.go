@@ -19,7 +19,7 @@ func (a *app) commands() []commandGroup {
 		{"Keeping and erasing:", []*cobra.Command{
 			a.lockCommand(),
 			a.holdCommand(),
-			a.releaseCommand(),
+			a.releaseCommand(), a.holdsCommand(),
 			a.eraseCommand(),
 			a.redactCommand(),
 			a.caseCommand(),

@@ -16,7 +16,8 @@ func (a *app) findCommand() *cobra.Command {
 		Use:   "find PATTERN",
 		Short: "Find files by name across backups",
 		Long: `Lists what matches PATTERN in every backup, the oldest first. A pattern may use *, ?,
-[...], {a,b} and **. With a "/" it must match the whole path, and otherwise the name.`,
+[...], {a,b} and **. With a "/" it must match the whole path, and otherwise the name.
+A first "/" may also stand for the source's root. It shows no content, and the compliance role may run it.`,
 		Example: `  lockvault find 'thesis*.tex' --source laptop-ana
   lockvault find 'etc/**/*.conf' --json`,
 		Args: cobra.ExactArgs(1),

@@ -27,6 +27,7 @@ type listingJSON struct {
 	Files        uint64          `json:"files"`
 	Incomplete   bool            `json:"incomplete"`
 	Damaged      bool            `json:"damaged"`
+	Shrunk       bool            `json:"shrunk"`
 	Holds        []holdJSON      `json:"holds"`
 	// These are null where they cannot be read.
 	Top    *string           `json:"top"`
@@ -41,6 +42,7 @@ type holdJSON struct {
 	Reason   string    `json:"reason"`
 	PlacedBy string    `json:"placed_by"`
 	Placed   time.Time `json:"placed"`
+	Sources  string    `json:"sources,omitempty"`
 }
 
 func dateOrNull(date time.Time) *time.Time {
@@ -57,7 +59,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 	out := &listingJSON{
 		ID: l.ID, Source: l.Source, State: "committed", LogicalBytes: l.LogicalBytes,
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: l.Created,
-		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Holds: []holdJSON{}, listing: l,
+		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
 	}
 	if l.Unconfirmed {
 		out.State = "unconfirmed"
@@ -132,6 +134,9 @@ func remarks(l *client.Listing) string {
 	}
 	if l.Incomplete {
 		all = append(all, "incomplete")
+	}
+	if l.ShrunkFrom > 0 {
+		all = append(all, "shrunk from "+show.Bytes(l.ShrunkFrom))
 	}
 	if l.Damaged {
 		all = append(all, "damaged")

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
@@ -43,18 +44,22 @@ Nobody can undo or shorten a lock: asking for a shorter one exits 3.`,
 }
 
 func (a *app) holdCommand() *cobra.Command {
-	return a.holdOrRelease((*client.Client).Hold, &cobra.Command{
-		Use:   "hold ID --name NAME --reason TEXT",
-		Short: "Place a legal hold on a backup",
+	return a.holdOrRelease((*client.Client).Hold, (*client.Client).HoldSources, &cobra.Command{
+		Use:   "hold {ID | --source NAME} --name NAME --reason TEXT",
+		Short: "Place a legal hold on a backup, or on a whole source",
 		Long: `Places a legal hold. Until it is released, the backup can neither be erased nor expire.
-Several holds can stand on one backup, each under its own name.`,
-		Example: `  lockvault hold 3f9c2a71 --name case-2291 --reason "Court order of 4 May"`,
+Several holds can stand on one backup, each under its own name.
+
+With --source and no ID, the hold covers every backup of that source, future ones included.
+NAME may then end in *, for all the sources that start with the rest.`,
+		Example: `  lockvault hold 3f9c2a71 --name case-2291 --reason "Court order of 4 May"
+  lockvault hold --source laptop-ana --name case-2291 --reason "Court order of 4 May"`,
 	})
 }
 
 func (a *app) releaseCommand() *cobra.Command {
-	return a.holdOrRelease((*client.Client).Release, &cobra.Command{
-		Use:   "release ID --name NAME --reason TEXT",
+	return a.holdOrRelease((*client.Client).Release, (*client.Client).ReleaseSources, &cobra.Command{
+		Use:   "release {ID | --source NAME} --name NAME --reason TEXT",
 		Short: "Release a legal hold",
 		Long: `Releases one legal hold. Other holds and the lock stay. If this was the last thing
 that kept a backup past its retention, the backup then expires.`,
@@ -63,12 +68,22 @@ that kept a backup past its retention, the backup then expires.`,
 }
 
 func (a *app) holdOrRelease(
-	change func(c *client.Client, ctx context.Context, id client.BackupID, name, reason string) (*client.Listing, error), command *cobra.Command,
+	change func(c *client.Client, ctx context.Context, id client.BackupID, name, reason string) (*client.Listing, error),
+	changeSources func(c *client.Client, ctx context.Context, sources, name, reason string) ([]client.Hold, error), command *cobra.Command,
 ) *cobra.Command {
 	var name, reason string
 	var source *choice
-	command.Args = cobra.ExactArgs(1)
+	command.Args = cobra.MaximumNArgs(1)
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			sources := command.Flag("source").Value.String()
+			if sources == "" || command.Flags().Changed("at") {
+				return vault.Errorf(vault.Invalid, "give a backup's ID or, for a whole source, only --source NAME")
+			}
+			return a.printHolds(func(c *client.Client) ([]client.Hold, error) {
+				return changeSources(c, command.Context(), sources, name, reason)
+			})
+		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		if err != nil {
 			return err
@@ -86,6 +101,39 @@ func (a *app) holdOrRelease(
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
 	source = sourceFlag(command)
 	return command
+}
+
+func (a *app) holdsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "holds", Short: "List the legal holds on whole sources", Example: "  lockvault holds", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return a.printHolds(func(c *client.Client) ([]client.Hold, error) { return c.SourceHolds(command.Context()) })
+		},
+	}
+}
+
+func (a *app) printHolds(get func(*client.Client) ([]client.Hold, error)) error {
+	c, err := a.connect()
+	if err != nil {
+		return err
+	}
+	holds, err := get(c)
+	if err != nil {
+		return err
+	}
+	out, rows := []holdJSON{}, [][]string{}
+	for _, h := range holds {
+		out = append(out, holdJSON(h))
+		rows = append(rows, []string{show.Name(h.Sources), show.Name(h.Name), show.Time(h.Placed), show.Name(h.PlacedBy), show.Name(h.Reason)})
+	}
+	a.printDone(out, func(w io.Writer) {
+		if len(rows) == 0 {
+			show.Printf(w, "No source is held.\n")
+			return
+		}
+		show.Table(w, []string{"SOURCES", "HOLD", "PLACED", "BY", "REASON"}, rows)
+	})
+	return nil
 }
 
 // printChanged shows what now protects a backup. listing is nil if it has gone since the change.

@@ -16,7 +16,11 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
-const redactionsAtOnce = 16
+const (
+	redactionsAtOnce = 16
+	// maxRedactionRounds is how often a case is searched again because others got to its backups first.
+	maxRedactionRounds = 64
+)
 
 func pathsToRemove(command *cobra.Command) *[]string {
 	return command.Flags().StringArray("path", nil, "a file or folder `P`, literal: absolute on its source, or relative to a backup's top; may be repeated")
@@ -42,8 +46,8 @@ func (a *app) redactCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "redact ID --path P",
 		Short: "Replace a backup by one without some paths, and erase the original",
-		Long: `Commits a copy of a backup without the paths, with the same date and retention, and then
-erases the original. A locked or held backup is refused with exit 3, and nothing is queued.`,
+		Long: `Swaps a backup for a copy without the paths and their hard links, with the same date and retention,
+and erases the original, all in one change. A locked or held backup is refused with exit 3, and nothing is queued.`,
 		Example: `  lockvault redact 3f9c2a71 --path patients/4471
   lockvault redact 3f9c2a71 --case DSR-881 --yes`,
 		Args: cobra.ExactArgs(1),
@@ -59,11 +63,12 @@ erases the original. A locked or held backup is refused with exit 3, and nothing
 		if err != nil {
 			return err
 		}
-		casePaths, err := noteInCase(ctx, c, *reference, id)
+		of, err := noteInCase(ctx, c, *reference, id)
 		if err != nil {
 			return err
 		}
-		replacement, receipt, err := c.Redact(ctx, id, slices.Concat(*paths, casePaths))
+		of.Paths = append(of.Paths, *paths...)
+		replacement, receipt, err := c.RedactCase(ctx, id, of)
 		if err != nil {
 			return err
 		}
@@ -84,60 +89,89 @@ func (a *app) caseRedactCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// Locked and held ones are asked for too, so that each refusal is in the audit trail.
-		asked := slices.DeleteFunc(slices.Clone(found), func(f *client.Finding) bool { return findingStatus(f) == "unreadable" })
-		if len(asked) > 0 && !*yes {
+		if asked := redactable(found); len(asked) > 0 && !*yes {
 			if err := a.confirm(ctx, "Redact "+show.Count(len(asked), "backup")+", except any that are locked or held"); err != nil {
 				return err
 			}
 		}
-		out := a.rows()
-		refused, failure := redactAll(ctx, c, of, asked, out)
-		if err := out.end(nil); err != nil || failure != nil {
+		run := &caseRedaction{Client: c, of: of, out: a.rows(), refused: map[client.BackupID]bool{}}
+		left, failure := run.all(ctx, found)
+		if err := run.out.end(nil); err != nil || failure != nil {
 			return cmp.Or(failure, err)
 		}
-		done := len(asked) - refused
-		if left := len(found) - done; left > 0 {
+		if _, err := reviewed(ctx, c, of, left); err != nil {
+			a.note("the case's state was not brought up to date: %v", err)
+		}
+		if len(left) > 0 {
 			kind := vault.Locked
-			if left > refused {
+			if len(left) > len(redactable(left)) {
 				kind = vault.Failed
 			}
-			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, show.Count(done, "backup"), left)
+			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, show.Count(run.done, "backup"), len(left))
 		}
-		a.note("redacted %s", show.Count(done, "backup"))
+		a.note("redacted %s", show.Count(run.done, "backup"))
 		return nil
 	}, "redact", "Redact every backup that is due; exit 3 if locked or held ones remain")
 	yes = yesFlag(command)
 	return command
 }
 
-// redactAll goes on after a failure, and returns the first. A lock or a hold is no failure, and is counted.
-func redactAll(ctx context.Context, c *client.Client, of *client.Case, asked []*client.Finding, out *rows) (refused int, err error) {
-	var (
-		group errgroup.Group
-		mu    sync.Mutex // guards out and refused
-	)
-	group.SetLimit(redactionsAtOnce)
-	for _, finding := range asked {
-		group.Go(func() error {
-			if err := c.AddToCase(ctx, of.Reference, finding.Backup.ID); err != nil {
-				return err
-			}
-			replacement, receipt, err := c.Redact(ctx, finding.Backup.ID, of.Paths)
-			mu.Lock()
-			defer mu.Unlock()
-			switch client.KindOf(err) {
-			case 0:
-				return out.add(redactionJSON{listingAsJSON(replacement), receipt})
-			case client.Locked:
-				refused++
-			case client.NotFound: // it has expired or been erased since the search
-			default:
-				return err
-			}
-			return nil
-		})
+// redactable includes the locked and held ones, so that each refusal is in the audit trail.
+func redactable(found []*client.Finding) []*client.Finding {
+	return slices.DeleteFunc(slices.Clone(found), func(f *client.Finding) bool { return findingStatus(f) == "unreadable" })
+}
+
+// caseRedaction is one run of "case redact".
+type caseRedaction struct {
+	*client.Client
+	of *client.Case
+
+	mu      sync.Mutex // guards the rest
+	out     *rows
+	done    int
+	refused map[client.BackupID]bool
+	missed  bool // a backup had gone since the search, perhaps for another case's copy
+}
+
+// all returns the backups that it had to leave. A round goes on after a failure, and the first is returned.
+func (r *caseRedaction) all(ctx context.Context, found []*client.Finding) (left []*client.Finding, err error) {
+	for range maxRedactionRounds {
+		var group errgroup.Group
+		group.SetLimit(redactionsAtOnce)
+		r.missed = false
+		for _, f := range slices.DeleteFunc(redactable(found), func(f *client.Finding) bool { return r.refused[f.Backup.ID] }) {
+			group.Go(func() error { return r.one(ctx, f.Backup.ID) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		if !r.missed {
+			return slices.DeleteFunc(found, func(f *client.Finding) bool { return !r.refused[f.Backup.ID] && findingStatus(f) != "unreadable" }), nil
+		}
+		if found, err = findings(ctx, r.Client, r.of); err != nil {
+			return nil, err
+		}
 	}
-	err = group.Wait()
-	return refused, err
+	return nil, vault.Errorf(vault.Failed, "other changes keep replacing the case's backups: run it again")
+}
+
+func (r *caseRedaction) one(ctx context.Context, id client.BackupID) error {
+	if err := r.AddToCase(ctx, r.of.Reference, id); err != nil {
+		return err
+	}
+	replacement, receipt, err := r.RedactCase(ctx, id, r.of)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch client.KindOf(err) {
+	case 0:
+		r.done++
+		return r.out.add(redactionJSON{listingAsJSON(replacement), receipt})
+	case client.Locked:
+		r.refused[id] = true
+	case client.NotFound:
+		r.missed = true
+	default:
+		return err
+	}
+	return nil
 }

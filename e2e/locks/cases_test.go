@@ -63,6 +63,7 @@ func TestErasureRequests(t *testing.T) {
 	folder := records(t)
 	t.Run("a case from request to export", func(t *testing.T) { answerACase(c.In(t), folder) })
 	t.Run("an absolute path is found under any top", func(t *testing.T) { findUnderAnyTop(c.In(t)) })
+	t.Run("cases that share a backup are all done", func(t *testing.T) { redactForManyCases(c.In(t)) })
 	t.Run("a redaction outlives a leader and a rival", func(t *testing.T) { redactUnderFaults(c.In(t), folder) })
 }
 
@@ -205,4 +206,32 @@ func redactUnderFaults(c *e2e.Cluster, folder string) {
 	for _, b := range left {
 		restoresWithout(c.User, b.ID, folder)
 	}
+}
+
+func redactForManyCases(c *e2e.Cluster) {
+	folder, patients := c.T.TempDir(), []string{"A", "B", "C", "D"}
+	for _, name := range append(patients, "stays") {
+		e2e.WriteFile(c.T, filepath.Join(folder, name), []byte(name))
+	}
+	c.Backup(folder, "shared")
+	for _, name := range patients {
+		c.OK("case", "open", name, "--path", name, "--sources", "shared")
+	}
+	c.OK("hold", "--source", "shared", "--name", "inquest", "--reason", "the coroner")
+	require.Contains(c.T, c.OK("holds"), "the coroner")
+	c.Fails(3, "case", "redact", "A", "--yes")
+	c.OK("release", "--source", "shared", "--name", "inquest", "--reason", "over")
+
+	results := make([]e2e.Result, len(patients))
+	var redacting sync.WaitGroup
+	for i, name := range patients {
+		redacting.Go(func() { results[i] = c.Run("case", "redact", name, "--yes") })
+	}
+	redacting.Wait()
+	for _, result := range results {
+		require.Zero(c.T, result.Code, result.Stderr)
+	}
+	var left []struct{ Path string }
+	c.JSON(&left, "find", "*", "--source", "shared")
+	require.Equal(c.T, []struct{ Path string }{{"stays"}}, left)
 }

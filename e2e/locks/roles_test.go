@@ -33,6 +33,7 @@ var whoMayCall = map[string]string{
 	"restore.open": "sr", "restore.lease": "sr", "restore.read": "sr",
 	"backup.list": "srcua", "backup.lock": "c", "backup.hold": "c", "backup.release": "c", "backup.erase": "c", "backup.redact": "c",
 	"backup.receipt": "cu", "audit.read": "cu",
+	"backup.find": "src", "backup.cases": "sr", "source.hold": "c", "source.holds": "cua",
 	"case.open": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
 	"policy.change": "a", "policy.preview": "cua", "quota.set": "a", "quota.usage": "sua",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",

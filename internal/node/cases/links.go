@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 type inode struct{ device, number uint64 }
@@ -12,23 +13,45 @@ type inode struct{ device, number uint64 }
 // links holds some of one backup's entries that have several names.
 type links map[inode][]*tree.Entry
 
-// linksUnder returns the entries at or under the places that have several names, and whether the tree has any of the places.
-func linksUnder(reader *tree.Reader, places []string) (linked links, found bool, err error) {
-	linked = links{}
+// linksUnder returns the entries that have several names, at or under some places that the tree has.
+func linksUnder(reader *tree.Reader, places []string) (links, error) {
+	linked := links{}
 	for _, place := range places {
 		for entry, err := range reader.Under(place) {
-			if vault.KindOf(err) == vault.NotFound {
-				break
-			} else if err != nil {
-				return nil, false, err
+			if err != nil {
+				return nil, err
 			}
-			if found = true; entry.Linked && !linked.has(entry) {
+			if entry.Linked && !linked.has(entry) {
 				at, kept := inode{entry.Device, entry.Inode}, *entry
 				linked[at] = append(linked[at], &kept)
 			}
 		}
 	}
-	return linked, found, nil
+	return linked, nil
+}
+
+// otherNames returns the names, outside the places, of the files that are inside. Only if some have any does it read the whole tree.
+func otherNames(reader *tree.Reader, o api.Origin, places []string) (names []*api.Link, err error) {
+	linked, err := linksUnder(reader, places)
+	if err != nil || len(linked) == 0 {
+		return nil, err
+	}
+	for entry, err := range reader.Under("") {
+		if err != nil {
+			return nil, err
+		}
+		if !linked.has(entry) || slices.ContainsFunc(places, func(place string) bool { return tree.Within(entry.Path, place) }) {
+			continue
+		}
+		path := entry.Path
+		if o.Named != nil {
+			path = "/" + tree.Join(o.Top, path)
+		}
+		if names = append(names, &api.Link{Path: []byte(path), Size: entry.Size, Modified: entry.ModTime.UnixNano()}); len(names) > maxPaths {
+			break // more than a case takes
+		}
+	}
+	return names, nil
 }
 
 // has reports whether an entry is another name of one of them. The inode's number is not enough: it may have

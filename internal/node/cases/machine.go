@@ -33,8 +33,8 @@ func decode(raw []byte) (*api.Case, error) {
 }
 
 // Apply merges a case into the one stored under its reference, and returns the result without
-// its backups. The first opening stays, backups are only added, and a closed case stays
-// closed. So the commands may come in any order, any number of times.
+// its backups. The first opening stays, backups are only added, the latest review counts, and a closed
+// case stays closed. So the commands may come in any order, any number of times.
 func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	sent, err := decode(command)
 	if err != nil {
@@ -49,6 +49,9 @@ func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	}
 	if merged.Closed == 0 && sent.Closed != 0 {
 		merged.Closed, merged.ClosedBy, merged.SealedPaths = sent.Closed, sent.ClosedBy, nil
+	}
+	if sent.Reviewed > merged.Reviewed {
+		merged.Reviewed, merged.RetainedUntil = sent.Reviewed, sent.RetainedUntil
 	}
 	merged.Paths, merged.Backups = nil, nil
 	raw, err := encode(merged)

@@ -33,7 +33,7 @@ func TestLateCommandsNeitherReopenACaseNorBringItsPathsBack(t *testing.T) {
 		_, err := Apply(state, nil, command)
 		require.NoError(t, err)
 	}
-	c, err := new(service).whole(state, "DSR-1", true)
+	c, err := new(service).whole(state, "DSR-1")
 	require.NoError(t, err)
 	require.Equal(t, &api.Case{
 		Reference: "DSR-1", Deadline: 30, Nonce: 1, Closed: 20, ClosedBy: "carol", Backups: [][]byte{[]byte("one backup's ID.")},

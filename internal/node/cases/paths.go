@@ -28,6 +28,60 @@ func checkPaths(raw [][]byte) (paths []string, err error) {
 	return slices.Compact(paths), nil
 }
 
+// scope is what a case or a redaction looks for.
+type scope struct {
+	paths []string // in the order of a tree
+	links []*api.Link
+}
+
+func checkScope(paths [][]byte, links []*api.Link) (in scope, err error) {
+	if in.paths, err = checkPaths(paths); err != nil || len(links) == 0 {
+		return in, err
+	}
+	var names [][]byte
+	for _, link := range links {
+		names = append(names, link.Path)
+	}
+	if _, err := checkPaths(names); err != nil {
+		return in, vault.Errorf(vault.Invalid, "the files have %d other names, as hard links, and those do not fit: %v", len(links), err.Error())
+	}
+	in.links = links
+	return in, nil
+}
+
+// heldIn returns the places, in the order of a tree, at which a backup holds something of the scope. "" is all of it.
+func (in scope) heldIn(reader *tree.Reader, o api.Origin) (held []string, err error) {
+	for _, place := range o.Places(in.paths) {
+		if entry, err := lookUp(reader, place); err != nil {
+			return nil, err
+		} else if entry != nil {
+			held = append(held, place)
+		}
+	}
+	for _, link := range in.links {
+		place, possible := o.Place(string(link.Path))
+		if !possible {
+			continue
+		}
+		if entry, err := lookUp(reader, place); err != nil {
+			return nil, err
+		} else if entry != nil && entry.Kind != tree.Dir && entry.Size == link.Size && entry.ModTime.UnixNano() == link.Modified {
+			held = append(held, place)
+		}
+	}
+	slices.SortFunc(held, tree.Compare)
+	return held, nil
+}
+
+// lookUp returns nil for a path that the tree lacks.
+func lookUp(reader *tree.Reader, path string) (*tree.Entry, error) {
+	entry, err := reader.Lookup(path)
+	if vault.KindOf(err) == vault.NotFound {
+		return nil, nil
+	}
+	return entry, err
+}
+
 // forget takes out of a manifest the names that repeat a path. It keeps the top, unless that is one of them.
 func forget(manifest *api.Manifest, paths []string) {
 	repeats := func(named []byte) bool {

@@ -28,7 +28,7 @@ var errNoSuchPath = errors.New("no such path")
 func (s *service) passToHome(ctx context.Context, from *vault.Identity, request *api.RedactRequest) (*api.ChangeReply, error) {
 	home, err := s.Twin.HomeOf(request.Backup, request.Request)
 	if err == nil {
-		_, err = checkPaths(request.Paths)
+		_, err = checkScope(request.Paths, request.Links)
 	}
 	if err != nil {
 		return nil, err
@@ -43,12 +43,12 @@ func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.Re
 	if err != nil {
 		return nil, err
 	}
-	paths, err := checkPaths(request.Paths)
+	in, err := checkScope(request.Paths, request.Links)
 	if err != nil {
 		return nil, err
 	}
 	for range maxCopies {
-		if reply, err := s.swap(ctx, id, paths, request); !errors.Is(err, twin.ErrCopyLost) {
+		if reply, err := s.swap(ctx, id, in, request); !errors.Is(err, twin.ErrCopyLost) {
 			return reply, err
 		}
 	}
@@ -56,7 +56,7 @@ func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.Re
 }
 
 // swap makes a copy of a backup without the paths, and asks for the erasure that puts it in the original's place.
-func (s *service) swap(ctx context.Context, id vault.BackupID, paths []string, request *api.RedactRequest) (*api.ChangeReply, error) {
+func (s *service) swap(ctx context.Context, id vault.BackupID, in scope, request *api.RedactRequest) (*api.ChangeReply, error) {
 	protection, err := s.Twin.Protection(ctx)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func (s *service) swap(ctx context.Context, id vault.BackupID, paths []string, r
 	u, err := s.Twin.BeginCopy(ctx, original)
 	if err == nil {
 		defer s.keepOpen(ctx, u.ID())()
-		err = s.rewrite(ctx, original, paths, u, erasure.Intent)
+		err = s.rewrite(ctx, original, in, u, erasure.Intent)
 	}
 	switch {
 	case errors.Is(err, errNoSuchPath):
@@ -94,9 +94,9 @@ func (s *service) swap(ctx context.Context, id vault.BackupID, paths []string, r
 }
 
 // rewrite makes the copy durable at both sites, and attaches it to the erasure. It reads and writes only the tree.
-func (s *service) rewrite(ctx context.Context, original *catalog.Backup, paths []string, u *catalog.Upload, erasure *catalog.Intent) error {
+func (s *service) rewrite(ctx context.Context, original *catalog.Backup, in scope, u *catalog.Upload, erasure *catalog.Intent) error {
 	as := &vault.Identity{Name: erasure.By, Roles: vault.RoleSource, Source: original.Source}
-	request, err := s.copyTree(ctx, original, paths, &treeWriter{ctx: ctx, codec: s.codec, upload: u.Id, gateway: s.Local(as)})
+	request, err := s.copyTree(ctx, original, in, &treeWriter{ctx: ctx, codec: s.codec, upload: u.Id, gateway: s.Local(as)})
 	if err != nil {
 		return err
 	}
@@ -123,18 +123,21 @@ func (s *service) keepOpen(ctx context.Context, upload vault.BackupID) (end func
 	}
 }
 
-func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths []string, out *treeWriter) (*api.CommitRequest, error) {
+func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in scope, out *treeWriter) (*api.CommitRequest, error) {
 	manifest, reader, err := s.read(ctx, original)
 	if err != nil {
 		return nil, err
 	}
-	places := manifest.Origin().Places(paths)
-	linked, found, err := linksUnder(reader, places)
+	places, err := in.heldIn(reader, manifest.Origin())
 	if err != nil {
 		return nil, err
 	}
-	if !found {
+	if len(places) == 0 {
 		return nil, errNoSuchPath
+	}
+	linked, err := linksUnder(reader, places)
+	if err != nil {
+		return nil, err
 	}
 	builder, everything := tree.NewBuilder(out), slices.Contains(places, "")
 	for err = reader.Seek(""); err == nil; {
@@ -157,7 +160,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, paths 
 	}
 	root := vault.Pointer{Key: s.codec.Key(plain), Size: uint32(len(plain))}
 	manifest.Root = root.Append(nil)
-	forget(manifest, paths)
+	forget(manifest, in.paths)
 	return &api.CommitRequest{
 		Upload: out.upload, Grants: out.grants, Manifest: manifest, SealedRoot: s.codec.Seal(nil, &root.Key, plain),
 	}, nil

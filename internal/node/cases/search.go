@@ -23,8 +23,13 @@ const (
 	searchedAtOnce  = 64
 )
 
-func (s *service) search(ctx context.Context, _ *vault.Identity, request *api.SearchRequest) (*api.SearchReply, error) {
-	paths, err := checkPaths(request.Paths)
+func (s *service) serveSearch(ctx context.Context, _ *vault.Identity, request *api.SearchRequest) (*api.SearchReply, error) {
+	return s.search(ctx, request, func(vault.BackupID) bool { return true })
+}
+
+// search looks at a page of those of this cell's backups that are wanted.
+func (s *service) search(ctx context.Context, request *api.SearchRequest, wanted func(vault.BackupID) bool) (*api.SearchReply, error) {
+	in, err := checkScope(request.Paths, request.Links)
 	if err == nil {
 		err = policy.CheckPatterns(request.Sources)
 	}
@@ -35,15 +40,16 @@ func (s *service) search(ctx context.Context, _ *vault.Identity, request *api.Se
 	if err != nil {
 		return nil, err
 	}
-	backups, next := s.page(request)
+	holds := s.ownHolds()
+	backups, next := s.page(request, wanted)
 	findings := make([]*api.Finding, len(backups))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(searchedAtOnce)
 	for i, b := range backups {
 		group.Go(func() error {
-			finding, err := s.searchOne(groupCtx, b, paths, request.Elsewhere)
+			finding, b, err := s.searchOne(groupCtx, b, in, request)
 			if finding != nil {
-				finding.Protected, findings[i] = protection(b).GetReason(), finding
+				finding.Backup, finding.Protected, findings[i] = holds.Listing(b), protection(b).GetReason(), finding
 			}
 			return err
 		})
@@ -51,52 +57,92 @@ func (s *service) search(ctx context.Context, _ *vault.Identity, request *api.Se
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return &api.SearchReply{Findings: slices.DeleteFunc(findings, func(f *api.Finding) bool { return f == nil }), Next: next}, nil
+	findings = slices.DeleteFunc(findings, func(f *api.Finding) bool { return f == nil })
+	dropRepeats(findings)
+	return &api.SearchReply{Findings: findings, Next: next}, nil
 }
 
-func (s *service) page(request *api.SearchRequest) (backups []*catalog.Backup, next []byte) {
+// dropRepeats keeps a survey's page small: it names each path and link once.
+func dropRepeats(findings []*api.Finding) {
+	seen := map[string]bool{}
+	repeat := func(text string) (again bool) {
+		again, seen[text] = seen[text], true
+		return again
+	}
+	for _, f := range findings {
+		f.Held = slices.DeleteFunc(f.Held, func(path []byte) bool { return repeat(string(path)) })
+		f.Links = slices.DeleteFunc(f.Links, func(link *api.Link) bool { return repeat(link.Key()) })
+	}
+}
+
+// page never ends between backups of the same order, since a redaction may move one past the other.
+func (s *service) page(request *api.SearchRequest, wanted func(vault.BackupID) bool) (backups []*catalog.Backup, next []byte) {
 	state, release := s.Log.Snapshot()
 	defer release()
+	var last *catalog.Backup
 	listed := 0
 	for id := range catalog.Listed(state, "", request.After) {
 		b := catalog.GetBackup(state, id)
-		if policy.Matches(request.Sources, b.Source) {
-			backups = append(backups, b)
+		if (listed >= listedPerPage || len(backups) >= searchedPerPage) && b.Order != last.GetOrder() {
+			return backups, last.Position()
 		}
-		if listed++; listed == listedPerPage || len(backups) == searchedPerPage {
-			return backups, b.Position()
+		if last, listed = b, listed+1; wanted(id) && policy.Matches(request.Sources, b.Source) {
+			backups = append(backups, b)
 		}
 	}
 	return backups, nil
 }
 
-// searchOne returns nil only for a backup that is known not to hold the paths, or is gone.
-func (s *service) searchOne(ctx context.Context, b *catalog.Backup, paths []string, elsewhere bool) (*api.Finding, error) {
-	manifest, reader, err := s.read(ctx, b)
-	holds, heldAs := false, ""
-	if err == nil && elsewhere {
-		heldAs, err = heldElsewhere(reader, manifest.Origin(), paths)
-	} else if err == nil {
-		holds, err = holdsAny(reader, manifest.Origin().Places(paths))
-	}
-	switch {
-	case holds || heldAs != "":
-		return &api.Finding{Backup: b.Listing(), HeldAs: []byte(heldAs)}, nil
-	case err == nil:
-		return nil, nil
+// searchOne finds nothing only in a backup that is known not to hold the paths, or is gone.
+// If the backup is redacted meanwhile, it searches and returns the copy.
+func (s *service) searchOne(ctx context.Context, b *catalog.Backup, in scope, request *api.SearchRequest) (*api.Finding, *catalog.Backup, error) {
+	finding, err := s.examine(ctx, b, in, request)
+	if err == nil {
+		return finding, b, nil
 	}
 	if err := s.Log.Barrier(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	gone := false
-	s.Log.View(func(r kv.Reader) { gone = catalog.GetBackup(r, b.ID()) == nil })
+	var now *catalog.Backup
+	s.Log.View(func(r kv.Reader) { now = catalog.Successor(r, b.ID()) })
 	switch {
-	case gone:
-		return nil, nil
+	case now == nil:
+		return nil, nil, nil
+	case now.ID() != b.ID():
+		return s.searchOne(ctx, now, in, request)
 	case vault.Transient(err):
+		return nil, nil, err
+	}
+	return &api.Finding{Unreadable: err.Error()}, b, nil
+}
+
+func (s *service) examine(ctx context.Context, b *catalog.Backup, in scope, request *api.SearchRequest) (*api.Finding, error) {
+	manifest, reader, err := s.read(ctx, b)
+	if err != nil {
 		return nil, err
 	}
-	return &api.Finding{Backup: b.Listing(), Unreadable: err.Error()}, nil
+	o, finding := manifest.Origin(), new(api.Finding)
+	if request.Elsewhere || request.Survey {
+		heldAs, err := heldElsewhere(reader, o, in.paths)
+		if finding.HeldAs = []byte(heldAs); heldAs != "" {
+			return finding, nil
+		} else if err != nil || request.Elsewhere {
+			return nil, err
+		}
+	}
+	held, err := in.heldIn(reader, o)
+	if err != nil || len(held) == 0 {
+		return nil, err
+	}
+	if request.Survey {
+		for _, path := range in.paths {
+			if place, possible := o.Place(path); possible && slices.Contains(held, place) {
+				finding.Held = append(finding.Held, []byte(path))
+			}
+		}
+		finding.Links, err = otherNames(reader, o, held)
+	}
+	return finding, err
 }
 
 func (s *service) read(ctx context.Context, b *catalog.Backup) (*api.Manifest, *tree.Reader, error) {
@@ -108,15 +154,6 @@ func (s *service) read(ctx context.Context, b *catalog.Backup) (*api.Manifest, *
 	return manifest, tree.NewReader(ctx, root, s.Opener.Chunks(packs.Backup)), err
 }
 
-func holdsAny(reader *tree.Reader, paths []string) (bool, error) {
-	for _, path := range paths {
-		if _, err := reader.Lookup(path); vault.KindOf(err) != vault.NotFound {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
-
 // heldElsewhere returns the absolute path of what a relative one would have named under another top, if the paths miss it.
 func heldElsewhere(reader *tree.Reader, o api.Origin, paths []string) (string, error) {
 	places := o.Places(paths)
@@ -124,9 +161,9 @@ func heldElsewhere(reader *tree.Reader, o api.Origin, paths []string) (string, e
 		if strings.HasPrefix(path, "/") {
 			continue
 		}
-		if holds, err := holdsAny(reader, []string{path}); err != nil {
+		if entry, err := lookUp(reader, path); err != nil {
 			return "", err
-		} else if holds {
+		} else if entry != nil {
 			continue
 		}
 		for _, absolute := range o.Readings(path) {
@@ -134,9 +171,9 @@ func heldElsewhere(reader *tree.Reader, o api.Origin, paths []string) (string, e
 			if !possible || slices.ContainsFunc(places, func(given string) bool { return tree.Within(place, given) }) {
 				continue
 			}
-			if holds, err := holdsAny(reader, []string{place}); err != nil {
+			if entry, err := lookUp(reader, place); err != nil {
 				return "", err
-			} else if holds {
+			} else if entry != nil {
 				return absolute, nil
 			}
 		}

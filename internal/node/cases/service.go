@@ -1,7 +1,7 @@
 // Package cases serves patients' erasure requests: it keeps their records, finds the
 // backups that hold their paths, and redacts those.
 //
-// Nothing here acts by itself. A backup that is locked is refused and shown as
+// Nothing here erases by itself. A backup that is locked is refused and shown as
 // due later, and an original is erased only in the step that files its replacement.
 package cases
 
@@ -36,8 +36,11 @@ const (
 )
 
 var (
-	mergeCall  = wire.NewMethod[api.Case, api.Case]("cases.merge", vault.RoleNode)
-	redactCall = wire.NewMethod[api.RedactRequest, api.ChangeReply]("cases.redact", vault.RoleNode)
+	mergeCall     = wire.NewMethod[api.Case, api.Case]("cases.merge", vault.RoleNode)
+	shareCall     = wire.NewMethod[ShareRequest, Share]("cases.review", vault.RoleNode)
+	stillOpenCall = wire.NewMethod[api.ListRequest, api.CasesReply]("cases.still-open", vault.RoleNode)
+	holdsCall     = wire.NewMethod[SealedHolds, api.Empty]("cases.holds", vault.RoleNode)
+	redactCall    = wire.NewMethod[api.RedactRequest, api.ChangeReply]("cases.redact", vault.RoleNode)
 )
 
 // Opener opens backups with this site's keys and packs, and stores a copy's key and root. A gateway is one.
@@ -70,7 +73,14 @@ type service struct {
 // Register makes a node answer the calls about cases.
 func Register(config Config) {
 	s := &service{config, chunk.NewCodec(config.DedupSecret)}
-	api.Search.Handle(s.Server, s.search)
+	api.Search.Handle(s.Server, s.serveSearch)
+	api.Find.Handle(s.Server, s.find)
+	api.CasesIn.Handle(s.Server, s.casesIn)
+	api.HoldSources.Handle(s.Server, s.holdSources)
+	api.SourceHolds.Handle(s.Server, s.listHolds)
+	holdsCall.Handle(s.Server, s.serveHolds)
+	shareCall.Handle(s.Server, s.reviewShare)
+	s.Log.Lead(s.followHolds)
 	api.Redact.Handle(s.Server, s.passToHome)
 	redactCall.Handle(s.Server, s.redact)
 	if s.Peers.Self().CellID() == 0 {
@@ -78,6 +88,10 @@ func Register(config Config) {
 		api.ChangeCase.Handle(s.Server, s.change)
 		api.ListCases.Handle(s.Server, s.list)
 		mergeCall.Handle(s.Server, s.mergeHere)
+		stillOpenCall.Handle(s.Server, s.stillOpen)
+		if s.Peers.Self().SiteID() == 0 {
+			s.Log.Lead(s.reviewRetained)
+		}
 	}
 }
 
@@ -88,7 +102,7 @@ func (s *service) open(ctx context.Context, from *vault.Identity, asked *api.Cas
 	if err := policy.CheckPatterns(asked.Sources); err != nil {
 		return nil, err
 	}
-	if _, err := checkPaths(asked.Paths); err != nil {
+	if _, err := checkScope(asked.Paths, asked.Links); err != nil {
 		return nil, err
 	}
 	today, err := s.Twin.Today(ctx)
@@ -103,11 +117,9 @@ func (s *service) open(ctx context.Context, from *vault.Identity, asked *api.Cas
 		return nil, vault.Errorf(vault.Invalid, "a request cannot have been received in the future, or before 1970")
 	}
 	c.Deadline = c.Received + answerWithin.Milliseconds()
-	plain, err := (&api.Case{Paths: asked.Paths}).MarshalVT()
-	if err != nil {
+	if c.SealedPaths, err = s.seal(sealsPaths, &api.Case{Paths: asked.Paths, Links: asked.Links}); err != nil {
 		return nil, err
 	}
-	c.SealedPaths = keys.Seal((*vault.BackupKey)(&s.PathSecret), vault.BackupID{}, plain)
 	if c, err = s.merge(ctx, c); err != nil {
 		return nil, err
 	}
@@ -126,11 +138,13 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 	if err != nil {
 		return nil, err
 	}
-	c := &api.Case{Reference: change.Reference, Backups: change.Backups}
-	if change.Close {
-		c.Closed, c.ClosedBy = today, from.Name
+	if len(change.Backups) > 0 || !change.Close && !change.Review {
+		if c, err := s.merge(ctx, &api.Case{Reference: change.Reference, Backups: change.Backups}); err != nil || !change.Close && !change.Review {
+			return c, err
+		}
 	}
-	if c, err = s.merge(ctx, c); err != nil || !change.Close {
+	c, err := s.review(ctx, change, from.Name, today)
+	if err != nil || !change.Close || c.Closed == 0 {
 		return c, err
 	}
 	return c, s.audit(ctx, ^c.Nonce, "case close", from, c)
@@ -177,7 +191,10 @@ func (s *service) list(ctx context.Context, from *vault.Identity, request *api.C
 	state, release := s.Log.Snapshot()
 	defer release()
 	if request.Reference != "" {
-		c, err := s.whole(state, request.Reference, from.Has(vault.RoleCompliance))
+		if !from.Has(vault.RoleCompliance) {
+			return nil, vault.Errorf(vault.Denied, "this credential may list the cases, but seeing one needs the compliance role")
+		}
+		c, err := s.whole(state, request.Reference)
 		reply.Cases = []*api.Case{c}
 		return reply, err
 	}
@@ -194,8 +211,8 @@ func (s *service) list(ctx context.Context, from *vault.Identity, request *api.C
 	return reply, nil
 }
 
-// whole returns a case with its backups.
-func (s *service) whole(r kv.Reader, reference string, withPaths bool) (*api.Case, error) {
+// whole returns a case with its paths and backups.
+func (s *service) whole(r kv.Reader, reference string) (*api.Case, error) {
 	c, err := get(r, reference)
 	if err != nil {
 		return nil, err
@@ -204,13 +221,35 @@ func (s *service) whole(r kv.Reader, reference string, withPaths bool) (*api.Cas
 	for key := range kv.ScanPrefix(r, prefix) {
 		c.Backups = append(c.Backups, slices.Clone(key[len(prefix):]))
 	}
+	return c, s.unsealPaths(c)
+}
+
+func (s *service) unsealPaths(c *api.Case) error {
 	sealed := c.SealedPaths
-	if c.SealedPaths = nil; !withPaths || sealed == nil {
-		return c, nil
+	if c.SealedPaths = nil; sealed != nil && s.unseal(sealsPaths, sealed, c) != nil {
+		return vault.Errorf(vault.Damaged, "the paths of case %q cannot be read", c.Reference)
 	}
-	plain, err := keys.Unseal((*vault.BackupKey)(&s.PathSecret), vault.BackupID{}, sealed)
+	return nil
+}
+
+// What a sealed message is for. None can be passed off as another.
+const (
+	sealsPaths = iota
+	sealsReview
+	sealsSearch
+	sealsHolds
+)
+
+func (s *service) seal(purpose byte, m wire.Message) ([]byte, error) {
+	plain := make([]byte, m.SizeVT())
+	_, err := m.MarshalToSizedBufferVT(plain)
+	return keys.Seal((*vault.BackupKey)(&s.PathSecret), vault.BackupID{purpose}, plain), err
+}
+
+func (s *service) unseal(purpose byte, sealed []byte, into wire.Message) error {
+	plain, err := keys.Unseal((*vault.BackupKey)(&s.PathSecret), vault.BackupID{purpose}, sealed)
 	if err != nil {
-		return nil, vault.Errorf(vault.Damaged, "the paths of case %q cannot be read", reference)
+		return err
 	}
-	return c, c.UnmarshalVT(plain)
+	return into.UnmarshalVTUnsafe(plain)
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -9,8 +11,23 @@ import (
 var (
 	OpenCase   = wire.NewMethod[Case, Case]("case.open", vault.RoleCompliance)
 	ChangeCase = wire.NewMethod[CaseChange, Case]("case.change", vault.RoleCompliance)
-	// ListCases shows paths only to RoleCompliance.
+	// ListCases shows a single case only to RoleCompliance.
 	ListCases = wire.NewMethod[CasesRequest, CasesReply]("case.list", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin)
 	Search    = wire.NewMethod[SearchRequest, SearchReply]("case.search", vault.RoleCompliance)
 	Redact    = wire.NewMethod[RedactRequest, ChangeReply]("backup.redact", vault.RoleCompliance)
 )
+
+// Find searches one backup's names. A source may search only its own.
+var Find = wire.NewMethod[FindRequest, FindReply]("backup.find", vault.RoleSource|vault.RoleRestore|vault.RoleCompliance)
+
+// CasesIn tells someone who may restore a backup which open cases it bears on.
+var CasesIn = wire.NewMethod[CasesInRequest, CasesInReply]("backup.cases", vault.RoleSource|vault.RoleRestore)
+
+// The calls about holds on whole sources. Any node takes them.
+var (
+	HoldSources = wire.NewMethod[SourceHoldChange, SourceHoldsReply]("source.hold", vault.RoleCompliance)
+	SourceHolds = wire.NewMethod[Empty, SourceHoldsReply]("source.holds", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin)
+)
+
+// Key is the same for equal links, and is no path.
+func (l *Link) Key() string { return fmt.Sprintf("%s\x00%d %d", l.Path, l.Size, l.Modified) }

@@ -40,7 +40,15 @@ type Case struct {
 	// The backups that someone set out to erase or redact for this case.
 	Backups [][]byte `protobuf:"bytes,10,rep,name=backups,proto3" json:"backups,omitempty"`
 	// In the log, in place of paths.
-	SealedPaths   []byte `protobuf:"bytes,11,opt,name=sealed_paths,json=sealedPaths,proto3" json:"sealed_paths,omitempty"`
+	SealedPaths []byte `protobuf:"bytes,11,opt,name=sealed_paths,json=sealedPaths,proto3" json:"sealed_paths,omitempty"`
+	// Other names that its files had when it was opened. They are sealed and dropped with the paths.
+	Links []*Link `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
+	// When the servers last searched for its paths, and, if only locks held it up then, when the first of them ends.
+	Reviewed      int64 `protobuf:"varint,13,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
+	RetainedUntil int64 `protobuf:"varint,14,opt,name=retained_until,json=retainedUntil,proto3" json:"retained_until,omitempty"`
+	// Only in the reply to a CaseChange that has not ended: what to send next, and how many uploads it waits for.
+	Progress      []byte `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
+	Uploads       uint32 `protobuf:"varint,16,opt,name=uploads,proto3" json:"uploads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,19 +160,123 @@ func (x *Case) GetSealedPaths() []byte {
 	return nil
 }
 
-// CaseChange adds to an open case, or closes it.
+func (x *Case) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *Case) GetReviewed() int64 {
+	if x != nil {
+		return x.Reviewed
+	}
+	return 0
+}
+
+func (x *Case) GetRetainedUntil() int64 {
+	if x != nil {
+		return x.RetainedUntil
+	}
+	return 0
+}
+
+func (x *Case) GetProgress() []byte {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Case) GetUploads() uint32 {
+	if x != nil {
+		return x.Uploads
+	}
+	return 0
+}
+
+// Link is another name of a file. In another backup it counts only while its size and time are the same.
+type Link struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absolute, if the backup's top is known.
+	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Size int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// Unix nanoseconds.
+	Modified      int64 `protobuf:"varint,3,opt,name=modified,proto3" json:"modified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Link) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Link) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Link) GetModified() int64 {
+	if x != nil {
+		return x.Modified
+	}
+	return 0
+}
+
+// CaseChange adds backups to an open case, or has the servers search for its paths.
 type CaseChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reference     string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	Backups       [][]byte               `protobuf:"bytes,2,rep,name=backups,proto3" json:"backups,omitempty"`
-	Close         bool                   `protobuf:"varint,3,opt,name=close,proto3" json:"close,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Backups   [][]byte               `protobuf:"bytes,2,rep,name=backups,proto3" json:"backups,omitempty"`
+	// Close it if no backup holds them, not even one that is being made.
+	Close bool `protobuf:"varint,3,opt,name=close,proto3" json:"close,omitempty"`
+	// Only bring retained_until up to date.
+	Review bool `protobuf:"varint,4,opt,name=review,proto3" json:"review,omitempty"`
+	// The caller goes on asking, with each reply's progress, until one has none.
+	InSteps       bool   `protobuf:"varint,5,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
+	Progress      []byte `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaseChange) Reset() {
 	*x = CaseChange{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +288,7 @@ func (x *CaseChange) String() string {
 func (*CaseChange) ProtoMessage() {}
 
 func (x *CaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +301,7 @@ func (x *CaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseChange.ProtoReflect.Descriptor instead.
 func (*CaseChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CaseChange) GetReference() string {
@@ -213,6 +325,27 @@ func (x *CaseChange) GetClose() bool {
 	return false
 }
 
+func (x *CaseChange) GetReview() bool {
+	if x != nil {
+		return x.Review
+	}
+	return false
+}
+
+func (x *CaseChange) GetInSteps() bool {
+	if x != nil {
+		return x.InSteps
+	}
+	return false
+}
+
+func (x *CaseChange) GetProgress() []byte {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type CasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One case with its paths and backups, or if empty a page of all without them.
@@ -224,7 +357,7 @@ type CasesRequest struct {
 
 func (x *CasesRequest) Reset() {
 	*x = CasesRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +369,7 @@ func (x *CasesRequest) String() string {
 func (*CasesRequest) ProtoMessage() {}
 
 func (x *CasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +382,7 @@ func (x *CasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesRequest.ProtoReflect.Descriptor instead.
 func (*CasesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CasesRequest) GetReference() string {
@@ -278,7 +411,7 @@ type CasesReply struct {
 
 func (x *CasesReply) Reset() {
 	*x = CasesReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +423,7 @@ func (x *CasesReply) String() string {
 func (*CasesReply) ProtoMessage() {}
 
 func (x *CasesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +436,7 @@ func (x *CasesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesReply.ProtoReflect.Descriptor instead.
 func (*CasesReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CasesReply) GetCases() []*Case {
@@ -335,14 +468,17 @@ type SearchRequest struct {
 	// The page before's next.
 	After []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// Find instead the backups in which a relative path misses only because their top is another folder.
-	Elsewhere     bool `protobuf:"varint,4,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere bool    `protobuf:"varint,4,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Links     []*Link `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
+	// For a case that is being opened: also fill in held_as, held and links.
+	Survey        bool `protobuf:"varint,6,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +490,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +503,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SearchRequest) GetPaths() [][]byte {
@@ -398,6 +534,20 @@ func (x *SearchRequest) GetElsewhere() bool {
 	return false
 }
 
+func (x *SearchRequest) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
+	}
+	return false
+}
+
 type SearchReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Findings []*Finding             `protobuf:"bytes,1,rep,name=findings,proto3" json:"findings,omitempty"`
@@ -409,7 +559,7 @@ type SearchReply struct {
 
 func (x *SearchReply) Reset() {
 	*x = SearchReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +571,7 @@ func (x *SearchReply) String() string {
 func (*SearchReply) ProtoMessage() {}
 
 func (x *SearchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +584,7 @@ func (x *SearchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchReply.ProtoReflect.Descriptor instead.
 func (*SearchReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SearchReply) GetFindings() []*Finding {
@@ -460,14 +610,17 @@ type Finding struct {
 	// Why it could not be searched, if it could not.
 	Unreadable string `protobuf:"bytes,3,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// For elsewhere: the absolute path that it holds.
-	HeldAs        []byte `protobuf:"bytes,4,opt,name=held_as,json=heldAs,proto3" json:"held_as,omitempty"`
+	HeldAs []byte `protobuf:"bytes,4,opt,name=held_as,json=heldAs,proto3" json:"held_as,omitempty"`
+	// For a survey: those of the paths that it holds, and its other names for their files.
+	Held          [][]byte `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	Links         []*Link  `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +632,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +645,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Finding) GetBackup() *Backup {
@@ -523,6 +676,20 @@ func (x *Finding) GetHeldAs() []byte {
 	return nil
 }
 
+func (x *Finding) GetHeld() [][]byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Finding) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // RedactRequest replaces a backup by one without some paths, and erases it. Any node takes it.
 // In the ChangeReply, the backup is the replacement.
 type RedactRequest struct {
@@ -532,14 +699,15 @@ type RedactRequest struct {
 	Request []byte   `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Paths   [][]byte `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Set by the node that passes it on to the backup's home.
-	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	By            string  `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Links         []*Link `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedactRequest) Reset() {
 	*x = RedactRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +719,7 @@ func (x *RedactRequest) String() string {
 func (*RedactRequest) ProtoMessage() {}
 
 func (x *RedactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +732,7 @@ func (x *RedactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedactRequest.ProtoReflect.Descriptor instead.
 func (*RedactRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RedactRequest) GetBackup() []byte {
@@ -595,11 +763,554 @@ func (x *RedactRequest) GetBy() string {
 	return ""
 }
 
+func (x *RedactRequest) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// CasesInRequest asks a backup's cell which open cases have paths in it.
+type CasesInRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// If any are given, only what lies under these counts.
+	Paths         [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CasesInRequest) Reset() {
+	*x = CasesInRequest{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CasesInRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CasesInRequest) ProtoMessage() {}
+
+func (x *CasesInRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CasesInRequest.ProtoReflect.Descriptor instead.
+func (*CasesInRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CasesInRequest) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *CasesInRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type CasesInReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	References    []string               `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CasesInReply) Reset() {
+	*x = CasesInReply{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CasesInReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CasesInReply) ProtoMessage() {}
+
+func (x *CasesInReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CasesInReply.ProtoReflect.Descriptor instead.
+func (*CasesInReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CasesInReply) GetReferences() []string {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+// FindRequest asks a backup's cell for a page of its entries that match a pattern.
+type FindRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Backup     []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Pattern    []byte                 `protobuf:"bytes,2,opt,name=pattern,proto3" json:"pattern,omitempty"`
+	IgnoreCase bool                   `protobuf:"varint,3,opt,name=ignore_case,json=ignoreCase,proto3" json:"ignore_case,omitempty"`
+	// The page before's next.
+	From []byte `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// What the audit trail says of the search: the source that it is limited to, if any.
+	Source string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	// Random, and the same for all of one search.
+	Nonce uint64 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// An earlier reply's proof that the search is in the audit trail. Without it, this call adds it.
+	Ticket        []byte `protobuf:"bytes,7,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRequest) Reset() {
+	*x = FindRequest{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRequest) ProtoMessage() {}
+
+func (x *FindRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
+func (*FindRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FindRequest) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *FindRequest) GetPattern() []byte {
+	if x != nil {
+		return x.Pattern
+	}
+	return nil
+}
+
+func (x *FindRequest) GetIgnoreCase() bool {
+	if x != nil {
+		return x.IgnoreCase
+	}
+	return false
+}
+
+func (x *FindRequest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *FindRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *FindRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *FindRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+type FindReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Matches []*Match               `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"`
+	// Empty on the last page.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Ticket        []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReply) Reset() {
+	*x = FindReply{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReply) ProtoMessage() {}
+
+func (x *FindReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReply.ProtoReflect.Descriptor instead.
+func (*FindReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FindReply) GetMatches() []*Match {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+func (x *FindReply) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *FindReply) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+// Match is a tree's entry without its content and its extended attributes.
+type Match struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Path            []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Kind            uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Mode            uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid             uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid             uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
+	User            []byte                 `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`
+	Group           []byte                 `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	ModifiedSeconds int64                  `protobuf:"varint,8,opt,name=modified_seconds,json=modifiedSeconds,proto3" json:"modified_seconds,omitempty"`
+	ModifiedNanos   uint32                 `protobuf:"varint,9,opt,name=modified_nanos,json=modifiedNanos,proto3" json:"modified_nanos,omitempty"`
+	Size            int64                  `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
+	Target          []byte                 `protobuf:"bytes,11,opt,name=target,proto3" json:"target,omitempty"`
+	Torn            bool                   `protobuf:"varint,12,opt,name=torn,proto3" json:"torn,omitempty"`
+	Implied         bool                   `protobuf:"varint,13,opt,name=implied,proto3" json:"implied,omitempty"`
+	Major           uint32                 `protobuf:"varint,14,opt,name=major,proto3" json:"major,omitempty"`
+	Minor           uint32                 `protobuf:"varint,15,opt,name=minor,proto3" json:"minor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Match) Reset() {
+	*x = Match{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Match) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Match) ProtoMessage() {}
+
+func (x *Match) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Match.ProtoReflect.Descriptor instead.
+func (*Match) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Match) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Match) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Match) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Match) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Match) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *Match) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *Match) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *Match) GetModifiedSeconds() int64 {
+	if x != nil {
+		return x.ModifiedSeconds
+	}
+	return 0
+}
+
+func (x *Match) GetModifiedNanos() uint32 {
+	if x != nil {
+		return x.ModifiedNanos
+	}
+	return 0
+}
+
+func (x *Match) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Match) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Match) GetTorn() bool {
+	if x != nil {
+		return x.Torn
+	}
+	return false
+}
+
+func (x *Match) GetImplied() bool {
+	if x != nil {
+		return x.Implied
+	}
+	return false
+}
+
+func (x *Match) GetMajor() uint32 {
+	if x != nil {
+		return x.Major
+	}
+	return 0
+}
+
+func (x *Match) GetMinor() uint32 {
+	if x != nil {
+		return x.Minor
+	}
+	return 0
+}
+
+// SourceHoldChange places or releases a legal hold on all present and future backups of some sources.
+type SourceHoldChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A source's name, or the start of several followed by *.
+	Sources string `protobuf:"bytes,1,opt,name=sources,proto3" json:"sources,omitempty"`
+	Name    string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Release bool   `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	// Random. It tells a repeat from a second request.
+	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceHoldChange) Reset() {
+	*x = SourceHoldChange{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceHoldChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceHoldChange) ProtoMessage() {}
+
+func (x *SourceHoldChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceHoldChange.ProtoReflect.Descriptor instead.
+func (*SourceHoldChange) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SourceHoldChange) GetSources() string {
+	if x != nil {
+		return x.Sources
+	}
+	return ""
+}
+
+func (x *SourceHoldChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SourceHoldChange) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *SourceHoldChange) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+func (x *SourceHoldChange) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+type SourceHoldsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceHoldsReply) Reset() {
+	*x = SourceHoldsReply{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceHoldsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceHoldsReply) ProtoMessage() {}
+
+func (x *SourceHoldsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceHoldsReply.ProtoReflect.Descriptor instead.
+func (*SourceHoldsReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SourceHoldsReply) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xb1\x02\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xd5\x03\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -612,12 +1323,24 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x18\n" +
 	"\abackups\x18\n" +
 	" \x03(\fR\abackups\x12!\n" +
-	"\fsealed_paths\x18\v \x01(\fR\vsealedPaths\"Z\n" +
+	"\fsealed_paths\x18\v \x01(\fR\vsealedPaths\x12)\n" +
+	"\x05links\x18\f \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x1a\n" +
+	"\breviewed\x18\r \x01(\x03R\breviewed\x12%\n" +
+	"\x0eretained_until\x18\x0e \x01(\x03R\rretainedUntil\x12\x1a\n" +
+	"\bprogress\x18\x0f \x01(\fR\bprogress\x12\x18\n" +
+	"\auploads\x18\x10 \x01(\rR\auploads\"J\n" +
+	"\x04Link\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
+	"\bmodified\x18\x03 \x01(\x03R\bmodified\"\xa9\x01\n" +
 	"\n" +
 	"CaseChange\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\fR\abackups\x12\x14\n" +
-	"\x05close\x18\x03 \x01(\bR\x05close\"B\n" +
+	"\x05close\x18\x03 \x01(\bR\x05close\x12\x16\n" +
+	"\x06review\x18\x04 \x01(\bR\x06review\x12\x19\n" +
+	"\bin_steps\x18\x05 \x01(\bR\ainSteps\x12\x1a\n" +
+	"\bprogress\x18\x06 \x01(\fR\bprogress\"B\n" +
 	"\fCasesRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"a\n" +
@@ -625,27 +1348,77 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"CasesReply\x12)\n" +
 	"\x05cases\x18\x01 \x03(\v2\x13.lockvault.api.CaseR\x05cases\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05today\x18\x03 \x01(\x03R\x05today\"s\n" +
+	"\x05today\x18\x03 \x01(\x03R\x05today\"\xb6\x01\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x1c\n" +
-	"\telsewhere\x18\x04 \x01(\bR\telsewhere\"U\n" +
+	"\telsewhere\x18\x04 \x01(\bR\telsewhere\x12)\n" +
+	"\x05links\x18\x05 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x16\n" +
+	"\x06survey\x18\x06 \x01(\bR\x06survey\"U\n" +
 	"\vSearchReply\x122\n" +
 	"\bfindings\x18\x01 \x03(\v2\x16.lockvault.api.FindingR\bfindings\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\x8f\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xce\x01\n" +
 	"\aFinding\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1c\n" +
 	"\tprotected\x18\x02 \x01(\tR\tprotected\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x03 \x01(\tR\n" +
 	"unreadable\x12\x17\n" +
-	"\aheld_as\x18\x04 \x01(\fR\x06heldAs\"g\n" +
+	"\aheld_as\x18\x04 \x01(\fR\x06heldAs\x12\x12\n" +
+	"\x04held\x18\x05 \x03(\fR\x04held\x12)\n" +
+	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\x92\x01\n" +
 	"\rRedactRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02byB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x02by\x18\x04 \x01(\tR\x02by\x12)\n" +
+	"\x05links\x18\x05 \x03(\v2\x13.lockvault.api.LinkR\x05links\">\n" +
+	"\x0eCasesInRequest\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\".\n" +
+	"\fCasesInReply\x12\x1e\n" +
+	"\n" +
+	"references\x18\x01 \x03(\tR\n" +
+	"references\"\xba\x01\n" +
+	"\vFindRequest\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
+	"\apattern\x18\x02 \x01(\fR\apattern\x12\x1f\n" +
+	"\vignore_case\x18\x03 \x01(\bR\n" +
+	"ignoreCase\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x16\n" +
+	"\x06ticket\x18\a \x01(\fR\x06ticket\"g\n" +
+	"\tFindReply\x12.\n" +
+	"\amatches\x18\x01 \x03(\v2\x14.lockvault.api.MatchR\amatches\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\xe9\x02\n" +
+	"\x05Match\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x05 \x01(\rR\x03gid\x12\x12\n" +
+	"\x04user\x18\x06 \x01(\fR\x04user\x12\x14\n" +
+	"\x05group\x18\a \x01(\fR\x05group\x12)\n" +
+	"\x10modified_seconds\x18\b \x01(\x03R\x0fmodifiedSeconds\x12%\n" +
+	"\x0emodified_nanos\x18\t \x01(\rR\rmodifiedNanos\x12\x12\n" +
+	"\x04size\x18\n" +
+	" \x01(\x03R\x04size\x12\x16\n" +
+	"\x06target\x18\v \x01(\fR\x06target\x12\x12\n" +
+	"\x04torn\x18\f \x01(\bR\x04torn\x12\x18\n" +
+	"\aimplied\x18\r \x01(\bR\aimplied\x12\x14\n" +
+	"\x05major\x18\x0e \x01(\rR\x05major\x12\x14\n" +
+	"\x05minor\x18\x0f \x01(\rR\x05minor\"\x88\x01\n" +
+	"\x10SourceHoldChange\x12\x18\n" +
+	"\asources\x18\x01 \x01(\tR\asources\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"=\n" +
+	"\x10SourceHoldsReply\x12)\n" +
+	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_cases_proto_rawDescOnce sync.Once
@@ -659,27 +1432,42 @@ func file_internal_protocol_api_cases_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_cases_proto_rawDescData
 }
 
-var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_api_cases_proto_goTypes = []any{
-	(*Case)(nil),          // 0: lockvault.api.Case
-	(*CaseChange)(nil),    // 1: lockvault.api.CaseChange
-	(*CasesRequest)(nil),  // 2: lockvault.api.CasesRequest
-	(*CasesReply)(nil),    // 3: lockvault.api.CasesReply
-	(*SearchRequest)(nil), // 4: lockvault.api.SearchRequest
-	(*SearchReply)(nil),   // 5: lockvault.api.SearchReply
-	(*Finding)(nil),       // 6: lockvault.api.Finding
-	(*RedactRequest)(nil), // 7: lockvault.api.RedactRequest
-	(*Backup)(nil),        // 8: lockvault.api.Backup
+	(*Case)(nil),             // 0: lockvault.api.Case
+	(*Link)(nil),             // 1: lockvault.api.Link
+	(*CaseChange)(nil),       // 2: lockvault.api.CaseChange
+	(*CasesRequest)(nil),     // 3: lockvault.api.CasesRequest
+	(*CasesReply)(nil),       // 4: lockvault.api.CasesReply
+	(*SearchRequest)(nil),    // 5: lockvault.api.SearchRequest
+	(*SearchReply)(nil),      // 6: lockvault.api.SearchReply
+	(*Finding)(nil),          // 7: lockvault.api.Finding
+	(*RedactRequest)(nil),    // 8: lockvault.api.RedactRequest
+	(*CasesInRequest)(nil),   // 9: lockvault.api.CasesInRequest
+	(*CasesInReply)(nil),     // 10: lockvault.api.CasesInReply
+	(*FindRequest)(nil),      // 11: lockvault.api.FindRequest
+	(*FindReply)(nil),        // 12: lockvault.api.FindReply
+	(*Match)(nil),            // 13: lockvault.api.Match
+	(*SourceHoldChange)(nil), // 14: lockvault.api.SourceHoldChange
+	(*SourceHoldsReply)(nil), // 15: lockvault.api.SourceHoldsReply
+	(*Backup)(nil),           // 16: lockvault.api.Backup
+	(*Hold)(nil),             // 17: lockvault.api.Hold
 }
 var file_internal_protocol_api_cases_proto_depIdxs = []int32{
-	0, // 0: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
-	6, // 1: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
-	8, // 2: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
+	0,  // 1: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
+	1,  // 2: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
+	7,  // 3: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
+	16, // 4: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
+	1,  // 5: lockvault.api.Finding.links:type_name -> lockvault.api.Link
+	1,  // 6: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
+	13, // 7: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
+	17, // 8: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }
@@ -694,7 +1482,7 @@ func file_internal_protocol_api_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_cases_proto_rawDesc), len(file_internal_protocol_api_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,11 @@ func (s *Service) timesPolicies() bool { return s.site == 0 && s.cell == 0 }
 
 func (s *Service) policies() *policy.Set { return s.config.Peers.Map().Policies }
 
+// UpdateMap changes the map at both sites.
+func (s *Service) UpdateMap(ctx context.Context, change func(*site.Map) error) (*site.Map, error) {
+	return s.config.UpdateMap(ctx, change)
+}
+
 func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChange) error {
 	if !s.timesPolicies() {
 		return vault.Errorf(vault.Invalid, "policies are changed at cell 0 of the first site")

@@ -1,0 +1,158 @@
+package cases
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// The map has the holds on whole sources, and every cell logs a copy, by which it decides removals.
+// A change is acknowledged once all have. A cell that is new, or behind, removes nothing until it has the map's.
+
+const (
+	maxSourceHolds = 256
+	// rememberedChanges is how many changes can be told from their repeats.
+	rememberedChanges = 32
+	holdsPoll         = time.Second
+)
+
+var errRepeat = errors.New("the change has been made already")
+
+func holdsIn(m *site.Map) *SealedHolds {
+	return &SealedHolds{Revision: m.HoldsRevision, Sealed: m.SealedHolds}
+}
+
+func (s *service) unsealHolds(holds *SealedHolds) (*HoldList, error) {
+	list := new(HoldList)
+	if holds.Revision > 0 && s.unseal(sealsHolds, holds.Sealed, list) != nil {
+		return nil, vault.Errorf(vault.Damaged, "the holds on sources cannot be read")
+	}
+	return list, nil
+}
+
+func (s *service) holdSources(ctx context.Context, from *vault.Identity, change *api.SourceHoldChange) (*api.SourceHoldsReply, error) {
+	for _, err := range []error{
+		policy.CheckPatterns([]string{change.Sources}), catalog.CheckName("source", change.Sources),
+		catalog.CheckName("hold", change.Name), catalog.CheckReason(change.Reason),
+	} {
+		if err != nil {
+			return nil, err
+		}
+	}
+	today, err := s.Twin.Today(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		list   *HoldList
+		latest *site.Map
+	)
+	_, err = s.Twin.UpdateMap(ctx, func(m *site.Map) (err error) {
+		if list, err = s.unsealHolds(holdsIn(m)); err != nil {
+			return err
+		}
+		latest = m
+		if err := list.change(change, from.Name, today); err != nil {
+			return err
+		}
+		m.HoldsRevision++
+		m.SealedHolds, err = s.seal(sealsHolds, list)
+		return err
+	})
+	if err != nil && !errors.Is(err, errRepeat) {
+		return nil, err
+	}
+	event := &catalog.Event{
+		Date: today, Action: "hold", By: from.Name, Source: change.Sources, Detail: fmt.Sprintf("%q, on every backup: %s", change.Name, change.Reason),
+	}
+	if change.Release {
+		event.Action = "release"
+	}
+	if err := errors.Join(s.Twin.AuditOnce(ctx, change.Nonce, event), s.spreadHolds(ctx, latest)); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "the change to hold %q is recorded, and takes effect in each cell as that hears of it: %v", change.Name, err.Error())
+	}
+	return &api.SourceHoldsReply{Holds: list.Holds}, nil
+}
+
+func (l *HoldList) change(change *api.SourceHoldChange, by string, today int64) error {
+	at := slices.IndexFunc(l.Holds, func(h *api.Hold) bool { return h.Name == change.Name && h.Sources == change.Sources })
+	switch {
+	case slices.Contains(l.Requests, change.Nonce):
+		return errRepeat
+	case change.Release && at < 0:
+		return vault.Errorf(vault.NotFound, "source %q has no hold named %q", change.Sources, change.Name)
+	case change.Release:
+		l.Holds = slices.Delete(l.Holds, at, at+1)
+	case at >= 0:
+		return vault.Errorf(vault.Failed, "source %q already has a hold named %q", change.Sources, change.Name)
+	case len(l.Holds) >= maxSourceHolds:
+		return vault.Errorf(vault.Failed, "there are already %d holds on sources, which is the limit: use patterns", maxSourceHolds)
+	default:
+		l.Holds = append(l.Holds, &api.Hold{Name: change.Name, Reason: change.Reason, PlacedBy: by, Placed: today, Sources: change.Sources})
+	}
+	l.Requests = append(l.Requests[max(len(l.Requests)+1-rememberedChanges, 0):], change.Nonce)
+	return nil
+}
+
+func (s *service) spreadHolds(ctx context.Context, m *site.Map) error {
+	var group errgroup.Group
+	for _, cell := range m.OpenCells() {
+		for at := range vault.Site(vault.Sites) {
+			group.Go(func() error {
+				_, err := holdsCall.Call(ctx, s.Peers.Cell(at, cell), holdsIn(m))
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (s *service) serveHolds(ctx context.Context, _ *vault.Identity, holds *SealedHolds) (*api.Empty, error) {
+	if holds.Revision <= s.ownHolds().GetRevision() {
+		return new(api.Empty), nil
+	}
+	list, err := s.unsealHolds(holds)
+	if err != nil {
+		return nil, err
+	}
+	command := &catalog.Command{Op: &catalog.Command_SourceHolds{SourceHolds: &catalog.SourceHolds{Revision: holds.Revision, Holds: list.Holds}}}
+	_, err = s.Log.Propose(ctx, rsm.Catalog, command.Encode())
+	return new(api.Empty), err
+}
+
+func (s *service) ownHolds() (holds *catalog.SourceHolds) {
+	s.Log.View(func(r kv.Reader) { holds = catalog.GetSourceHolds(r) })
+	return holds
+}
+
+// followHolds is a leader's job, for a cell that missed a change.
+func (s *service) followHolds(ctx context.Context, _ uint64) {
+	for more := true; more; more = retry.Sleep(ctx, holdsPoll) {
+		if m := s.Peers.Map(); m.HoldsRevision > 0 {
+			_, _ = s.serveHolds(ctx, nil, holdsIn(m)) // tried again at the next look
+		}
+	}
+}
+
+func (s *service) listHolds(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.SourceHoldsReply, error) {
+	if _, err := s.serveHolds(ctx, nil, holdsIn(s.Peers.Map())); err != nil {
+		return nil, err
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	return &api.SourceHoldsReply{Holds: s.ownHolds().GetHolds()}, nil
+}

@@ -1,0 +1,191 @@
+package cases
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A review is the servers' own search for a case's paths, and alone can close the case. Each home searches
+// the backups that began there. For a closing, only a pass that starts after the earlier uploads have ended counts.
+
+const (
+	// A call returns its progress after stepFor, or gives up after wholeFor if the client takes no steps.
+	stepFor  = time.Second
+	wholeFor = 20 * time.Second
+	// progressLife is how long a client may pause between two steps.
+	progressLife = time.Hour
+	uploadsPoll  = 250 * time.Millisecond
+	// reviewEvery is how often a retained case is searched again, since a new backup may hold its paths.
+	reviewEvery = 24 * time.Hour
+	reviewsPoll = time.Hour
+)
+
+// review returns the case, or only its progress if the review has not ended.
+func (s *service) review(ctx context.Context, change *api.CaseChange, by string, today int64) (*api.Case, error) {
+	c, err := s.withPaths(ctx, change.Reference)
+	if err != nil {
+		return nil, err
+	}
+	if c.Closed != 0 {
+		return s.merge(ctx, &api.Case{Reference: c.Reference, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
+	}
+	r := s.resume(c, change, today)
+	for began := time.Now(); !r.ended(); {
+		switch spent := time.Since(began); {
+		case change.InSteps && spent >= stepFor:
+			progress, err := s.seal(sealsReview, r)
+			return &api.Case{Reference: c.Reference, Progress: progress, Uploads: r.total().Uploads}, err
+		case spent >= wholeFor:
+			return nil, vault.Errorf(vault.Failed, "case %q stays open: backups are still being made or searched, and this client is too old to wait", c.Reference)
+		}
+		if err := s.step(ctx, c, r); err != nil {
+			return nil, vault.Errorf(vault.Unavailable, "search for the paths of case %q: %v", c.Reference, err.Error())
+		}
+	}
+	all, outcome := r.total(), &api.Case{Reference: c.Reference, Reviewed: max(today, c.Reviewed+1)}
+	if all.Due+all.Held == 0 {
+		outcome.RetainedUntil = all.FirstLockEnds
+	}
+	if r.Close && all.holders() == 0 {
+		outcome.Closed, outcome.ClosedBy = today, by
+	}
+	if c, err = s.merge(ctx, outcome); err != nil || !r.Close || c.Closed != 0 {
+		return c, err
+	}
+	kind := vault.Locked
+	if all.Due > 0 {
+		kind = vault.Failed
+	}
+	return nil, vault.Errorf(kind, "case %q stays open: its paths may still be in %d of the backups", c.Reference, all.holders())
+}
+
+func (s *service) withPaths(ctx context.Context, reference string) (c *api.Case, err error) {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	if s.Log.View(func(r kv.Reader) { c, err = get(r, reference) }); err != nil {
+		return nil, err
+	}
+	return c, s.unsealPaths(c)
+}
+
+// resume starts afresh unless the progress is this review's, and recent.
+func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) *Review {
+	r := new(Review)
+	if s.unseal(sealsReview, change.Progress, r) != nil || r.Nonce != c.Nonce || r.Close != change.Close || today-r.Date > progressLife.Milliseconds() {
+		r = &Review{Nonce: c.Nonce, Close: change.Close}
+		for _, cell := range s.Peers.Map().OpenCells() {
+			for at := range uint32(vault.Sites) {
+				r.Shares = append(r.Shares, &Share{Site: at, Cell: uint32(cell)})
+			}
+		}
+	}
+	r.Date = today
+	return r
+}
+
+func (p *Share) holders() uint32 { return p.Due + p.Held + p.Locked }
+
+func (p *Share) add(other *Share) {
+	p.Uploads, p.Due, p.Held, p.Locked = p.Uploads+other.Uploads, p.Due+other.Due, p.Held+other.Held, p.Locked+other.Locked
+	if other.FirstLockEnds != 0 && (p.FirstLockEnds == 0 || other.FirstLockEnds < p.FirstLockEnds) {
+		p.FirstLockEnds = other.FirstLockEnds
+	}
+}
+
+func (r *Review) total() *Share {
+	all := new(Share)
+	for _, share := range r.Shares {
+		all.add(share)
+	}
+	return all
+}
+
+// ended reports whether nothing that is left to do could change the outcome.
+func (r *Review) ended() bool {
+	all := r.total()
+	if !r.Close && all.Due+all.Held > 0 {
+		return true
+	}
+	return !slices.ContainsFunc(r.Shares, func(p *Share) bool { return !p.Passed }) && (all.holders() > 0 || all.Uploads == 0)
+}
+
+func (s *service) step(ctx context.Context, c *api.Case, r *Review) error {
+	search, waits := &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources}, r.total().holders() == 0
+	group, ctx := errgroup.WithContext(ctx)
+	for i, share := range r.Shares {
+		if share.Passed && (share.Uploads == 0 || !waits) {
+			continue
+		}
+		group.Go(func() (err error) {
+			home := s.Peers.Cell(vault.Site(share.Site), vault.CellID(share.Cell))
+			r.Shares[i], err = shareCall.Call(ctx, home, &ShareRequest{Search: search, Close: r.Close, Share: share})
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// reviewShare searches one more page, or waits a moment for the uploads that were open during the last pass.
+func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *ShareRequest) (_ *Share, err error) {
+	share, search := request.Share.CloneVT(), request.Search.CloneVT()
+	if share == nil || search == nil {
+		return nil, vault.Errorf(vault.Invalid, "malformed review")
+	}
+	// A home that has not compared itself with its twin may lack backups.
+	if _, err := s.Twin.Today(ctx); err != nil {
+		return nil, err
+	}
+	if request.Close && len(share.After) == 0 {
+		if share.Asked, share.Uploads, err = s.Twin.EarlierUploads(ctx, share.Asked, search.Sources); err != nil {
+			return nil, err
+		}
+		if share.Passed && share.Uploads > 0 {
+			retry.Sleep(ctx, uploadsPoll)
+			return share, nil
+		}
+	}
+	search.After = share.After
+	page, err := s.search(ctx, search, func(id vault.BackupID) bool { return id.Home() == s.Peers.Self().SiteID() })
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range page.Findings {
+		switch {
+		case len(f.Backup.Holds) > 0:
+			share.Held++
+		case f.Protected != "" && f.Backup.LockedUntil != 0:
+			share.add(&Share{Locked: 1, FirstLockEnds: f.Backup.LockedUntil})
+		default:
+			share.Due++
+		}
+	}
+	share.After, share.Passed = page.Next, len(page.Next) == 0
+	return share, nil
+}
+
+// reviewRetained is a leader's job. What fails is tried again at the next look.
+func (s *service) reviewRetained(ctx context.Context, _ uint64) {
+	for retry.Sleep(ctx, reviewsPoll) {
+		open, _ := s.stillOpen(ctx, nil, new(api.ListRequest))
+		for _, c := range open.GetCases() {
+			if now := s.Twin.OwnDate(); c.RetainedUntil < now || now-c.Reviewed < reviewEvery.Milliseconds() {
+				continue
+			}
+			for change := (&api.CaseChange{Reference: c.Reference, InSteps: true}); ; {
+				reply, _ := s.review(ctx, change, "", s.Twin.OwnDate())
+				if change.Progress = reply.GetProgress(); change.Progress == nil {
+					break
+				}
+			}
+		}
+	}
+}

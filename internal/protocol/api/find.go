@@ -1,0 +1,107 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// Limits of a pattern, which the servers match. Each way to choose among its {a,b} may be tried for every name.
+const (
+	maxGlobBytes   = 4096
+	maxChoices     = 256
+	maxDoubleStars = 4
+)
+
+// Pattern is a glob that matches an entry's name or, if it has a slash, its whole path.
+type Pattern struct {
+	glob                        string
+	whole, absolute, ignoreCase bool
+}
+
+// ParsePattern accepts *, ?, [...], {a,b} and **.
+func ParsePattern(text string, ignoreCase bool) (Pattern, error) {
+	if text == "" || len(text) > maxGlobBytes || !doublestar.ValidatePattern(text) {
+		return Pattern{}, vault.Errorf(vault.Invalid, "%.200q is not a valid pattern of up to %d bytes", text, maxGlobBytes)
+	}
+	choices := 1
+	for _, group := range strings.Split(text, "{")[1:] {
+		choices = min(choices*(1+strings.Count(group, ",")), maxChoices+1)
+	}
+	if choices > maxChoices || strings.Count(text, "**") > maxDoubleStars {
+		return Pattern{}, vault.Errorf(vault.Invalid, "a pattern may have %d of **, and its {a,b} may stand for %d patterns", maxDoubleStars, maxChoices)
+	}
+	p := Pattern{whole: strings.Contains(text, "/"), absolute: text[0] == '/', ignoreCase: ignoreCase}
+	p.glob = p.fold(strings.Trim(strings.TrimPrefix(text, "./"), "/"))
+	return p, nil
+}
+
+func (p Pattern) fold(text string) string {
+	if p.ignoreCase {
+		return strings.ToLower(text)
+	}
+	return text
+}
+
+// PlacedPattern is a pattern as it applies to one backup. A path is taken from the backup's top
+// and, if the pattern starts with a slash, from its source's root as well.
+type PlacedPattern struct {
+	Pattern
+	top string
+	// Bases are the places, in order and none inside another, outside which nothing matches.
+	Bases []string
+}
+
+// In places the pattern in a backup.
+func (p Pattern) In(o Origin) PlacedPattern {
+	placed, literal := PlacedPattern{Pattern: p}, ""
+	if p.whole && !p.ignoreCase {
+		literal = p.glob
+		if at := strings.IndexAny(literal, `*?[{\`); at >= 0 {
+			literal, _ = tree.Split(literal[:at])
+		}
+	}
+	paths := []string{literal}
+	if p.absolute {
+		placed.top, paths = o.Top, append(paths, "/"+literal)
+	}
+	placed.Bases = slices.CompactFunc(o.Places(paths), func(a, b string) bool { return tree.Within(a, b) || tree.Within(b, a) })
+	return placed
+}
+
+// Matches reports whether the entry at path matches.
+func (p PlacedPattern) Matches(path string) bool {
+	if !p.whole {
+		_, path = tree.Split(path)
+	}
+	return path != "" && (doublestar.MatchUnvalidated(p.glob, p.fold(path)) ||
+		p.top != "" && doublestar.MatchUnvalidated(p.glob, p.fold(tree.Join(p.top, path))))
+}
+
+// MatchesBelow reports whether anything inside a folder may match.
+func (p PlacedPattern) MatchesBelow(folder string) bool {
+	return !p.whole || folder == "" || strings.Contains(p.glob, "**") || strings.Count(folder, "/") < strings.Count(p.glob, "/")
+}
+
+// MatchOf returns what a search shows of an entry.
+func MatchOf(e *tree.Entry) *Match {
+	return &Match{
+		Path: []byte(e.Path), Kind: uint32(e.Kind), Mode: e.Mode, Uid: e.UID, Gid: e.GID, User: []byte(e.User), Group: []byte(e.Group),
+		ModifiedSeconds: e.ModTime.Unix(), ModifiedNanos: uint32(e.ModTime.Nanosecond()), Size: e.Size, Target: []byte(e.Target),
+		Torn: e.Torn, Implied: e.Implied, Major: e.Major, Minor: e.Minor,
+	}
+}
+
+// Entry is the reverse of MatchOf.
+func (m *Match) Entry() *tree.Entry {
+	return &tree.Entry{
+		Path: string(m.Path), Kind: tree.Kind(m.Kind), Mode: m.Mode, UID: m.Uid, GID: m.Gid, User: string(m.User), Group: string(m.Group),
+		ModTime: time.Unix(m.ModifiedSeconds, int64(m.ModifiedNanos)), Size: m.Size, Target: string(m.Target),
+		Torn: m.Torn, Implied: m.Implied, Major: m.Major, Minor: m.Minor,
+	}
+}

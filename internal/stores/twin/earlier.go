@@ -1,0 +1,29 @@
+package twin
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+)
+
+// EarlierUploads counts the sources' uploads that began at this home no later than a log index, and may yet commit.
+// With asked 0 the index is the log's present end, and is returned for the next call. Once the count
+// is 0, this node's state has every backup that those uploads made.
+func (s *Service) EarlierUploads(ctx context.Context, asked uint64, sources []string) (_ uint64, count uint32, err error) {
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return 0, 0, unavailable(err)
+	}
+	if asked == 0 {
+		asked = s.config.Log.Applied()
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	for u := range catalog.Uploads(state) {
+		// A redacted copy holds nothing that its original lacks.
+		if u.ID().Home() == s.site && u.Began <= asked && u.Replaces == nil && policy.Matches(sources, u.Source) {
+			count++
+		}
+	}
+	return asked, count, nil
+}
