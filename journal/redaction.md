@@ -5,15 +5,31 @@ A client could redact with the calls that exist: read the tree, write a smaller 
 so every compliance officer could read every patient's files. The backup's home does the work instead, through its own gateway, so R1, R2 and R4 check it like any upload.
 The original is the upload's parent, which pins its chunks.
 
-## Two steps, not one
-One atomic two-site "replace" would need a second kind of commit, one that the twin may refuse, and R5 rests on the twin never refusing a commit.
-A redaction is therefore a commit and then an erasure. The state between them, both backups present, is safe, and three guards keep it from ending in neither:
+## One change, not two
+At first a redaction was a commit and then an erasure, because an atomic "replace" seemed to need a commit that the twin may refuse, and R5 rests on its never refusing one.
+The state between the two was thought safe. It was not. An erasure that landed there exited 0 and left the copy, which nobody had been granted, and two redactions of one backup
+each left a copy that held the other's patient. Three guards (a tag, an exception in policies, a check on the erasure) had only kept it from ending with neither.
 
-- The erasure names the copy, and each site refuses it unless that copy is committed.
-- A retention policy leaves a copy alone while its original exists. They have the same date, so it would otherwise expire one as a spare while the other was being erased.
-- The copy carries a keyed hash of the paths. A repeat or a rival finds and uses it, and a second copy with the same hash is refused at commit.
+The wrong guess was which half to extend. An erasure can be refused already, so the copy now rides on the erasure.
 
-A copy is never removed automatically after a refused erasure, because a frozen node might still be about to erase the original.
+| Option | Verdict |
+| --- | --- |
+| Erase a backup's unfinished copies with it | The copy is still listed and restorable meanwhile, and an erasure must then finish several keys. |
+| Commit the copy hidden, and reveal it with the erasure | Every reader of the catalog must learn to skip it, and a hidden copy with a live key outlasts a rival's erasure. |
+| Keep the copy an open upload, and put its record in the erasure's intent | Chosen. Its refs reach both sites as an ordinary checkpoint, and its sealed manifest enters the log only with the intent, which excludes every rival. |
+
+The price is one rule: the upload cannot end while that intent is undecided, since the twin may have filed it. Meanwhile the home answers "unavailable" for the copy's ID, never "no such backup".
+An interrupted swap throws its copy away, and the tree is rewritten again.
+
+## Who closes a case
+The client searched and then told the servers to close. So an old client closed over a readable file, and any client closed over a backup that was still running.
+Now each home searches the backups that began there, which includes unconfirmed ones. A closing may wait hours for an upload, so it cannot be one call. A job on one node would die with it,
+and a record in the log would need cleaning up. The client instead carries the progress, sealed, from call to call, and any node goes on from it.
+An upload is "earlier" by the log index of its Begin: no clock is involved, and a list of IDs would be 800 KB on a busy night.
+
+## Hard links
+Removing the other names inside each backup was not enough. The manual says to delete the file at the source first, and the next backup then has only the other name, with nothing to tie it to the case.
+Adding that name as a path would destroy whatever has the name in other backups. So a case stores it with the file's size and modification time. The inode's number would not do: ext4 reuses it at once.
 
 ## Receipts reach the case first
 A backup's ID is added to the case before it is touched, and the export asks the catalog for whichever receipts exist. Adding the receipt afterwards would lose it

@@ -21,3 +21,15 @@ in night 5 of `bench night --scale 0.1` (shared machine; the windows themselves 
 
 A first version slept until a catalog event woke it. A policy taking effect is a change to the map and raises no such event at the other site, and the end-to-end test
 took 30.6 s with a 2 s delay. The pass now runs on its timer alone, and does nothing when there is no policy.
+
+## Shrunk backups
+A backup is compared with the last one that had not shrunk, and a commit cannot afford to search for that. A key for each source would cost every commit a write, and need a migration.
+Instead a shrunk backup names its baseline, so the newest backup either is the baseline or points to it. Only when the baseline has been removed is the source's list read.
+
+The comparison is made where the record is built, not in the state machine, because after `cell add` the precedent is in another cell. Asking the other cells for every first backup would
+slow a new cluster's first night, so only a cell that was added does that, or any cell for a backup that is empty. A cell that an earlier release added is not known as such, and can miss one mark.
+
+## Holds on a source
+The map alone could not carry them: nodes learn it late, so an erasure could pass after the hold had exited 0. Copying the hold to each backup misses future ones, or puts work on the commit.
+So the map has the list, sealed because every laptop gets the map, and each cell logs a copy that its state machine reads when it decides a removal.
+A removal names the revision that its driver knows, so a new or rolled-back cell refuses until it has caught up.
