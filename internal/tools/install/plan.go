@@ -26,6 +26,7 @@ const (
 	maxPort     = 65535
 	// maxSiteNodes bounds a plan, in which YAML's aliases can multiply disks.
 	maxSiteNodes = 4096
+	nullTag      = "!!null"
 )
 
 // Plan is a cluster's hardware and settings.
@@ -75,11 +76,11 @@ func (p *parser) parse(raw []byte) (*Plan, error) {
 		"chunk-size":          p.readChunkSize,
 		"max-skew":            p.readDuration(&p.settings.MaxSkew),
 		"upload-timeout":      p.readDuration(&p.settings.UploadTimeout),
-		"max-lock":            p.readDuration(&p.settings.MaxLock),
-		"max-source-lock":     p.readDuration(&p.settings.MaxSourceLock),
+		"max-lock":            p.readSpan(&p.settings.MaxLock),
+		"max-source-lock":     p.readSpan(&p.settings.MaxSourceLock),
 		"compaction-deadline": p.readDuration(&p.settings.CompactionDeadline),
 		"cleanup-interval":    p.readDuration(&p.settings.CleanupInterval),
-		"policy-delay":        p.readDuration(&p.settings.PolicyDelay),
+		"policy-delay":        p.readSpan(&p.settings.PolicyDelay),
 	})
 	if err != nil {
 		return nil, err
@@ -87,7 +88,10 @@ func (p *parser) parse(raw []byte) (*Plan, error) {
 	if sites == nil {
 		return nil, planfile.Wrong(top, `"sites" is missing`)
 	}
-	return &p.Plan, p.readSites(sites)
+	if err := p.readSites(sites); err != nil {
+		return nil, err
+	}
+	return &p.Plan, p.checkSpelling()
 }
 
 func (p *parser) readSites(sites *yaml.Node) error {
@@ -119,6 +123,9 @@ func isHost(text string) bool {
 func (p *parser) readSite(name, hosts *yaml.Node) error {
 	if !isName(name.Value) {
 		return planfile.Wrong(name, "a site's name is letters, digits, - and _, not %q", name.Value)
+	}
+	if len(p.sites) > 0 && strings.EqualFold(p.sites[0].name, name.Value) {
+		return planfile.Wrong(name, "the sites %q and %q differ only in letter case", p.sites[0].name, name.Value)
 	}
 	if len(p.sites) == vault.Sites {
 		return planfile.Wrong(name, "a cluster has exactly %d sites, and %q is a third", vault.Sites, name.Value)
@@ -158,14 +165,14 @@ func (p *parser) readHost(s *sitePlan, entry *yaml.Node) error {
 			return nil
 		},
 		"rack": func(n *yaml.Node) error {
-			if d.rack = n.Value; !isName(d.rack) {
+			if d.rack = n.Value; !isName(d.rack) || n.Tag == nullTag {
 				return planfile.Wrong(n, "a rack's name is letters, digits, - and _, not %q", n.Value)
 			}
 			return nil
 		},
 		"host": func(n *yaml.Node) error {
 			d.host = strings.ToLower(n.Value)
-			if !isHost(d.host) {
+			if !isHost(d.host) || n.Tag == nullTag {
 				return planfile.Wrong(n, "%q is not a host name or an IP address that others can reach (leave out any port)", n.Value)
 			}
 			return nil
@@ -200,6 +207,12 @@ func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) (err error) {
 	d.line = dir.Line
 	if d.dir, err = readFolder(dir, "a disk"); err != nil {
 		return err
+	}
+	if strings.ContainsAny(d.dir, "$*?[]{},#'\"`\\") || strings.Contains(d.dir, "..") {
+		return planfile.Wrong(dir, "%q is taken letter for letter: write out each disk's folder, with no pattern, variable or comment", dir.Value)
+	}
+	if strings.HasPrefix(d.dir, "/dev/") && !strings.HasPrefix(d.dir, "/dev/shm/") {
+		return planfile.Wrong(dir, "%s is a device: give the folder where it is mounted", d.dir)
 	}
 	others := p.disksOn[d.host]
 	for _, other := range others {
@@ -236,6 +249,16 @@ func (p *parser) readChunkSize(n *yaml.Node) error {
 		return planfile.Wrong(n, "%q: %v", n.Value, err)
 	}
 	return nil
+}
+
+// readSpan is for the times of locks and policies, where "m" could mean months.
+func (p *parser) readSpan(into *time.Duration) func(*yaml.Node) error {
+	return func(n *yaml.Node) error {
+		if _, err := units.ParseSpan(n.Value); err != nil {
+			return planfile.Wrong(n, "%q: %v", n.Value, err)
+		}
+		return p.readDuration(into)(n)
+	}
 }
 
 func (p *parser) readDuration(into *time.Duration) func(*yaml.Node) error {

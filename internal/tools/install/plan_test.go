@@ -40,6 +40,15 @@ func TestMistakesAreNamedByLine(t *testing.T) {
 		{"/srv/lockvault/1]", "srv/1]", "line 4: a disk is the absolute path"},
 		{"/srv/lockvault/1]", "/srv/lockvault/0/1]", "line 4: /srv/lockvault/0/1 on east-a.example.org overlaps"},
 		{", /srv/lockvault/1]", "]", "line 3: site east has 7 disks, and needs at least 8"},
+		{"sites:", "max-lock: 6m\nsites:", "write min or mo"},
+		{"  west:", "  East:", "line 8: the sites \"east\" and \"East\" differ only"},
+		{"rack: b", "rack: A", `line 5: rack "A" looks like "a" on line 4`},
+		{"rack: b", "rack: null", "line 5: a rack's name"},
+		{"east-b.example.org", "east-a", `line 5: host "east-a" looks like "east-a.example.org" on line 4`},
+		{"east-b.example.org", "localhost", "line 5: localhost is not an address at which"},
+		{"east-b.example.org, rack: b, disks: [/srv/lockvault/0, /srv/lockvault/1]", "east-a.example.org, rack: b, disks: [/x, /y]", "line 5: host east-a.example.org is in another rack on line 4"},
+		{"/srv/lockvault/1]", "/dev/sdb]", "line 4: /dev/sdb is a device"},
+		{"/srv/lockvault/1]", "/srv/disk*]", "line 4: \"/srv/disk*\" is taken letter for letter"},
 		{"  west:", "\twest:", "line 8: found character"},
 	} {
 		_, err := parsePlan([]byte(strings.Replace(examplePlan(t), c.from, c.to, 1)))
