@@ -38,7 +38,17 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 	}
 	newest, err := c.Newest(ctx, of.NewestOptions)
 	if err != nil {
+		if vault.KindOf(err) == vault.NotFound && of.Stream == "" {
+			a.suggestSource(ctx, of.Source)
+		}
 		return c, id, err
 	}
 	return c, newest.ID, nil
+}
+
+// suggestSource follows a search for a source that has found nothing.
+func (a *app) suggestSource(ctx context.Context, name string) {
+	if similar := a.client.SimilarSource(ctx, name); similar != "" {
+		a.note("did you mean the source %q?", similar)
+	}
 }

@@ -45,6 +45,7 @@ const (
 )
 
 type pattern struct {
+	typed                      string // before it was expanded
 	text, glob                 string
 	subject                    subject
 	literal, foldersOnly, keep bool
@@ -59,6 +60,7 @@ func ParsePatterns(texts []string) (*Patterns, error) {
 		if !ok {
 			return nil, vault.Errorf(vault.Invalid, "%.200q is not a pattern to exclude: write [, { or \\ in a name as \\[, \\{ or \\\\", text)
 		}
+		p.typed = filepath.ToSlash(text)
 		patterns.list = append(patterns.list, p)
 	}
 	return patterns, nil

@@ -6,13 +6,13 @@ import (
 	"os/user"
 	"path"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/lockvault/lockvault/internal/base/lazy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -32,16 +32,16 @@ type reading struct {
 }
 
 var (
-	variable  = regexp.MustCompile(`^(~[\w.-]*)(?:/|$)|\$\{\w+\}|\$\w+|%\w+%`)
-	otherTool = regexp.MustCompile(`^(--exclude[= ]|-\s|!\s|(sh|fm|pp|pf|re):)\s*|\s+(#|//).*$|\s*[,;]$`)
-	separator = regexp.MustCompile(`[\s,;|]+`)
+	variable  = lazy.Regexp(`^(~[\w.-]*)(?:/|$)|\$\{\w+\}|\$\w+|%\w+%`)
+	otherTool = lazy.Regexp(`^(--exclude[= ]|-\s|!\s|(sh|fm|pp|pf|re):)\s*|\s+(#|//).*$|\s*[,;]$`)
+	separator = lazy.Regexp(`[\s,;|]+`)
 	asRegexp  = strings.NewReplacer(`.*`, `*`, `\.`, `.`)
 )
 
 // expand puts in home folders and environment variables. Any that is not set stays, as in $RECYCLE.BIN.
 func expand(text string) string {
 	body, keep := strings.CutPrefix(text, "!")
-	body = variable.ReplaceAllStringFunc(body, func(word string) string {
+	body = variable().ReplaceAllStringFunc(body, func(word string) string {
 		name, slash := strings.CutSuffix(word, "/")
 		value := os.Getenv(strings.Trim(name, "${}%"))
 		switch {
@@ -70,13 +70,13 @@ func fold(text string) string { return norm.NFC.String(strings.ToLower(text)) }
 
 // otherTexts returns what a pattern's text may have been meant as, in a backup whose root is at top.
 func otherTexts(text, top, realTop string) []string {
-	bare := strings.TrimPrefix(otherTool.ReplaceAllString(strings.TrimSpace(text), ""), "!")
+	bare := strings.TrimPrefix(otherTool().ReplaceAllString(strings.TrimSpace(text), ""), "!")
 	bare = strings.Trim(strings.Trim(bare, "\"'`‘’“”\u200b"), " ")
 	texts := []string{bare, expand(strings.ReplaceAll(bare, `\`, "/")), asRegexp.Replace(strings.Trim(bare, "^$")), strings.ReplaceAll(bare, "**", "**/*")}
 	if strings.HasPrefix(bare, ".") && !strings.Contains(bare, "/") {
 		texts = append(texts, "*"+bare) // an extension
 	}
-	if parts := separator.Split(bare, maxAlternatives); len(parts) > 1 && !strings.Contains(bare, "{") && strings.ContainsAny(bare, "*,;|") {
+	if parts := separator().Split(bare, maxAlternatives); len(parts) > 1 && !strings.Contains(bare, "{") && strings.ContainsAny(bare, "*,;|") {
 		texts = append(texts, parts...)
 	}
 	if !strings.ContainsAny(bare, "[{*?") {
@@ -107,7 +107,11 @@ func (ps *Patterns) watch(top, realTop string) {
 	for i := range ps.list {
 		p, seen := &ps.list[i], map[string]bool{}
 		p.slip, seen[p.glob] = &slip{}, true
-		for _, text := range otherTexts(p.text, top, realTop) {
+		texts := otherTexts(p.text, top, realTop)
+		if first, rest, _ := strings.Cut(p.typed, "/"); rest != "" && strings.ContainsAny(first, "~$%") {
+			texts = append(texts, "./"+rest, "/home/*/"+rest) // under sudo or a timer, the home is another's or is not set
+		}
+		for _, text := range texts {
 			if other, ok := parsePattern(text); ok && !seen[other.glob] {
 				seen[other.glob], p.slip.readings = true, append(p.slip.readings, reading{pattern: other})
 			}
@@ -169,7 +173,7 @@ func (d *Disk) Slips(tell func(pattern, advice string)) {
 			p.slip.advise("it takes nothing back, as the folder %s is excluded: exclude %[1]s/* instead", above)
 		}
 		if advice := p.slip.advice.Load(); advice != nil {
-			tell(p.text, *advice)
+			tell(p.typed, *advice)
 		}
 	}
 }

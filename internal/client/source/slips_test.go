@@ -40,6 +40,7 @@ func TestAMistypedPatternWorksOrDrawsAWarning(t *testing.T) {
 		"../*/ana/Downloads": "/ana/Downloads", `"Downloads"`: "write Downloads", "'*.log'": "write *.log", "Downloads # big": "write Downloads", "Downloads ": "write Downloads",
 		"- Downloads": "write Downloads", "--exclude=*.log": "write *.log", "sh:**/*.log": "write **/*.log", `src\deep`: "write src/deep",
 		"*.tmp, *.log": "write *.log", "*.tmp *.log": "write *.log", ".log": "write *.log", `.*\.log$`: "write *.log", "src/**.log": "write src/**/*.log",
+		"$NOT_SET/Downloads": "write ./Downloads", "~root/Downloads": "write ./Downloads",
 		"downloads": "letter case", "*.LOG": "letter case", "Résumé": "accents", escape(dir) + "/ana": "it is named",
 		"node_modules": "", "/var/tmp": "", "*.tmp": "", "My Music": "", "Old Downloads": "", "build/out": "", "!keep": "", "Downloads": "", ".cache": "",
 	} {
