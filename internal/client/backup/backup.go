@@ -169,7 +169,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 		return result, false, context.Cause(r.ctx)
 	}
 	err = r.upload.commit(ctx, request)
-	result.Counts, result.Retries = r.counts, r.upload.retries.Load()
+	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), r.upload.listing
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
 	// A first backup says nothing of the size of the next.
 	job.Cluster.NoteSize(job.Source, result.SentBytes > smallBackupBytes && len(begun.Parent) > 0)

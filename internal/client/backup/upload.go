@@ -38,6 +38,7 @@ type upload struct {
 	id      vault.BackupID
 	began   time.Time
 	retries atomic.Uint64
+	listing *api.Backup // once it is committed
 
 	// A Query, a Put or the Commit holds one share of gate, and a checkpoint all of them (R12).
 	gate          *semaphore.Weighted
@@ -227,11 +228,12 @@ func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) e
 	defer cancel()
 	defer context.AfterFunc(interrupt, func() { time.AfterFunc(farewell, cancel) })()
 	tries, doubtful := 0, false
-	try := func(_ vault.Site, node wire.Caller) (err error) {
+	try := func(_ vault.Site, node wire.Caller) error {
 		if tries++; tries > 1 {
 			u.retries.Add(1)
 		}
-		_, err = api.Commit.Call(ctx, node, request)
+		reply, err := api.Commit.Call(ctx, node, request)
+		u.listing = reply.GetBackup()
 		doubtful = doubtful || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
 		return err
 	}
