@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,6 +159,7 @@ func (j *backupJSON) setCounts(c client.Counts) {
 }
 
 func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
+	defer limitMemory()() // before the heap is large enough for a first collection
 	a.outliveOutput()
 	input, err := a.backupInput(f, args)
 	if err != nil {
@@ -169,10 +169,12 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	if err != nil {
 		return err
 	}
-	if f.Source = cmp.Or(f.Source, c.OwnSource()); f.Source == "" {
+	if f.Source == "" {
+		f.Source = c.OwnSource()
+	}
+	if f.Source == "" {
 		return vault.Errorf(vault.Invalid, "give --source NAME: the name of this machine or data set")
 	}
-	defer limitMemory()()
 	var total atomic.Uint64
 	if f.stdinName == "" && show.IsTerminal(a.stderr) {
 		measuring, stop := context.WithCancel(ctx)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Why something is skipped.
@@ -69,6 +70,7 @@ type Disk struct {
 
 	mounts       mounts          // when the backup began
 	mountParents map[string]bool // the real paths of the folders that have mount points in them
+	expected     []*api.Mount    // kept for a further attempt, which may have no parent
 	mappings     sync.Map        // by device
 }
 

@@ -6,6 +6,8 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
+const leastStartBytes = 64 << 10
+
 // diskFile judges a file by the first bytes that are read of it anyway.
 type diskFile struct {
 	handle
@@ -41,7 +43,16 @@ func (d *Disk) prepare(h handle, n *Node) File {
 
 func (f *diskFile) ReadAt(into []byte, offset int64) (int, error) {
 	n, err := f.handle.ReadAt(into, offset)
-	if offset == 0 && f.secrets.MayBe(into[:n], f.size) && f.secrets.Is(io.NewSectionReader(f.handle, 0, f.size)) {
+	if offset > 0 {
+		return n, err
+	}
+	start := into[:n]
+	if int64(n) < min(f.size, leastStartBytes) { // a long file began at the end of a batch
+		start = make([]byte, leastStartBytes)
+		length, _ := f.handle.ReadAt(start, 0) // the next reading will meet the error too
+		start = start[:length]
+	}
+	if f.secrets.MayBe(start, f.size) && f.secrets.Is(io.NewSectionReader(f.handle, 0, f.size)) {
 		return 0, Skip(skippedSecret)
 	}
 	return n, err

@@ -21,8 +21,9 @@ var (
 // folderLog remembers the folders that a walk has listed. A folder that is moved from ahead of
 // the walk to behind it raises no error, so only a second look at those behind can find it.
 type folderLog struct {
-	began time.Time
-	seed  maphash.Seed
+	began    time.Time
+	seed     maphash.Seed
+	anyInode bool
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
 	paths   []byte
 	last    string
@@ -43,15 +44,21 @@ type openFolder struct {
 	index int
 }
 
-func newFolderLog() folderLog { return folderLog{began: time.Now(), seed: maphash.MakeSeed()} }
+func newFolderLog(anyInode bool) folderLog {
+	return folderLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode}
+}
 
 func (l *folderLog) describe(n *Node) listedFolder {
-	return listedFolder{
+	f := listedFolder{
 		id:      maphash.Comparable(l.seed, [2]uint64{n.Device, n.Inode}),
 		path:    l.hash(n.Path),
 		changed: uint32(maphash.Comparable(l.seed, n.ChangeTime.UnixNano())),
 		device:  uint16(maphash.Comparable(l.seed, n.Device)),
 	}
+	if l.anyInode || n.Inode == 0 {
+		f.id = f.path
+	}
+	return f
 }
 
 func (l *folderLog) hash(path string) uint64 { return maphash.String(l.seed, path) }

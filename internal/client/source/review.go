@@ -49,7 +49,7 @@ type enteredMount struct {
 
 // Review implements Tree.
 func (d *Disk) Review() *Review {
-	return &Review{disk: d, folders: newFolderLog(), mounts: map[string]*mountTally{}}
+	return &Review{disk: d, folders: newFolderLog(d.IgnoreInode), mounts: map[string]*mountTally{}}
 }
 
 // Add takes the walk's nodes in order, as they are saved.
@@ -93,6 +93,10 @@ func (r *Review) enter(path, point string, identity uint32) {
 // expected is the last backup's mounts.
 func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, missed func(osPath string, why error)) *api.Coverage {
 	d := r.disk
+	if expected == nil {
+		expected = d.expected
+	}
+	d.expected = expected
 	var late []string
 	r.folders.recheck(ctx, d, func(path string, why error) {
 		late = append(late, path)
