@@ -58,6 +58,7 @@ func (n *node) assemble() error {
 			return err
 		}
 	}
+	n.tagDataFolder()
 	var err error
 	n.status, err = status.New(status.Config{
 		Peers: n.peers, Server: n.server, Clock: &n.clock, FS: n.host.FS, Dir: n.config.DataDir, Report: n.report,
