@@ -10,7 +10,20 @@ import (
 type RestoreOptions struct {
 	ReadOptions
 	// Overwrite allows a destination that is not empty. What the backup does not hold stays.
+	// Chunks that its files hold already are not fetched, and a file that is right in every way is left alone.
 	Overwrite bool
+	// Delete is Overwrite, and afterwards removes what the backup shows not to have existed. It spares what the
+	// backup excluded, skipped or could not read, and other mounts. After a path was missed it removes nothing.
+	Delete bool
+	// Confirm is asked before Delete goes by a backup that has no record of what it left out.
+	// Unless it is set and returns nil, nothing is changed.
+	Confirm func() error
+	// DryRun changes nothing, and tells Changed what would.
+	DryRun bool
+	// NumericOwners keeps the saved numbers of owners and groups, whatever their names are here.
+	NumericOwners bool
+	// Changed gets each path that Delete removes or spares, and in a dry run each that would change.
+	Changed func(action Action, path string)
 	// Progress gets the bytes done so far, and their total if that is known.
 	Progress func(done, total uint64)
 	// Missed gets each path that could not be restored.
@@ -22,6 +35,17 @@ type (
 	Restored = restore.Result
 	// Shortfall counts restored entries that lack some metadata, and gives an example.
 	Shortfall = restore.Shortfall
+	// Action is what a restore does at a path.
+	Action = restore.Action
+)
+
+// The actions.
+const (
+	Added    = restore.Added
+	Replaced = restore.Replaced
+	Adjusted = restore.Adjusted
+	Deleted  = restore.Deleted
+	Spared   = restore.Spared
 )
 
 // Restore makes the folder dest a copy of a backup. Nothing appears there until all
@@ -34,7 +58,7 @@ type (
 // out of reach may have all of it.
 func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options RestoreOptions) (Restored, error) {
 	s, err := c.openBackup(ctx, id, options.ReadOptions)
-	if KindOf(err) == NotFound {
+	if KindOf(err) == NotFound && !options.DryRun {
 		err = restore.Discard(dest, id, err)
 	}
 	if err != nil {
@@ -43,6 +67,7 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 	defer s.Close()
 	return restore.Run(s, dest, restore.Options{
 		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
+		Delete: options.Delete, Confirm: options.Confirm, DryRun: options.DryRun, NumericOwners: options.NumericOwners, Changed: options.Changed,
 	})
 }
 

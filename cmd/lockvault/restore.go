@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +29,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 		Example: `  lockvault restore 3fa9 /srv/restored
   lockvault restore latest /home/ana --source laptop-ana --path Documents/thesis.tex --overwrite
   lockvault restore 3fa9 /var/lib/records --site west --critical
+  lockvault restore latest /srv/share --source files-1 --at '2027-01-04 18:00' --delete --dry-run
   lockvault restore 3fa9 --tar | ssh spare tar -xpf - --acls --xattrs -C /srv`,
 		Args: func(command *cobra.Command, args []string) error {
 			if slices.Contains(options.Paths, "") { // an unset variable, most likely
@@ -35,8 +38,8 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 			if !asTar {
 				return cobra.ExactArgs(2)(command, args)
 			}
-			if len(args) != 1 && (len(args) != 2 || args[1] != "-") || a.json || options.Overwrite {
-				return errors.New("--tar writes to standard output, and takes an ID but no DEST, --json or --overwrite")
+			if len(args) != 1 && (len(args) != 2 || args[1] != "-") || a.json || options.Overwrite || options.Delete || options.DryRun || options.NumericOwners {
+				return errors.New("--tar writes to standard output, and takes an ID but no DEST, --json, --overwrite, --delete, --dry-run or --numeric-owner")
 			}
 			return nil
 		},
@@ -44,23 +47,36 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 	source := sourceFlag(command)
 	a.readFlags(command, &options.ReadOptions)
 	flags := command.Flags()
-	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup; may be repeated")
+	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup or on its source; may be repeated")
 	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace what is in the way in a DEST that is not empty")
+	flags.BoolVar(&options.Delete, "delete", false, "overwrite, and then delete what did not exist when the backup was made")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "list what would change, and change nothing")
+	flags.BoolVar(&options.NumericOwners, "numeric-owner", false, "set owners and groups by their saved numbers, not by name")
+	yes := yesFlag(command)
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		defer limitMemory()()
 		switch {
-		case errors.Is(err, client.NotFound) && !asTar:
+		case errors.Is(err, client.NotFound) && !asTar && !options.DryRun:
 			// "latest" may have named a backup that was half restored here, and then erased.
 			return cmp.Or(c.DiscardErased(command.Context(), args[1]), err)
 		case err != nil:
 			return err
 		case asTar:
 			return a.restoreTar(command.Context(), c, id, options.ReadOptions)
-		default:
-			return a.restore(command.Context(), c, id, args[1], options)
+		case args[1] == "":
+			return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
+		case options.DryRun:
+			return a.previewRestore(command.Context(), c, id, args[1], options)
 		}
+		options.Confirm = func() error {
+			if *yes {
+				return nil
+			}
+			return a.confirm(command.Context(), fmt.Sprintf("Backup %s has no record of what it excluded or could not read. Delete all that it lacks from %s", id, show.Name(args[1])))
+		}
+		return a.restore(command.Context(), c, id, args[1], options)
 	}
 	return command
 }
@@ -83,19 +99,32 @@ func (a *app) noteIncomplete(l *client.Listing) {
 }
 
 func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID, dest string, options client.RestoreOptions) error {
-	if dest == "" {
-		return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
-	}
 	incomplete := false
 	options.Opened = func(l *client.Listing) { incomplete = l.Incomplete; a.noteIncomplete(l) }
-	bar := show.NewProgress(a.stderr, "Restoring")
-	options.Progress = bar.Set
+	// The bar starts late, since it would draw over a question.
+	bar := sync.OnceValue(func() *show.Progress { return show.NewProgress(a.stderr, "Restoring") })
+	options.Progress = func(done, total uint64) { bar().Set(done, total) }
 	options.Missed = func(path string, why error) {
-		show.Printf(bar, "lockvault: not restored: %s: %s\n", showPath(path), show.Line(why.Error()))
+		show.Printf(bar(), "lockvault: not restored: %s: %s\n", showPath(path), show.Line(why.Error()))
+	}
+	var spared client.Shortfall
+	options.Changed = func(action client.Action, path string) {
+		if action == client.Spared {
+			spared = client.Shortfall{Count: spared.Count + 1, Path: path}
+		}
 	}
 	result, err := c.Restore(ctx, id, dest, options)
-	if bar.Stop(); err != nil && result.Missed == 0 {
+	if bar().Stop(); err != nil && result.Missed == 0 {
 		return err
+	}
+	if of := result.Renumbered; of.Count > 0 {
+		a.note("%s got owners by name, such as %s: %v. --numeric-owner keeps the numbers", show.Count(of.Count, "path"), showPath(of.Path), of.Why)
+	}
+	if of := result.Strangers; of.Count > 0 {
+		a.note("%s may now belong to somebody else, such as %s: %v", show.Count(of.Count, "path"), showPath(of.Path), of.Why)
+	}
+	if spared.Count > 0 {
+		a.note("--delete spared %s that the backup does not speak for, such as %s. --dry-run lists them", show.Count(spared.Count, "path"), showPath(spared.Path))
 	}
 	a.noteShortfall("the owner", result.Owners)
 	a.noteShortfall("some attributes", result.Attributes)
@@ -108,10 +137,31 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 	return a.print(map[string]any{
 		"id": id, "files": result.Files, "logical_bytes": result.Bytes, "reused_bytes": result.ReusedBytes,
 		"owners_not_set": result.Owners.Count, "attributes_not_set": result.Attributes.Count, "torn_files": result.Torn,
-		"incomplete": incomplete,
+		"incomplete": incomplete, "deleted": result.Deleted, "spared": spared.Count,
+		"owners_renumbered": result.Renumbered.Count, "owners_unknown": result.Strangers.Count,
 	}, func(w io.Writer) {
 		show.Printf(w, "Restored %s, %s, to %s\n", show.Count(result.Files, "file"), show.Bytes(result.Bytes), show.Name(dest))
+		if result.ReusedBytes > 0 || options.Delete {
+			show.Printf(w, "Found %s on the disk already, and deleted %s\n", show.Bytes(result.ReusedBytes), show.Count(result.Deleted, "path"))
+		}
 	})
+}
+
+type actionRow struct {
+	Action client.Action `json:"action"`
+	Path   string        `json:"path"`
+}
+
+func (r actionRow) String() string { return fmt.Sprintf("%-9s %s", r.Action, r.Path) }
+
+func (a *app) previewRestore(ctx context.Context, c *client.Client, id client.BackupID, dest string, options client.RestoreOptions) error {
+	out := a.rows()
+	var unprinted error
+	options.Changed = func(action client.Action, path string) {
+		unprinted = cmp.Or(unprinted, out.add(actionRow{action, showPath(path)}))
+	}
+	_, err := c.Restore(ctx, id, dest, options)
+	return out.end(cmp.Or(err, unprinted))
 }
 
 func (a *app) noteShortfall(what string, of client.Shortfall) {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// callBytes is the plain size at which a call takes no more chunks.
-	callBytes = 2 << 20
+	// callBytes is the plain size at which a call takes no further pack, and packCallBytes no further chunk.
+	callBytes, packCallBytes = 2 << 20, 4 << 20
 	// spareRest is how long a site that could not stand in for the other is left alone.
 	spareRest = 30 * time.Second
 )
@@ -71,17 +71,22 @@ type Want struct {
 	Size uint32
 }
 
+// distinct sorts wants, and drops repeats.
+func distinct(wants []Want) []Want {
+	slices.SortFunc(wants, func(a, b Want) int { return a.Ref.Compare(b.Ref) })
+	return slices.CompactFunc(wants, func(a, b Want) bool { return a.Ref == b.Ref })
+}
+
 // Get fetches chunks, whose total size the caller bounds. It sorts wants, and divides
 // them among its calls in that order, so a pack is read once however they were mixed.
 func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
-	slices.SortFunc(wants, func(a, b Want) int { return a.Ref.Compare(b.Ref) })
-	wants = slices.CompactFunc(wants, func(a, b Want) bool { return a.Ref == b.Ref })
+	wants = distinct(wants)
 	b := r.newBatch(make([]vault.Ref, len(wants)))
 	var parts []*Batch
 	calls, callCtx := errgroup.WithContext(ctx)
 	for start, end := 0, 0; start < len(wants); start = end {
 		var size uint64
-		for ; end < len(wants) && size < callBytes; end++ {
+		for ; end < len(wants) && (size < callBytes || size < packCallBytes && wants[end].Ref.Pack == wants[end-1].Ref.Pack); end++ {
 			b.refs[end] = wants[end].Ref
 			size += uint64(wants[end].Size)
 		}

@@ -18,11 +18,12 @@ const ownerAll = 0o700
 
 // destination is the folder being restored into, with its staging.
 type destination struct {
-	path    string
-	root    handle
-	before  status // of root
-	created bool
-	merging bool // it holds other things than stagings
+	path     string
+	root     handle
+	before   status // of root
+	created  bool
+	merging  bool     // it holds other things than stagings and ofVolume
+	ofVolume []string // the folders in it that came with its volume
 
 	prefix   string // of the name of any staging of this backup
 	name     string // of this one
@@ -94,11 +95,13 @@ func (d *destination) inspect(overwrite bool) error {
 	if err != nil {
 		return err
 	}
-	d.merging = slices.ContainsFunc(names, func(name string) bool { return !isStaging(name) })
+	d.ofVolume = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !ofTheVolume(d.root, name) })
+	d.merging = slices.ContainsFunc(names, func(name string) bool { return !d.apartFromFilling(name) })
 	if d.merging && !overwrite {
 		d.whole = d.findNote(names)
 		d.merging = d.whole == nil
 	}
+	overwrite = overwrite || d.merging && isBlank(d.root, d.before, names)
 	for _, name := range names {
 		// Another restore's staging goes, unless that is running. Its backup may be erased by now.
 		if name != d.name && isStaging(name) && (overwrite || !d.merging) && removeStaging(d.root, name) != nil {
@@ -106,9 +109,14 @@ func (d *destination) inspect(overwrite bool) error {
 		}
 	}
 	if d.merging && !overwrite {
-		return errors.New("the destination is not empty: use --overwrite to restore over what is there")
+		return errNotEmpty
 	}
 	return nil
+}
+
+// apartFromFilling reports whether a name at the top says nothing of how far an empty destination has been filled.
+func (d *destination) apartFromFilling(name string) bool {
+	return isStaging(name) || slices.Contains(d.ofVolume, name)
 }
 
 func (d *destination) openStaging() (err error) {
@@ -137,7 +145,10 @@ func claimStaging(in handle, name string) (staging handle, earlier bool, err err
 	if earlier = errors.Is(err, fs.ErrExist); err != nil && !earlier {
 		return staging, false, err
 	}
-	if staging, err = in.openFolder(name); err != nil {
+	if staging, err = in.openFolder(name); err == nil {
+		staging, err = staging.steady()
+	}
+	if err != nil {
 		return staging, false, err
 	}
 	if err = staging.lock(); err == nil {
@@ -162,7 +173,7 @@ func removeStaging(in handle, name string) error {
 // close lets go of the destination once all is in place.
 func (d *destination) close() {
 	_ = d.staging.close()
-	_ = d.root.close()
+	d.root.closeTop()
 }
 
 // suspend keeps the staging for another try.
@@ -181,7 +192,7 @@ func (d *destination) abandon(why error) error {
 // leave undoes what prepare did to the destination itself.
 func (d *destination) leave() {
 	d.root.relock(d.before)
-	_ = d.root.close()
+	d.root.closeTop()
 	if d.created {
 		_ = os.Remove(d.path) // only if it is empty
 	}
@@ -212,6 +223,29 @@ func leftBehind(why error, name string, err error) error {
 	return why
 }
 
+var errMounted = errors.New("a file system is mounted there")
+
+// findMount fails if a file system is mounted at an entry or under it.
+func findMount(in handle, name string) error {
+	found, err := in.stat(name)
+	if err == nil && found.mounted {
+		return errMounted
+	}
+	if err != nil || !found.isDir() {
+		return nil
+	}
+	folder, err := in.openFolder(name)
+	if err != nil {
+		return nil // removeAll stops at a mount too
+	}
+	defer func() { _ = folder.close() }()
+	names, _ := folder.names()
+	for i := 0; err == nil && i < len(names); i++ {
+		err = findMount(folder, names[i])
+	}
+	return err
+}
+
 // removeAll removes an entry and all under it, whatever their modes and depth.
 func removeAll(in handle, name string) error {
 	found, err := in.stat(name)
@@ -221,14 +255,14 @@ func removeAll(in handle, name string) error {
 	if err != nil {
 		return err
 	}
-	if !found.isDir {
+	if !found.isDir() {
 		return in.unlink(name)
 	}
 	if in.rmdir(name) == nil {
 		return nil
 	}
 	if found.mounted {
-		return errors.New("a file system is mounted there")
+		return errMounted
 	}
 	folder, err := in.enter(name, found)
 	if err != nil {

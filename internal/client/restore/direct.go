@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/huge"
-	"github.com/lockvault/lockvault/internal/client/fetch"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -25,8 +24,17 @@ const (
 	blockBytes = 4096
 )
 
-// run is a stretch of a file between holes.
+// run is a stretch of a file.
 type run struct{ offset, length int64 }
+
+// extend adds a stretch that starts no earlier than the last one ends.
+func extend(runs []run, offset, length int64) []run {
+	if last := len(runs) - 1; last >= 0 && runs[last].offset+runs[last].length == offset {
+		runs[last].length += length
+		return runs
+	}
+	return append(runs, run{offset, length})
+}
 
 // direct writes whole blocks of one file.
 type direct struct {
@@ -56,10 +64,7 @@ func (s *stager) planDirect(content tree.Content, size int64) *direct {
 			return nil
 		}
 		if !extent.IsHole() {
-			if last := len(runs) - 1; last < 0 || runs[last].offset+runs[last].length != offset {
-				runs = append(runs, run{offset: offset})
-			}
-			runs[len(runs)-1].length += extent.Length
+			runs = extend(runs, offset, extent.Length)
 			data += extent.Length
 		}
 		offset += extent.Length
@@ -88,7 +93,7 @@ func (d *direct) open(in handle, name string) {
 }
 
 // writePart writes the part's chunks, several in one call.
-func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch) error {
+func (d *direct) writePart(s *stager, p *part, chunks *supply) error {
 	offset := p.Offset
 	for rest := p.Extents; len(rest) > 0; {
 		if rest[0].IsHole() {
@@ -99,7 +104,7 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch) error {
 		for ; count < len(rest) && !rest[count].IsHole() && length+int(rest[count].Size) <= directWriteBytes; count++ {
 			length += int(rest[count].Size)
 		}
-		if err := d.writeChunks(s, chunks, rest[:count], offset, length); err != nil {
+		if err := d.writeChunks(s, chunks, len(p.Extents)-len(rest), count, offset, length); err != nil {
 			return err
 		}
 		offset, rest = offset+int64(length), rest[count:]
@@ -107,7 +112,7 @@ func (d *direct) writePart(s *stager, p *part, chunks *fetch.Batch) error {
 	return nil
 }
 
-func (d *direct) writeChunks(s *stager, chunks *fetch.Batch, extents []tree.Extent, offset int64, length int) (err error) {
+func (d *direct) writeChunks(s *stager, chunks *supply, first, count int, offset int64, length int) (err error) {
 	free := s.directBuffers()
 	buffer := <-free
 	defer func() { free <- buffer }()
@@ -117,9 +122,9 @@ func (d *direct) writeChunks(s *stager, chunks *fetch.Batch, extents []tree.Exte
 	head := int(offset % blockBytes)
 	blocks := buffer[:(head+length+blockBytes-1)/blockBytes*blockBytes]
 	filled := blocks[:head]
-	for i := range extents {
+	for i := range count {
 		// There is room, so the chunks land in blocks.
-		if filled, err = chunks.Open(s.ctx, filled, &extents[i].Pointer); err != nil {
+		if filled, err = chunks.open(filled, first+i, offset+int64(len(filled)-head)); err != nil {
 			return err
 		}
 	}

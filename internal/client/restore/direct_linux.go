@@ -11,7 +11,7 @@ const hasDirect = true
 // openDirect opens a file whose file system says that it takes direct writes of whole blocks.
 func (h handle) openDirect(name string) (handle, error) {
 	var found unix.Statx_t
-	if err := unix.Statx(h.fd, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_DIOALIGN, &found); err != nil {
+	if err := h.at(func(fd int) error { return unix.Statx(fd, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_DIOALIGN, &found) }); err != nil {
 		return handle{}, err
 	}
 	if found.Dio_offset_align == 0 || max(found.Dio_offset_align, found.Dio_mem_align) > blockBytes {

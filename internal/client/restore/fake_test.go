@@ -41,13 +41,14 @@ type gateways struct {
 	config  *config.Client
 	servers [vault.Sites][]*wire.Server
 
-	backups sync.Map // of vault.BackupID to its root
-	lost    [vault.Sites]sync.Map
-	spoiled [vault.Sites]sync.Map
-	away    [vault.Sites]sync.Map // of vault.PackID: too few of its nodes answer
-	reads   [vault.Sites]atomic.Int64
-	calls   atomic.Int64
-	served  atomic.Int64 // bytes
+	backups  sync.Map                     // of vault.BackupID to its root
+	manifest atomic.Pointer[api.Manifest] // of every backup, but for its root
+	lost     [vault.Sites]sync.Map
+	spoiled  [vault.Sites]sync.Map
+	away     [vault.Sites]sync.Map // of vault.PackID: too few of its nodes answer
+	reads    [vault.Sites]atomic.Int64
+	calls    atomic.Int64
+	served   atomic.Int64 // bytes
 	// before runs ahead of each call, and may fail it.
 	before atomic.Pointer[func(s vault.Site, method string) error]
 }
@@ -100,7 +101,8 @@ func (g *gateways) serve(server *wire.Server, s vault.Site) {
 	}
 	api.Open.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.OpenRequest) (*api.OpenReply, error) {
 		root, err := g.find(s, api.Open.Name, r.Backup)
-		return &api.OpenReply{Backup: &api.Backup{Id: r.Backup}, Manifest: &api.Manifest{Root: root.Append(nil)}, Lease: 1, LeaseFor: leaseFor()}, err
+		manifest := &api.Manifest{Root: root.Append(nil), Paths: g.manifest.Load().GetPaths(), Coverage: g.manifest.Load().GetCoverage()}
+		return &api.OpenReply{Backup: &api.Backup{Id: r.Backup}, Manifest: manifest, Lease: 1, LeaseFor: leaseFor()}, err
 	})
 	api.Lease.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.LeaseRequest) (*api.LeaseReply, error) {
 		_, err := g.find(s, api.Lease.Name, r.Backup)

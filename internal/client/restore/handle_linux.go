@@ -2,30 +2,38 @@ package restore
 
 import (
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+const fewFiles = 64 // see sync.go
+
 func (h handle) stat(name string) (status, error) {
 	var found unix.Statx_t
-	err := uninterrupted(func() error {
-		return unix.Statx(h.fd, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &found)
+	err := h.at(func(fd int) error {
+		return unix.Statx(fd, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS, &found)
 	})
 	return status{
-		isDir: found.Mode&unix.S_IFMT == unix.S_IFDIR, mounted: found.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
-		mode: uint32(found.Mode) &^ unix.S_IFMT, uid: found.Uid, gid: found.Gid, device: unix.Mkdev(found.Dev_major, found.Dev_minor),
+		kind: kindOf(uint32(found.Mode)), mounted: found.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
+		device: unix.Mkdev(found.Dev_major, found.Dev_minor), inode: found.Ino, links: uint64(found.Nlink),
+		mode: uint32(found.Mode) &^ unix.S_IFMT, uid: found.Uid, gid: found.Gid, major: found.Rdev_major, minor: found.Rdev_minor,
+		size: int64(found.Size), modified: time.Unix(found.Mtime.Sec, int64(found.Mtime.Nsec)), changed: found.Ctime.Sec*1e9 + int64(found.Ctime.Nsec),
 	}, err
 }
 
-func (h handle) mknod(name string, mode uint32, device int) error {
-	return unix.Mknodat(h.fd, name, mode, device)
+func mknod(in int, name string, mode uint32, device int) error {
+	return unix.Mknodat(in, name, mode, device)
 }
 
-// pathTo names an entry for the calls that take no folder's handle.
-func (h handle) pathTo(name string) string { return "/proc/self/fd/" + strconv.Itoa(h.fd) + "/" + name }
+// pathTo names an entry for the calls that take no folder's descriptor.
+func pathTo(in int, name string) string { return "/proc/self/fd/" + strconv.Itoa(in) + "/" + name }
 
 // syncAll makes all that is on the handle's file system durable.
-func (h handle) syncAll() error { return unix.Syncfs(h.fd) }
+func (h handle) syncAll() error { return h.at(unix.Syncfs) }
+
+// flushDrive has nothing to do: a sync here empties the drive's cache too.
+func (handle) flushDrive() error { return nil }
 
 // writeBack starts the disk on a stretch, or with no length on all, without waiting. The later sync reports any failure.
 func (h handle) writeBack(offset, length int64) {

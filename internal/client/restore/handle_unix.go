@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,10 +20,14 @@ const (
 	folderFlags = unix.O_RDONLY | unix.O_DIRECTORY
 	ownerWrites = 0o600
 	direntBytes = 8 << 10
-	fewFiles    = 64 // see sync.go
 	// maxXattrListBytes is Linux's limit.
 	maxXattrListBytes = 64 << 10
 )
+
+var kindBits = [...]uint32{
+	tree.File: unix.S_IFREG, tree.Dir: unix.S_IFDIR, tree.Symlink: unix.S_IFLNK,
+	tree.FIFO: unix.S_IFIFO, tree.CharDevice: unix.S_IFCHR, tree.BlockDevice: unix.S_IFBLK,
+}
 
 // handle is an open file or folder. Names are looked up in it one at a time, so no
 // path is too long and no link is followed. It skips os.File's cost of five more
@@ -30,18 +35,21 @@ const (
 type handle struct {
 	fd     int
 	isOpen bool
+	pool   *pool   // of the folders that are opened below it
+	pooled *pooled // in place of fd
 }
 
-// status is what a restore needs to know of an entry on disk.
-type status struct {
-	isDir    bool
-	mounted  bool // it is the top of a file system
-	device   uint64
-	mode     uint32
-	uid, gid uint32
+// kindOf returns 0 for a socket.
+func kindOf(mode uint32) tree.Kind {
+	for kind, bits := range kindBits {
+		if bits == mode&unix.S_IFMT {
+			return tree.Kind(kind)
+		}
+	}
+	return 0
 }
 
-func (s status) private() bool { return s.isDir && s.mode&0o077 == 0 && int(s.uid) == os.Geteuid() }
+func (s status) private() bool { return s.isDir() && s.mode&0o077 == 0 && int(s.uid) == os.Geteuid() }
 
 // locked reports whether a folder's mode keeps us out, and we could change that.
 func (s status) locked() bool {
@@ -59,26 +67,58 @@ func uninterrupted(call func() error) error {
 	}
 }
 
+// at makes a system call with the handle's descriptor.
+func (h handle) at(call func(fd int) error) (err error) {
+	fd := h.fd
+	if h.pooled != nil {
+		if fd, err = h.pool.pin(h.pooled); err != nil {
+			return err
+		}
+		defer h.pool.unpin(h.pooled)
+	}
+	return uninterrupted(func() error { return call(fd) })
+}
+
 func (h handle) open(name string, flags int) (opened handle, err error) {
-	err = uninterrupted(func() (err error) {
-		opened.fd, err = unix.Openat(h.fd, name, flags|unix.O_CLOEXEC, ownerWrites)
+	err = h.at(func(fd int) (err error) {
+		opened.fd, err = unix.Openat(fd, name, flags|unix.O_CLOEXEC, ownerWrites)
 		return err
 	})
-	opened.isOpen = err == nil
+	opened.isOpen, opened.pool = err == nil, h.pool
 	return opened, err
 }
 
-// enterPath is enter for the folder that the user named, who may do so through links.
+func (h handle) chmodEntry(name string, mode uint32) error {
+	return h.at(func(fd int) error { return unix.Fchmodat(fd, name, mode, 0) })
+}
+
+func (h handle) chmod(mode uint32) error {
+	return h.at(func(fd int) error { return unix.Fchmod(fd, mode) })
+}
+
+// openPath opens the folder that the user named, who may do so through links. It is closed with closeTop.
+func openPath(path string) (handle, status, error) {
+	folder, err := handle{fd: unix.AT_FDCWD, pool: new(pool)}.open(path, folderFlags)
+	if err != nil {
+		return folder, status{}, err
+	}
+	found, err := folder.stat(".")
+	if err != nil {
+		_ = folder.close()
+	}
+	return folder, found, err
+}
+
+// enterPath is to openPath as enter is to openFolder.
 func enterPath(path string) (handle, status, error) {
-	here := handle{fd: unix.AT_FDCWD}
-	found, err := here.stat(path + "/")
+	found, err := handle{fd: unix.AT_FDCWD}.stat(path + "/")
 	if err == nil && found.locked() {
 		err = unix.Chmod(path, found.mode|ownerAll)
 	}
 	if err != nil {
 		return handle{}, found, err
 	}
-	folder, err := here.open(path, folderFlags)
+	folder, _, err := openPath(path)
 	return folder, found, err
 }
 
@@ -87,10 +127,10 @@ func (h handle) enter(name string, found status) (handle, error) {
 	if found.locked() {
 		folder, err := h.openFolder(name)
 		if err == nil {
-			_ = unix.Fchmod(folder.fd, found.mode|ownerAll) // the change that needs it reports a failure
+			_ = folder.chmod(found.mode | ownerAll) // the change that needs it reports a failure
 			return folder, nil
 		}
-		if err := unix.Fchmodat(h.fd, name, found.mode|ownerAll, 0); err != nil {
+		if err := h.chmodEntry(name, found.mode|ownerAll); err != nil {
 			return handle{}, err
 		}
 	}
@@ -99,17 +139,34 @@ func (h handle) enter(name string, found status) (handle, error) {
 
 func (h handle) relock(before status) {
 	if before.locked() {
-		_ = unix.Fchmod(h.fd, before.mode)
+		_ = h.chmod(before.mode)
 	}
 }
 
 func (h handle) openFolder(name string) (handle, error) {
-	return h.open(name, folderFlags|unix.O_NOFOLLOW)
+	folder, err := h.open(name, folderFlags|unix.O_NOFOLLOW)
+	if err == nil {
+		folder.pooled = h.pool.add(h, name, folder.fd)
+	}
+	return folder, err
+}
+
+// openPresent opens a file of the destination to read it, and does not wait if it has become a FIFO.
+func (h handle) openPresent(name string) (handle, error) {
+	return h.open(name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_NOCTTY)
+}
+
+func (h handle) readLink(name string) string {
+	target, n := make([]byte, tree.MaxPathBytes), 0
+	if h.at(func(fd int) (err error) { n, err = unix.Readlinkat(fd, name, target); return err }) != nil {
+		return ""
+	}
+	return string(target[:n])
 }
 
 // openFile opens a file of the staging, and takes back any mode that it was given.
 func (h handle) openFile(name string) (handle, error) {
-	if err := unix.Fchmodat(h.fd, name, ownerWrites, 0); err != nil {
+	if err := h.chmodEntry(name, ownerWrites); err != nil {
 		return handle{}, err
 	}
 	return h.open(name, unix.O_RDONLY|unix.O_NOFOLLOW)
@@ -120,42 +177,93 @@ func (h handle) createFile(name string, mayExist bool) (handle, error) {
 	if !mayExist {
 		return h.open(name, flags|unix.O_EXCL)
 	}
-	_ = unix.Fchmodat(h.fd, name, ownerWrites, 0)
+	_ = h.chmodEntry(name, ownerWrites)
 	return h.open(name, flags)
 }
 
 func (h handle) createSpecial(name string, e *tree.Entry) error {
 	if e.Kind == tree.Symlink {
-		return unix.Symlinkat(e.Target, h.fd, name)
+		return h.at(func(fd int) error { return unix.Symlinkat(e.Target, fd, name) })
 	}
-	kind := map[tree.Kind]uint32{tree.FIFO: unix.S_IFIFO, tree.CharDevice: unix.S_IFCHR, tree.BlockDevice: unix.S_IFBLK}[e.Kind]
-	if err := h.mknod(name, kind|ownerWrites, int(unix.Mkdev(e.Major, e.Minor))); err != nil {
+	if err := h.at(func(fd int) error {
+		return mknod(fd, name, kindBits[e.Kind]|ownerWrites, int(unix.Mkdev(e.Major, e.Minor)))
+	}); err != nil {
 		return fmt.Errorf("make a %s: %w", e.Kind, err)
 	}
 	return nil
 }
 
-func (h handle) mkdir(name string) error  { return unix.Mkdirat(h.fd, name, ownerAll) }
-func (h handle) rmdir(name string) error  { return unix.Unlinkat(h.fd, name, unix.AT_REMOVEDIR) }
-func (h handle) unlink(name string) error { return unix.Unlinkat(h.fd, name, 0) }
+func (h handle) mkdir(name string) error {
+	return h.at(func(fd int) error { return unix.Mkdirat(fd, name, ownerAll) })
+}
+
+func (h handle) rmdir(name string) error {
+	return h.at(func(fd int) error { return unix.Unlinkat(fd, name, unix.AT_REMOVEDIR) })
+}
+
+func (h handle) unlink(name string) error {
+	return h.at(func(fd int) error { return unix.Unlinkat(fd, name, 0) })
+}
+
 func (h handle) truncate(size int64) error {
 	return uninterrupted(func() error { return unix.Ftruncate(h.fd, size) })
 }
 
 // sync passes over what the file system cannot sync, as some do with folders.
 func (h handle) sync() error {
-	if err := uninterrupted(func() error { return unix.Fsync(h.fd) }); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOTSUP) {
+	if err := h.at(unix.Fsync); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOTSUP) {
 		return err
 	}
 	return nil
 }
 
-func (h handle) close() error { return unix.Close(h.fd) }
+func (h handle) close() error {
+	if h.pooled != nil {
+		return h.pool.drop(h.pooled)
+	}
+	return unix.Close(h.fd)
+}
 
-func (h handle) rename(name string, to handle) error { return unix.Renameat(h.fd, name, to.fd, name) }
+// closeTop closes what openPath gave, and all the folders below it.
+func (h handle) closeTop() {
+	h.pool.empty()
+	_ = h.close()
+}
+
+// steady keeps a folder open until it is closed: to hold its lock, or because its name may cease to lead to it.
+func (h handle) steady() (_ handle, err error) {
+	if h.pooled != nil {
+		h.fd, err = h.pool.pin(h.pooled)
+		h.pooled = nil
+	}
+	return h, err
+}
+
+func (h handle) rename(name string, to handle, as string) error {
+	return h.at(func(from int) error { return to.at(func(to int) error { return unix.Renameat(from, name, to, as) }) })
+}
 
 func (h handle) link(name string, in handle, as string) error {
-	return unix.Linkat(h.fd, name, in.fd, as, 0)
+	return h.at(func(from int) error { return in.at(func(to int) error { return unix.Linkat(from, name, to, as, 0) }) })
+}
+
+// isApart reports whether a rename failed because the two folders can share nothing.
+func isApart(err error) bool { return errors.Is(err, unix.EXDEV) }
+
+// fileLimit is how many files the process may have open.
+func fileLimit() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // it fails only for an unknown resource
+	return int(min(limit.Cur, 1<<20))
+}
+
+// nextData returns the first offset from this one on that is not in a hole, as far as the file system tells.
+func (h handle) nextData(offset int64) int64 {
+	at, err := unix.Seek(h.fd, offset, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		return tree.MaxFileSize
+	}
+	return max(at, offset)
 }
 
 func (h handle) writeAt(data []byte, offset int64) error {
@@ -178,16 +286,20 @@ func (h handle) readAt(data []byte, offset int64) bool {
 
 // names lists a folder from its start.
 func (h handle) names() (names []string, err error) {
-	if _, err := unix.Seek(h.fd, 0, 0); err != nil {
-		return nil, err
-	}
-	for buffer := make([]byte, direntBytes); ; {
-		var n int
-		if err := uninterrupted(func() (err error) { n, err = unix.ReadDirent(h.fd, buffer); return err }); err != nil || n == 0 {
-			return names, err
+	err = h.at(func(fd int) error {
+		names = nil
+		if _, err := unix.Seek(fd, 0, 0); err != nil {
+			return err
 		}
-		_, _, names = unix.ParseDirent(buffer[:n], -1, names)
-	}
+		for buffer := make([]byte, direntBytes); ; {
+			n, err := unix.ReadDirent(fd, buffer)
+			if err != nil || n == 0 {
+				return err
+			}
+			_, _, names = unix.ParseDirent(buffer[:n], -1, names)
+		}
+	})
+	return names, err
 }
 
 // lock keeps other restores out until the handle is closed.
@@ -204,36 +316,50 @@ func (h handle) disinherit() error {
 	return h.removeXattrs(func(name string) bool { return name == snapshot.DefaultACL || name == snapshot.AccessACL })
 }
 
-// removeXattrs leaves the labels that the system itself puts on everything.
-func (h handle) removeXattrs(unwanted func(name string) bool) error {
-	size, err := unix.Flistxattr(h.fd, nil)
-	if size == 0 || errors.Is(err, unix.ENOTSUP) {
-		return nil
-	}
-	list := make([]byte, maxXattrListBytes)
-	if size, err = unix.Flistxattr(h.fd, list); err != nil {
+// xattrNames leaves out the labels that the system itself puts on everything.
+func (h handle) xattrNames() (names []string, err error) {
+	err = h.at(func(fd int) error {
+		size, err := unix.Flistxattr(fd, nil)
+		if size == 0 || errors.Is(err, unix.ENOTSUP) {
+			return nil
+		}
+		list := make([]byte, maxXattrListBytes)
+		if size, err = unix.Flistxattr(fd, list); err == nil {
+			names = strings.Split(string(list[:size]), "\x00")
+		}
 		return err
-	}
-	for name := range strings.SplitSeq(string(list[:size]), "\x00") {
-		if name != "" && name != "security.selinux" && unwanted(name) {
-			err = errors.Join(err, unix.Fremovexattr(h.fd, name))
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" || name == "security.selinux" }), err
+}
+
+func (h handle) removeXattrs(unwanted func(name string) bool) error {
+	names, err := h.xattrNames()
+	for _, name := range names {
+		if unwanted(name) {
+			err = errors.Join(err, h.at(func(fd int) error { return unix.Fremovexattr(fd, name) }))
 		}
 	}
 	return err
 }
 
+func (h handle) hasXattr(xattr tree.Xattr) bool {
+	value, size := make([]byte, len(xattr.Value)+1), 0
+	err := h.at(func(fd int) (err error) { size, err = unix.Fgetxattr(fd, xattr.Name, value); return err })
+	return err == nil && string(value[:size]) == xattr.Value
+}
+
 func (t target) chown(uid, gid int) error {
 	if t.self.isOpen {
-		return unix.Fchown(t.self.fd, uid, gid)
+		return t.self.at(func(fd int) error { return unix.Fchown(fd, uid, gid) })
 	}
-	return unix.Fchownat(t.in.fd, t.name, uid, gid, unix.AT_SYMLINK_NOFOLLOW)
+	return t.in.at(func(fd int) error { return unix.Fchownat(fd, t.name, uid, gid, unix.AT_SYMLINK_NOFOLLOW) })
 }
 
 func (t target) chmod(mode uint32) error {
 	if t.self.isOpen {
-		return unix.Fchmod(t.self.fd, mode)
+		return t.self.chmod(mode)
 	}
-	return unix.Fchmodat(t.in.fd, t.name, mode, 0)
+	return t.in.chmodEntry(t.name, mode)
 }
 
 // setModTime sets the access time too, which a backup does not keep.
@@ -242,14 +368,16 @@ func (t target) setModTime(modified time.Time) error {
 	if err != nil {
 		return err
 	}
-	return unix.UtimesNanoAt(t.in.fd, t.name, []unix.Timespec{stamp, stamp}, unix.AT_SYMLINK_NOFOLLOW)
+	return t.in.at(func(fd int) error {
+		return unix.UtimesNanoAt(fd, t.name, []unix.Timespec{stamp, stamp}, unix.AT_SYMLINK_NOFOLLOW)
+	})
 }
 
 func (t target) setXattr(xattr tree.Xattr) (err error) {
 	if t.self.isOpen {
-		err = unix.Fsetxattr(t.self.fd, xattr.Name, []byte(xattr.Value), 0)
+		err = t.self.at(func(fd int) error { return unix.Fsetxattr(fd, xattr.Name, []byte(xattr.Value), 0) })
 	} else {
-		err = unix.Lsetxattr(t.in.pathTo(t.name), xattr.Name, []byte(xattr.Value), 0)
+		err = t.in.at(func(fd int) error { return unix.Lsetxattr(pathTo(fd, t.name), xattr.Name, []byte(xattr.Value), 0) })
 	}
 	if err != nil {
 		// ENOSPC here means that the inode has no room, and not that the disk has none.

@@ -24,15 +24,7 @@ type handle struct {
 	file *os.File
 }
 
-// status is what a restore needs to know of an entry on disk.
-type status struct {
-	isDir    bool
-	mounted  bool // never: a mount point counts as a link here
-	device   uint64
-	uid, gid uint32
-}
-
-func (s status) private() bool { return s.isDir }
+func (s status) private() bool { return s.isDir() }
 
 func isFull(err error) bool {
 	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
@@ -46,7 +38,9 @@ func (h handle) pathTo(name string) string {
 	return filepath.Join(h.path, name)
 }
 
-func enterPath(path string) (handle, status, error) {
+func enterPath(path string) (handle, status, error) { return openPath(path) }
+
+func openPath(path string) (handle, status, error) {
 	path, err := filepath.EvalSymlinks(path)
 	if err == nil {
 		path, err = filepath.Abs(path)
@@ -55,19 +49,25 @@ func enterPath(path string) (handle, status, error) {
 		return handle{}, status{}, err
 	}
 	folder, err := handle{path: path}.openFolder(".")
-	return folder, status{isDir: true}, err
+	return folder, status{kind: tree.Dir}, err
 }
 
+// stat takes a mount point for a link.
 func (h handle) stat(name string) (status, error) {
 	info, err := os.Lstat(h.pathTo(name))
-	return status{isDir: err == nil && info.Mode().Type() == fs.ModeDir}, err
+	if err != nil {
+		return status{}, err
+	}
+	var e tree.Entry
+	e.SetFileMode(info.Mode())
+	return status{kind: e.Kind, size: info.Size(), modified: info.ModTime(), mode: e.Mode}, nil
 }
 
 func (h handle) enter(name string, _ status) (handle, error) { return h.openFolder(name) }
 
 func (h handle) openFolder(name string) (handle, error) {
 	found, err := h.stat(name)
-	if err == nil && !found.isDir {
+	if err == nil && !found.isDir() {
 		err = windows.ERROR_DIRECTORY
 	}
 	return handle{path: h.pathTo(name)}, err
@@ -76,6 +76,13 @@ func (h handle) openFolder(name string) (handle, error) {
 func (h handle) openFile(name string) (handle, error) {
 	file, err := os.Open(h.pathTo(name))
 	return handle{file: file}, err
+}
+
+func (h handle) openPresent(name string) (handle, error) { return h.openFile(name) }
+
+func (h handle) readLink(name string) string {
+	target, _ := os.Readlink(h.pathTo(name))
+	return target
 }
 
 func (h handle) createFile(name string, mayExist bool) (handle, error) {
@@ -118,9 +125,18 @@ func (h handle) close() error {
 	return h.file.Close()
 }
 
-func (h handle) rename(name string, to handle) error {
-	return os.Rename(h.pathTo(name), to.pathTo(name))
+func (h handle) rename(name string, to handle, as string) error {
+	return os.Rename(h.pathTo(name), to.pathTo(as))
 }
+
+func isApart(err error) bool { return errors.Is(err, windows.ERROR_NOT_SAME_DEVICE) }
+
+func fileLimit() int { return math.MaxInt32 }
+
+func (h handle) steady() (handle, error)   { return h, nil }
+func (handle) closeTop()                   {}
+func (handle) nextData(offset int64) int64 { return offset }
+func (handle) flushDrive() error           { return nil }
 
 func (h handle) link(name string, in handle, as string) error {
 	return os.Link(h.pathTo(name), in.pathTo(as))
@@ -150,6 +166,8 @@ func (handle) relock(status)                        {}
 func (handle) lock() error                          { return nil }
 func (handle) disinherit() error                    { return nil }
 func (handle) removeXattrs(func(string) bool) error { return nil }
+func (handle) xattrNames() ([]string, error)        { return nil, nil }
+func (handle) hasXattr(tree.Xattr) bool             { return false }
 func (handle) syncAll() error                       { return nil }
 func (target) chown(int, int) error                 { return errors.ErrUnsupported }
 func (target) setXattr(tree.Xattr) error            { return errors.ErrUnsupported }

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -8,8 +9,8 @@ import (
 )
 
 const (
-	setIDBits = 0o6000
-	othersAll = 0o077
+	setUserID, setGroupID = 0o4000, 0o2000
+	othersAll             = 0o077
 )
 
 // target is an entry on disk. Files and folders are open as self.
@@ -23,18 +24,26 @@ type target struct {
 // the set-ID bits and capabilities, and a mode or an ACL can forbid the rest.
 // What the destination refuses is counted; only a full one is an error.
 func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
-	mode := e.Mode
-	if !fresh || e.UID != j.owner.uid || e.GID != j.owner.gid {
-		if err := t.chown(int(e.UID), int(e.GID)); isFull(err) {
+	mode, xattrs := e.Mode, j.owners.xattrs(e)
+	owner, group := j.owners.of(e)
+	if owner.stranger && e.Kind != tree.Dir {
+		mode &^= setUserID
+	}
+	if group.stranger && e.Kind != tree.Dir {
+		mode &^= setGroupID
+	}
+	if !fresh || owner.id != j.owner.uid || group.id != j.owner.gid {
+		if err := t.chown(int(owner.id), int(group.id)); isFull(err) {
 			return err
 		} else if err != nil {
 			j.fallShort(&j.result.Owners, e, err)
-			_ = t.chown(-1, int(e.GID)) // a group of our own may still do
+			_ = t.chown(-1, int(group.id)) // a group of our own may still do
 			if e.Kind != tree.Dir {
-				mode &^= setIDBits // it would run as somebody that it never did
+				mode &^= setUserID | setGroupID // it would run as somebody that it never did
 			}
 		}
 	}
+	j.noteOwners(e, owner, group)
 	var refused error
 	keep := func(err error) {
 		if err != nil && !isFull(refused) {
@@ -45,13 +54,13 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 		keep(t.self.removeXattrs(func(name string) bool { return xattrIndex(e, name) < 0 }))
 	}
 	keep(t.setModTime(e.ModTime))
-	for _, xattr := range e.Xattrs {
+	for _, xattr := range xattrs {
 		if xattr.Name != snapshot.AccessACL {
 			keep(t.setXattr(xattr))
 		}
 	}
 	if at := xattrIndex(e, snapshot.AccessACL); at >= 0 {
-		if err := t.setXattr(e.Xattrs[at]); err != nil {
+		if err := t.setXattr(xattrs[at]); err != nil {
 			keep(err)
 			mode &^= othersAll // the group's bits were the ACL's mask, and it may have kept some others out
 		}
@@ -66,6 +75,32 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 		j.fallShort(&j.result.Attributes, e, refused)
 	}
 	return nil
+}
+
+func (j *job) noteOwners(e *tree.Entry, owner, group local) {
+	for _, l := range []local{owner, group} {
+		if l.stranger {
+			j.fallShort(&j.result.Strangers, e, l.remark)
+			return
+		}
+	}
+	if remark := cmp.Or(owner.remark, group.remark); remark != nil {
+		j.fallShort(&j.result.Renumbered, e, remark)
+	}
+}
+
+// sameMetadata reports whether setMetadata would change nothing. Without self it leaves attributes aside.
+func (j *job) sameMetadata(e *tree.Entry, found status, self *handle) bool {
+	owner, group := j.owners.of(e)
+	if found.uid != owner.id || found.gid != group.id || !found.modified.Equal(e.ModTime) || found.mode != e.Mode && e.Kind != tree.Symlink {
+		return false
+	}
+	if self == nil {
+		return true
+	}
+	names, err := self.xattrNames()
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool { return xattrIndex(e, name) < 0 }) &&
+		!slices.ContainsFunc(j.owners.xattrs(e), func(x tree.Xattr) bool { return !self.hasXattr(x) })
 }
 
 func xattrIndex(e *tree.Entry, name string) int {

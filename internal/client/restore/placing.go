@@ -36,10 +36,10 @@ func digest(names []string) (sum [sha256.Size]byte) {
 	return sum
 }
 
-// staged lists the entries that are still to be placed.
-func (d *destination) staged(staging handle) ([]string, error) {
+// unplaced lists the entries that are still to be renamed into an empty destination.
+func (d *destination) unplaced(staging handle) ([]string, error) {
 	names, err := staging.names()
-	return slices.DeleteFunc(names, func(name string) bool { return name == d.prefix+noteSuffix }), err
+	return slices.DeleteFunc(names, func(name string) bool { return name == d.prefix+noteSuffix || slices.Contains(d.ofVolume, name) }), err
 }
 
 // writeNote does not fail: without a note, a kill only makes the next try need Overwrite.
@@ -74,8 +74,8 @@ func (d *destination) findNote(present []string) *note {
 		return nil
 	}
 	_, _ = binary.Decode(raw, binary.BigEndian, found) // raw has its size
-	rest, err := d.staged(staging)
-	if err != nil || found.Version != noteVersion || found.Names != digest(append(rest, slices.DeleteFunc(slices.Clone(present), isStaging)...)) {
+	rest, err := d.unplaced(staging)
+	if err != nil || found.Version != noteVersion || found.Names != digest(append(rest, slices.DeleteFunc(slices.Clone(present), d.apartFromFilling)...)) {
 		return nil
 	}
 	return found

@@ -5,6 +5,7 @@
 package restore
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,16 @@ type Options struct {
 	Paths []string
 	// Overwrite allows a destination that is not empty. What the backup does not hold stays.
 	Overwrite bool
+	// Delete is Overwrite, and also removes what the backup shows not to have existed.
+	Delete bool
+	// Confirm must return nil before Delete goes by a backup that has no record of what it left out.
+	Confirm func() error
+	// DryRun changes nothing.
+	DryRun bool
+	// NumericOwners goes by the saved numbers, whatever the names.
+	NumericOwners bool
+	// Changed gets each path that Delete removes or spares, and in a dry run each that would change.
+	Changed func(action Action, path string)
 	// Progress gets the bytes done so far, and their total if that is known.
 	Progress func(done, total uint64)
 	// Missed gets each path that could not be restored. The others still are.
@@ -33,12 +44,15 @@ type Options struct {
 type Result struct {
 	Files       uint64 // entries that are not folders
 	Bytes       uint64 // the regular files' sizes
-	ReusedBytes uint64 // found in the staging of an earlier try
+	ReusedBytes uint64 // found in the destination, or in the staging of an earlier try
+	Deleted     uint64 // entries, folders among them
 	Missed      uint64 // entries that could not be restored
 	// Torn counts files that kept changing while they were backed up.
 	Torn uint64
 	// Entries that are restored, but not with all their metadata.
 	Owners, Attributes Shortfall
+	// Entries whose owner or group has another number here, and those whose number is another name's here.
+	Renumbered, Strangers Shortfall
 }
 
 // Shortfall counts entries that lack something, and gives one of them as an example.
@@ -54,10 +68,22 @@ type job struct {
 	snapshot  *snapshot.Snapshot
 	selection snapshot.Selection
 	*destination
+	owners *owners
+	pruner *pruner // with Delete
+
+	present, staged matches // see survey
+	kept            int     // files that are left as they are
+
+	// A round stages and places the paths in todo. The first notes what needs a second,
+	// and the folders into which it could not rename.
+	todo, again snapshot.Selection
+	apart       map[string]bool
+	repeating   bool
 
 	// folders holds the entries of those that may have to be merged with the destination's.
 	folders map[string]*tree.Entry
 	volumes map[string]*volume // below the top, by path
+	mounts  []handle           // the stagings of those, in any round
 	changed atomic.Int64       // entries that need a sync
 	syncs   errgroup.Group
 	syncing atomic.Bool // see syncEarly
@@ -75,24 +101,39 @@ type job struct {
 func Run(s *snapshot.Snapshot, path string, options Options) (Result, error) {
 	selection, err := s.Select(options.Paths...)
 	if err != nil {
-		if err = s.Finish(err); s.Gone() {
+		if err = s.Finish(err); s.Gone() && !options.DryRun {
 			return Result{}, Discard(path, s.ID(), err)
 		}
 		return Result{}, err
 	}
+	options.Overwrite = options.Overwrite || options.Delete
 	j := &job{
-		Options: options, snapshot: s, selection: selection,
-		folders: map[string]*tree.Entry{}, volumes: map[string]*volume{}, shortFolders: map[shortFolder]bool{},
+		Options: options, snapshot: s, selection: selection, todo: selection, owners: newOwners(s, selection, options.NumericOwners),
+		folders: map[string]*tree.Entry{}, volumes: map[string]*volume{}, apart: map[string]bool{}, shortFolders: map[shortFolder]bool{},
+	}
+	if options.DryRun {
+		if err := s.Finish(j.preview(path)); err != nil {
+			return j.result, describe(path, err)
+		}
+		return j.result, j.verdict()
 	}
 	if j.destination, err = prepare(path, s.ID(), selection, options.Overwrite); err != nil {
 		return Result{}, describe(path, err)
 	}
+	if options.Delete {
+		if j.pruner, err = j.newPruner(); err != nil && j.resuming {
+			j.suspend()
+			return Result{}, err
+		} else if err != nil {
+			return Result{}, j.abandon(err)
+		}
+	}
 	j.syncs.SetLimit(maxSyncs)
-	if err = s.Finish(j.stage()); err == nil {
+	if err = s.Finish(j.firstRound()); err == nil {
 		err = j.place()
 	}
-	for _, v := range j.volumes {
-		_ = v.staging.close()
+	for _, staging := range j.mounts {
+		_ = staging.close()
 	}
 	switch {
 	case err == nil:
@@ -104,6 +145,16 @@ func Run(s *snapshot.Snapshot, path string, options Options) (Result, error) {
 	default:
 		return j.result, describe(path, j.abandon(err))
 	}
+}
+
+func (j *job) firstRound() error {
+	if j.whole != nil {
+		return j.recall()
+	}
+	if err := j.survey(); err != nil {
+		return cmp.Or(err, j.awaitSyncs())
+	}
+	return j.stage()
 }
 
 func describe(path string, err error) error {
@@ -145,6 +196,9 @@ func (j *job) miss(path string, why error) error {
 func (j *job) fallShort(of *Shortfall, e *tree.Entry, why error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if j.repeating {
+		return
+	}
 	if key := (shortFolder{of, e.Path}); e.Kind == tree.Dir && j.merging {
 		if j.shortFolders[key] {
 			return
@@ -165,7 +219,16 @@ type shortFolder struct {
 // tally is one batch's share of the result.
 type tally struct{ files, bytes, torn, reused, done uint64 }
 
+func (t *tally) add(e *tree.Entry) {
+	if t.files, t.bytes = t.files+1, t.bytes+uint64(e.Size); e.Torn {
+		t.torn++
+	}
+}
+
 func (j *job) count(t tally) {
+	if j.repeating {
+		return
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.result.Files += t.files

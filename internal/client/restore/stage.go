@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,7 +27,8 @@ const (
 )
 
 // maxSiblings is how many files a worker creates in a turn that it had to wait for.
-const maxSiblings = 32
+// They stay open, so all the workers' together may take half of the limit on open files.
+var maxSiblings = min(32, max(1, fileLimit()/2/maxWorkers))
 
 // stager builds the backup in the staging. One goroutine walks the tree; workers
 // make the entries, and whoever finishes a folder's last one finishes the folder.
@@ -47,8 +49,10 @@ type node struct {
 	name   string
 	volume *volume
 
-	present *handle // the destination's folder at this path, while the walk is in it
-	device  uint64  // of present
+	present *handle // the destination's folder at this path
+	found   status  // of present
+	// What the survey found of a file, in the destination and in the staging.
+	reusable, staged match
 
 	inode *inode // if it has several names
 	later bool   // an earlier entry makes the inode
@@ -104,15 +108,12 @@ func (n *node) failed() error {
 }
 
 func (j *job) stage() error {
-	if j.whole != nil {
-		return j.recall()
-	}
 	workers, ctx := errgroup.WithContext(j.snapshot.Context())
 	workers.SetLimit(1 + min(max(minWorkers, 2*runtime.GOMAXPROCS(0)), maxWorkers))
 	s := &stager{job: j, ctx: ctx, inodes: map[inodeKey]*inode{}, directBuffers: sync.OnceValue(newDirectBuffers)}
 	root := newNode(impliedFolder(""), nil, "")
 	if s.newVolume(root, j.staging); j.merging {
-		root.present, root.device = &j.root, j.before.device
+		root.present, root.found = &j.root, j.before
 	}
 	batcher := snapshot.NewBatcher(j.snapshot, func(batch *snapshot.Batch[*node]) error {
 		for i := range batch.Parts {
@@ -123,7 +124,7 @@ func (j *job) stage() error {
 		workers.Go(func() error { return s.write(batch) })
 		return context.Cause(ctx)
 	})
-	batcher.Singly = j.resuming
+	batcher.Local = func(n *node, offset int64) bool { return n.staged.has(offset) || n.reusable.has(offset) }
 	workers.Go(func() error { return s.walk(root, batcher) })
 	err := cmp.Or(workers.Wait(), j.awaitSyncs())
 	for n := range s.open.Range {
@@ -141,17 +142,12 @@ func (j *job) stage() error {
 	if err != nil {
 		return err
 	}
-	return j.syncRest()
+	return j.syncRest(j.many())
 }
 
 func (s *stager) walk(root *node, batcher *snapshot.Batcher[*node]) error {
 	s.folder = root
-	defer func() {
-		for ; s.folder != root; s.folder = s.folder.parent {
-			s.folder.closePresent()
-		}
-	}()
-	for e, err := range s.snapshot.Entries(s.selection, true) {
+	for e, err := range s.snapshot.Entries(s.todo, true) {
 		switch {
 		case errors.Is(err, snapshot.ErrGap):
 			err = s.miss(s.folder.entry.Path, err)
@@ -182,16 +178,33 @@ func (s *stager) add(e *tree.Entry, batcher *snapshot.Batcher[*node]) error {
 		}
 	}
 	n := newNode(e, s.folder, name)
+	if n.reusable, n.staged = s.present.of(e.Path), s.staged.of(e.Path); n.reusable.kept != 0 {
+		return s.keep(n)
+	}
 	if s.folder.waiting.Add(1); e.Kind != tree.Dir {
 		content := s.contentOf(n)
 		n.direct = s.planDirect(content, e.Size)
 		return batcher.Add(s.ctx, n, content)
 	}
-	if s.folder = n; !s.merging {
-		return nil
+	if s.folder = n; s.merging || slices.Contains(s.ofVolume, e.Path) {
+		s.remember(e)
 	}
-	s.remember(e)
 	return s.findPresent(n)
+}
+
+// keep passes over a file that is right as it stands in the destination.
+func (s *stager) keep(n *node) error {
+	if s.resuming && s.make(n.parent) == nil { // what an earlier try has staged would replace it
+		if err := n.parent.handle.unlink(n.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("remove the staged %q: %w", n.entry.Path, err)
+		}
+	}
+	size := uint64(n.entry.Size)
+	t := tally{reused: size, done: size}
+	t.add(n.entry)
+	s.kept++
+	s.count(t)
+	return nil
 }
 
 // leaveFor takes the walk up to the nearest folder that holds path.
@@ -199,7 +212,6 @@ func (s *stager) leaveFor(path string) error {
 	for !tree.Within(path, s.folder.entry.Path) {
 		left := s.folder
 		s.folder = left.parent
-		left.closePresent()
 		if err := s.release(left, nil); err != nil {
 			return err
 		}
@@ -207,16 +219,10 @@ func (s *stager) leaveFor(path string) error {
 	return nil
 }
 
-func (n *node) closePresent() {
-	if n.present != nil {
-		_ = n.present.close()
-	}
-}
-
 // remember keeps a folder's entry apart from the leaf that it came in.
 func (j *job) remember(e *tree.Entry) {
 	kept := *e
-	kept.Path, kept.User, kept.Group, kept.Xattrs = strings.Clone(e.Path), "", "", nil
+	kept.Path, kept.User, kept.Group, kept.Xattrs = strings.Clone(e.Path), strings.Clone(e.User), strings.Clone(e.Group), nil
 	for _, xattr := range e.Xattrs {
 		kept.Xattrs = append(kept.Xattrs, tree.Xattr{Name: strings.Clone(xattr.Name), Value: strings.Clone(xattr.Value)})
 	}
@@ -357,11 +363,7 @@ func (s *stager) release(n *node, t *tally) error {
 			return err
 		}
 		if e := n.entry; e.Kind != tree.Dir && n.failed() == nil {
-			t.files++
-			t.bytes += uint64(e.Size)
-			if e.Torn {
-				t.torn++
-			}
+			t.add(e)
 		}
 	}
 	return nil
@@ -388,6 +390,9 @@ func (s *stager) finish(n *node) error {
 				return fmt.Errorf("remove the incomplete %q: %w", n.entry.Path, err)
 			}
 		}
+	}
+	if n.present != nil {
+		_ = n.present.close()
 	}
 	if n.inode != nil && !n.later {
 		s.share(n)

@@ -22,6 +22,8 @@ const (
 // singly counts a changed entry, and reports whether it is one of the few.
 func (j *job) singly() bool { return j.changed.Add(1) <= fewFiles }
 
+func (j *job) many() bool { return j.changed.Load() > fewFiles }
+
 // finishWith takes over the handle of an entry that is whole.
 func (j *job) finishWith(h handle) error {
 	if count := j.changed.Add(1); count > fewFiles {
@@ -29,6 +31,10 @@ func (j *job) finishWith(h handle) error {
 			j.syncEarly()
 		}
 		return h.close()
+	}
+	h, err := h.steady()
+	if err != nil {
+		return err
 	}
 	h.writeBack(0, 0)
 	j.mu.Lock()
@@ -57,7 +63,11 @@ func syncAndClose(handles []handle) (err error) {
 }
 
 // awaitSyncs follows the last finishWith.
-func (j *job) awaitSyncs() error { return cmp.Or(syncAndClose(j.unsynced), j.syncs.Wait()) }
+func (j *job) awaitSyncs() error {
+	rest := j.unsynced
+	j.unsynced = nil
+	return cmp.Or(syncAndClose(rest), j.syncs.Wait())
+}
 
 // syncEarly starts a sync unless one is running. Its failure counts, since the last sync may not hear of it again.
 func (j *job) syncEarly() {
@@ -72,15 +82,14 @@ func (j *job) syncEarly() {
 	}
 }
 
-// syncRest covers the entries that were not synced singly.
-func (j *job) syncRest() error {
-	if j.changed.Load() <= fewFiles {
-		return nil
-	}
-	err := j.staging.syncAll()
-	for _, v := range j.volumes {
+// syncRest covers the entries that were not synced singly, if many says that there are such, and the drives' caches.
+func (j *job) syncRest(many bool) (err error) {
+	for _, staging := range append([]handle{j.staging}, j.mounts...) {
+		if err == nil && many {
+			err = staging.syncAll()
+		}
 		if err == nil {
-			err = v.staging.syncAll()
+			err = staging.flushDrive()
 		}
 	}
 	if err != nil {
@@ -101,8 +110,8 @@ func (j *job) syncParent() error {
 
 // syncPlaced keeps the renames. Unless folders were merged, they changed only the top one.
 func (j *job) syncPlaced() error {
-	if err := j.root.sync(); err != nil || !j.merging {
+	if err := j.root.sync(); err != nil {
 		return err
 	}
-	return j.syncRest()
+	return j.syncRest(j.merging && j.many())
 }

@@ -5,8 +5,8 @@ import (
 	"io/fs"
 )
 
-// An entry cannot be renamed from one file system to another. So where the destination
-// has one mounted, what belongs under that folder is staged in it, under the same
+// An entry cannot be renamed from one file system to another, nor between some parts of one, such as
+// two quota projects. So where the destination has one mounted, or a rename has been refused, what belongs under that folder is staged in it, under the same
 // name as at the top, and an empty folder in the staging above marks the place.
 
 // volume is one file system's staging.
@@ -30,15 +30,15 @@ func (s *stager) findPresent(n *node) error {
 		return nil
 	}
 	found, err := in.stat(n.name)
-	if err != nil || !found.isDir {
+	if err != nil || !found.isDir() {
 		return nil
 	}
 	present, err := in.openFolder(n.name)
 	if err != nil {
 		return nil // the merge will unlock it, or say why it cannot
 	}
-	n.present, n.device = &present, found.device
-	if !found.mounted && found.device == n.parent.device || s.make(n.parent) != nil {
+	n.present, n.found = &present, found
+	if !found.startsVolume(n.parent.found) && !s.apart[n.entry.Path] || s.make(n.parent) != nil {
 		return nil
 	}
 	staging, earlier, err := claimStaging(present, s.name)
@@ -53,7 +53,7 @@ func (s *stager) findPresent(n *node) error {
 		return nil
 	}
 	s.newVolume(n, staging)
-	s.volumes[n.entry.Path] = n.volume
+	s.volumes[n.entry.Path], s.mounts = n.volume, append(s.mounts, staging)
 	if err := n.parent.handle.mkdir(n.name); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -79,7 +79,7 @@ func removeMarked(staged, present handle, stagingName string) error {
 			continue
 		}
 		err = removeStaged(below, stagingName)
-		if found, _ := staged.stat(name); err == nil && found.isDir {
+		if found, _ := staged.stat(name); err == nil && found.isDir() {
 			if stagedBelow, enterErr := staged.enter(name, found); enterErr == nil {
 				err = removeMarked(stagedBelow, below, stagingName)
 				_ = stagedBelow.close()

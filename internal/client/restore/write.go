@@ -22,11 +22,6 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	var t tally
-	if s.resuming {
-		for i := range parts {
-			t.reused += s.reuse(&parts[i], buffer)
-		}
-	}
 	chunks, err := batch.Fetch(s.ctx)
 	if err != nil {
 		return err
@@ -42,7 +37,9 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 			made += s.makeSiblings(parts[i:])
 		}
 		if s.make(p.Item) == nil && len(p.Extents) > 0 {
-			p.Item.fail(s.writePart(p, chunks, buffer))
+			from := supply{stager: s, part: p, fetched: chunks}
+			p.Item.fail(s.writePart(p, &from, buffer))
+			t.reused += from.close()
 		}
 		if p.Item.fail(p.Lost); isFull(p.Item.failed()) {
 			return s.miss(p.Item.entry.Path, p.Item.failed())
@@ -61,10 +58,11 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 	return nil
 }
 
-func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err error) {
+func (s *stager) writePart(p *part, chunks *supply, buffer *[]byte) (err error) {
 	if p.Item.direct.inUse() {
 		return p.Item.direct.writePart(s, p, chunks)
 	}
+	chunks.skipStaged()
 	file, offset, pending := p.Item.handle, p.Offset, (*buffer)[:0]
 	defer func() { *buffer = pending }()
 	for i := range p.Extents {
@@ -72,7 +70,7 @@ func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err er
 		if offset += extent.Length; extent.IsHole() {
 			continue
 		}
-		if pending, err = chunks.Open(s.ctx, pending, &extent.Pointer); err != nil {
+		if pending, err = chunks.open(pending, i, offset-extent.Length); err != nil {
 			return err
 		}
 		if len(pending) >= writeBytes || i+1 == len(p.Extents) || p.Extents[i+1].IsHole() {
@@ -93,26 +91,50 @@ func (s *stager) writePart(p *part, chunks *fetch.Batch, buffer *[]byte) (err er
 	return nil
 }
 
-// reuse finds the chunks that an earlier try has staged, and turns them into holes,
-// which are neither fetched nor written. It hashes each, so nothing had to be synced.
-func (s *stager) reuse(p *part, buffer *[]byte) (bytes uint64) {
-	if len(p.Extents) == 0 || s.make(p.Item.parent) != nil {
-		return 0
-	}
-	file, err := p.Item.parent.handle.openFile(p.Item.name)
-	if err != nil {
-		return 0
-	}
-	defer func() { _ = file.close() }()
-	offset := p.Offset
-	for i := range p.Extents {
+// supply gives one part's chunks: those that were fetched, and those that the survey found.
+type supply struct {
+	*stager
+	part    *part
+	fetched *fetch.Batch
+	file    *handle // the destination's, once it is open
+	reused  uint64
+}
+
+// skipStaged turns the chunks that an earlier try has staged into holes, which are not written.
+func (s *supply) skipStaged() {
+	p, offset := s.part, s.part.Offset
+	for i := range p.Local {
 		extent := &p.Extents[i]
-		*buffer = slices.Grow((*buffer)[:0], int(extent.Size))
-		if staged := (*buffer)[:extent.Size]; !extent.IsHole() && file.readAt(staged, offset) && s.snapshot.Matches(&extent.Pointer, staged) {
-			bytes += uint64(extent.Size)
+		if p.Local[i] && p.Item.staged.has(offset) {
+			s.reused += uint64(extent.Size)
 			*extent = tree.Extent{Length: extent.Length}
 		}
 		offset += extent.Length
 	}
-	return bytes
+}
+
+// open appends the plain bytes of the extent at an index. It hashes a local one again: its file may have changed.
+func (s *supply) open(dst []byte, i int, offset int64) ([]byte, error) {
+	n, pointer := s.part.Item, &s.part.Extents[i].Pointer
+	if !s.part.IsLocal(i) {
+		return s.fetched.Open(s.ctx, dst, pointer)
+	}
+	if s.file == nil && n.parent.present != nil {
+		if file, err := n.parent.present.openPresent(n.name); err == nil {
+			s.file = &file
+		}
+	}
+	grown := slices.Grow(dst, int(pointer.Size))[:len(dst)+int(pointer.Size)]
+	if s.file != nil && s.file.readAt(grown[len(dst):], offset) && s.snapshot.Matches(pointer, grown[len(dst):]) {
+		s.reused += uint64(pointer.Size)
+		return grown, nil
+	}
+	return s.snapshot.Chunk(s.ctx, dst, pointer)
+}
+
+func (s *supply) close() (reused uint64) {
+	if s.file != nil {
+		_ = s.file.close()
+	}
+	return s.reused
 }

@@ -44,3 +44,17 @@ func aclText(value string) (text string, ok bool) {
 	}
 	return string(lines), true
 }
+
+// RenumberACL replaces the number of each user and group that an ACL names.
+func RenumberACL(value string, number func(group bool, id uint32) uint32) string {
+	if _, ok := aclText(value); !ok {
+		return value
+	}
+	raw := []byte(value)
+	for entry := range slices.Chunk(raw[len(aclVersion):], aclEntryBytes) {
+		if tag := binary.LittleEndian.Uint16(entry); tag == aclNamedUser || tag == aclNamedGroup {
+			binary.LittleEndian.PutUint32(entry[4:], number(tag == aclNamedGroup, binary.LittleEndian.Uint32(entry[4:])))
+		}
+	}
+	return string(raw)
+}

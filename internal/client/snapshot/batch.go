@@ -12,9 +12,12 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// GroupBatches is how many batches are fetched together. An aged backup's neighbouring
-// chunks lie in the packs of many nights, and each pack is read once for a group.
-const GroupBatches = 8
+const (
+	// GroupBatches is how many batches are fetched together, as one step of a fetch.Plan.
+	GroupBatches = 8
+	// aheadRecords is how many parts and chunks are listed before their turn, for the plan to see.
+	aheadRecords = 32 << 10
+)
 
 // A batch is one worker's job. It ends at any of these.
 const (
@@ -28,10 +31,15 @@ type Part[T any] struct {
 	Item    T
 	Offset  int64
 	Extents []tree.Extent
-	Last    bool
+	// Local marks the extents that are not fetched. It may end before they do.
+	Local []bool
+	Last  bool
 	// Lost, in a last part, says why the rest of the content cannot even be listed.
 	Lost error
 }
+
+// IsLocal reports whether the extent at an index is not fetched.
+func (p *Part[T]) IsLocal(i int) bool { return i < len(p.Local) && p.Local[i] }
 
 // Batch is some parts, in order.
 type Batch[T any] struct {
@@ -41,8 +49,9 @@ type Batch[T any] struct {
 }
 
 type group[T any] struct {
-	snapshot *Snapshot
+	step     *fetch.Step
 	batches  []*Batch[T]
+	records  int
 	fetching sync.Once
 	chunks   *fetch.Batch
 	err      error
@@ -51,12 +60,16 @@ type group[T any] struct {
 
 // Batcher gathers the contents of small files, and cuts those of large ones, into batches.
 type Batcher[T any] struct {
-	// Singly keeps each batch in a group of its own, so its extents may be changed until its Fetch.
-	Singly bool
+	// Local, if set, says which chunks need no fetching, by their item and their offset in it.
+	Local func(item T, offset int64) bool
 
 	snapshot *Snapshot
 	handle   func(*Batch[T]) error
 	limit    int64
+
+	plan    *fetch.Plan
+	ahead   []*group[T]
+	records int // in those
 
 	ended  []*Batch[T]
 	parts  []Part[T]
@@ -66,7 +79,7 @@ type Batcher[T any] struct {
 
 // NewBatcher returns a batcher that gives each batch to handle, which may keep it.
 func NewBatcher[T any](s *Snapshot, handle func(*Batch[T]) error) *Batcher[T] {
-	return &Batcher[T]{snapshot: s, handle: handle, limit: int64(min(batchBytes, s.chunks.Throttle.Step()))}
+	return &Batcher[T]{snapshot: s, handle: handle, plan: s.chunks.NewPlan(), limit: int64(min(batchBytes, s.chunks.Throttle.Step()))}
 }
 
 // Extents yields a content's chunks and holes in order, or stops with an error.
@@ -88,6 +101,9 @@ func (b *Batcher[T]) Add(ctx context.Context, item T, content tree.Content) erro
 		}
 		if err != nil {
 			return err
+		}
+		if b.Local != nil && !extent.IsHole() && b.Local(item, end) {
+			part.Local = append(append(part.Local, make([]bool, len(part.Extents)-len(part.Local))...), true)
 		}
 		part.Extents = append(part.Extents, extent)
 		end += extent.Length
@@ -113,38 +129,48 @@ func (b *Batcher[T]) endBatch(last bool) error {
 		b.ended = append(b.ended, &Batch[T]{Parts: b.parts, Bytes: b.bytes})
 		b.parts, b.bytes, b.chunks = nil, 0, 0
 	}
-	if !last && !b.Singly && b.snapshot.chunks.Throttle == nil && len(b.ended) < GroupBatches {
-		return nil
+	throttled := b.snapshot.chunks.Throttle != nil // its traffic must be even
+	if len(b.ended) == GroupBatches || len(b.ended) > 0 && (last || throttled) {
+		b.endGroup()
 	}
-	ended, g := b.ended, &group[T]{snapshot: b.snapshot, batches: b.ended}
-	b.ended = nil
-	g.users.Store(int32(len(ended)))
-	for _, batch := range ended {
-		batch.group = g
-		if err := b.handle(batch); err != nil {
-			return err
+	for len(b.ahead) > 0 && (last || throttled || b.records > aheadRecords) {
+		g := b.ahead[0]
+		batches := g.batches
+		b.ahead[0], b.ahead, b.records, g.batches = nil, b.ahead[1:], b.records-g.records, nil
+		b.plan.Fix(g.step)
+		for _, batch := range batches {
+			if err := b.handle(batch); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// Fetch gets the batch's chunks. All the batches of a Batcher must give it the same ctx.
-func (b *Batch[T]) Fetch(ctx context.Context) (*fetch.Batch, error) {
-	g := b.group
-	g.fetching.Do(func() {
-		var wants []fetch.Want
-		for _, batch := range g.batches {
-			for i := range batch.Parts {
-				for j := range batch.Parts[i].Extents {
-					if extent := &batch.Parts[i].Extents[j]; !extent.IsHole() {
-						wants = append(wants, fetch.Want{Ref: extent.Ref, Size: extent.Size})
-					}
+func (b *Batcher[T]) endGroup() {
+	g := &group[T]{batches: b.ended}
+	var wants []fetch.Want
+	for _, batch := range g.batches {
+		batch.group = g
+		for i := range batch.Parts {
+			part := &batch.Parts[i]
+			g.records += 1 + len(part.Extents)
+			for j := range part.Extents {
+				if extent := &part.Extents[j]; !extent.IsHole() && !part.IsLocal(j) {
+					wants = append(wants, fetch.Want{Ref: extent.Ref, Size: extent.Size})
 				}
 			}
 		}
-		g.batches = nil
-		g.chunks, g.err = g.snapshot.chunks.Get(ctx, wants)
-	})
+	}
+	g.users.Store(int32(len(g.batches)))
+	g.step = b.plan.Add(wants)
+	b.ended, b.ahead, b.records = nil, append(b.ahead, g), b.records+g.records
+}
+
+// Fetch gets the batch's chunks. All the batches of a Batcher must give it the same ctx.
+func (b *Batch[T]) Fetch(ctx context.Context) (*fetch.Batch, error) {
+	g := b.group
+	g.fetching.Do(func() { g.chunks, g.err = g.step.Get(ctx) })
 	if g.err != nil {
 		return nil, g.err
 	}
@@ -161,4 +187,14 @@ func (b *Batch[T]) Done() {
 // Matches reports whether plain is the chunk that p points to.
 func (s *Snapshot) Matches(p *vault.Pointer, plain []byte) bool {
 	return s.chunks.Codec.Key(plain) == p.Key
+}
+
+// Chunk fetches one chunk on its own, and appends its plain bytes to dst.
+func (s *Snapshot) Chunk(ctx context.Context, dst []byte, p *vault.Pointer) ([]byte, error) {
+	chunks, err := s.chunks.Get(ctx, []fetch.Want{{Ref: p.Ref, Size: p.Size}})
+	if err != nil {
+		return dst, err
+	}
+	defer chunks.Release()
+	return chunks.Open(ctx, dst, p)
 }

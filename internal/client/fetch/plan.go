@@ -1,0 +1,137 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// earlyBytes bounds the plain size of the chunks that wait in memory for a later step.
+const earlyBytes = 80 << 20
+
+// Plan orders a restore's reads by pack, while its chunks are used in the order of its files.
+// An aged backup takes a few chunks from each of many nights' packs at every step. So the first
+// step that needs a pack also fetches what later steps need of it, and hands that on.
+// One goroutine adds and fixes the steps.
+type Plan struct {
+	reader *Reader
+	uses   map[vault.PackID][]use // that no step has taken on, in order
+	early  int64
+}
+
+// use is one step's need of a chunk.
+type use struct {
+	Want
+	step *Step
+}
+
+// Step is the chunks that are used together.
+type Step struct {
+	reader *Reader
+	packs  []vault.PackID
+
+	wants  []Want // what it fetches
+	handOn []use
+	givers []*Step
+	early  int64 // of what it is given
+
+	fetching sync.Once
+	fetched  *Batch
+	err      error
+
+	mu    sync.Mutex
+	given []copied
+}
+
+// copied is a chunk with memory of its own.
+type copied struct {
+	ref    vault.Ref
+	sealed []byte
+	from   vault.Site
+	second bool
+}
+
+// NewPlan returns a plan with no steps.
+func (r *Reader) NewPlan() *Plan { return &Plan{reader: r, uses: map[vault.PackID][]use{}} }
+
+// Add appends a step, whose total size the caller bounds.
+func (p *Plan) Add(wants []Want) *Step {
+	s := &Step{reader: p.reader}
+	for _, want := range distinct(wants) {
+		pack := want.Ref.Pack
+		if len(s.packs) == 0 || s.packs[len(s.packs)-1] != pack {
+			s.packs = append(s.packs, pack)
+		}
+		p.uses[pack] = append(p.uses[pack], use{want, s})
+	}
+	return s
+}
+
+// Fix settles what a step fetches, by the steps that have been added so far. Steps are fixed in order.
+func (p *Plan) Fix(s *Step) {
+	p.early -= s.early
+	for _, pack := range s.packs {
+		uses := p.uses[pack]
+		if len(uses) == 0 || uses[0].step != s {
+			continue // an earlier step brings all that it needs of this one
+		}
+		for ; len(uses) > 0 && (uses[0].step == s || p.early+int64(uses[0].Size) <= earlyBytes); uses = uses[1:] {
+			u := uses[0]
+			if s.wants = append(s.wants, u.Want); u.step != s {
+				p.early, u.step.early, s.handOn = p.early+int64(u.Size), u.step.early+int64(u.Size), append(s.handOn, u)
+				if !slices.Contains(u.step.givers, s) {
+					u.step.givers = append(u.step.givers, s)
+				}
+			}
+		}
+		if p.uses[pack] = uses; len(uses) == 0 {
+			delete(p.uses, pack)
+		}
+	}
+}
+
+// Get returns the chunks of a step that is fixed. It is called once, and with the same ctx for all steps.
+func (s *Step) Get(ctx context.Context) (*Batch, error) {
+	if err := s.fetch(ctx); err != nil {
+		return nil, err
+	}
+	for _, giver := range s.givers {
+		if err := giver.fetch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	b, all := s.fetched, s.given
+	if s.fetched, s.given, s.givers = nil, nil, nil; len(all) == 0 {
+		return b, nil
+	}
+	for i := range b.refs {
+		all = append(all, copied{b.refs[i], b.sealed[i], b.from[i], b.second[i]})
+	}
+	slices.SortFunc(all, func(a, b copied) int { return a.ref.Compare(b.ref) })
+	whole := s.reader.newBatch(make([]vault.Ref, len(all)))
+	for i, c := range all {
+		whole.refs[i], whole.sealed[i], whole.from[i], whole.second[i] = c.ref, c.sealed, c.from, c.second
+	}
+	whole.loans = b.loans
+	return whole, nil
+}
+
+func (s *Step) fetch(ctx context.Context) error {
+	s.fetching.Do(func() {
+		if s.fetched, s.err = s.reader.Get(ctx, s.wants); s.err != nil {
+			return
+		}
+		for _, u := range s.handOn {
+			b := s.fetched
+			at, _ := slices.BinarySearchFunc(b.refs, u.Ref, vault.Ref.Compare)
+			c := copied{u.Ref, slices.Clone(b.sealed[at]), b.from[at], b.second[at]}
+			u.step.mu.Lock()
+			u.step.given = append(u.step.given, c)
+			u.step.mu.Unlock()
+		}
+		s.wants, s.handOn = nil, nil
+	})
+	return s.err
+}

@@ -1,0 +1,58 @@
+package restore
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+)
+
+var errNotEmpty = errors.New("the destination is not empty: use --overwrite to restore over what is there")
+
+const lostAndFound = "lost+found"
+
+// systemFolders are what systems and file servers put at the top of every new volume.
+var systemFolders = []string{
+	lostAndFound, ".snapshot", ".zfs", ".fseventsd", ".Spotlight-V100", ".Trashes", ".TemporaryItems", "System Volume Information", "$RECYCLE.BIN",
+}
+
+// ofTheVolume reports whether an entry came with its volume, and holds nobody's files.
+func ofTheVolume(in handle, name string) bool {
+	if !slices.Contains(systemFolders, name) {
+		return false
+	}
+	if found, err := in.stat(name); err != nil || !found.isDir() || name != lostAndFound {
+		return err == nil && found.isDir()
+	}
+	names, err := namesIn(in, name)
+	return errors.Is(err, fs.ErrPermission) || err == nil && len(names) == 0 // what cannot be read cannot be replaced
+}
+
+// isBlank reports whether a folder holds only stagings, what came with its volume, and other such volumes.
+func isBlank(folder handle, found status, names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return !isStaging(name) && !ofTheVolume(folder, name) && !isBlankVolume(folder, found, name)
+	})
+}
+
+func isBlankVolume(in handle, parent status, name string) bool {
+	found, err := in.stat(name)
+	if err != nil || !found.startsVolume(parent) {
+		return false
+	}
+	folder, err := in.openFolder(name)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = folder.close() }()
+	names, err := folder.names()
+	return err == nil && isBlank(folder, found, names)
+}
+
+func namesIn(in handle, name string) ([]string, error) {
+	folder, err := in.openFolder(name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = folder.close() }()
+	return folder.names()
+}

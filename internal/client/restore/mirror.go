@@ -1,0 +1,104 @@
+package restore
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// mirror follows a walk of the tree through a folder on disk. It changes nothing there.
+type mirror struct {
+	at *level
+	// left, if set, is given each folder that is on disk, after all that the backup holds under it.
+	left func(*level) error
+}
+
+// level is a folder of the tree, and what stands at its path.
+type level struct {
+	parent *level
+	entry  *tree.Entry
+	found  status
+	folder *handle // nil if there is none that can be opened
+	// saved holds the names that the backup has in it, if the mirror has a left.
+	saved map[string]bool
+}
+
+// twin is what stands on disk at an entry's path.
+type twin struct {
+	in   *level
+	name string
+	status
+	err error // fs.ErrNotExist too if no folder leads to it
+}
+
+func newMirror(top handle, found status) *mirror {
+	return &mirror{at: &level{entry: impliedFolder(""), found: found, folder: &top, saved: map[string]bool{}}}
+}
+
+// visit takes the next entry of the walk. After a folder, that is the mirror's level.
+func (m *mirror) visit(e *tree.Entry) (t twin, err error) {
+	if e.Path == "" {
+		m.at.entry = e
+		return twin{in: m.at, name: ".", status: m.at.found}, nil
+	}
+	parent, name := tree.Split(e.Path)
+	for err == nil && !tree.Within(parent, m.at.entry.Path) {
+		err = m.leave()
+	}
+	t = twin{in: m.at, name: name, err: fs.ErrNotExist}
+	if m.at.folder != nil && m.at.entry.Path == parent { // otherwise a part of the tree is lost
+		if t.status, t.err = m.at.folder.stat(name); m.left != nil {
+			m.at.saved[name] = true
+		}
+	}
+	if e.Kind == tree.Dir {
+		m.at = &level{parent: m.at, entry: e, found: t.status}
+		if t.err == nil && t.isDir() {
+			if folder, err := t.in.folder.openFolder(name); err == nil {
+				m.at.folder, m.at.saved = &folder, map[string]bool{}
+			}
+		}
+	}
+	return t, err
+}
+
+func (m *mirror) leave() (err error) {
+	l := m.at
+	if m.at = l.parent; l.folder == nil {
+		return nil
+	}
+	if m.left != nil {
+		err = m.left(l)
+	}
+	if l.parent != nil {
+		_ = l.folder.close()
+	}
+	return err
+}
+
+// walk gives each selected entry, and the folders that lead to them, to visit. It passes over lost parts of the tree.
+func (j *job) walk(m *mirror, visit func(*tree.Entry, twin) error) error {
+	for e, err := range j.snapshot.Entries(j.selection, true) {
+		var t twin
+		if errors.Is(err, snapshot.ErrGap) && m.left == nil {
+			continue
+		}
+		if err == nil {
+			t, err = m.visit(e)
+		}
+		if err == nil && visit != nil {
+			err = visit(e, t)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for m.at != nil {
+		if err := m.leave(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package restore
+
+import (
+	"fmt"
+	"os/user"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// account is a user or a group, as the backup has it.
+type account struct {
+	group bool
+	id    uint32
+	name  string
+}
+
+// local is what an account is on this machine.
+type local struct {
+	id uint32
+	// remark says how it differs, if it does. A stranger's number is somebody else's here.
+	remark   error
+	stranger bool
+}
+
+// owners gives saved owners the numbers that their names have on this machine.
+type owners struct {
+	numeric bool
+	// ownAccounts reports whether the backup's list of accounts comes back with it, as a whole system's does.
+	ownAccounts func() bool
+	known       sync.Map // of account to local
+	// named returns the names that the restored entries give to numbers. An ACL has only numbers.
+	named func() map[account]string
+}
+
+func newOwners(s *snapshot.Snapshot, selection snapshot.Selection, numeric bool) *owners {
+	return &owners{
+		numeric: numeric,
+		ownAccounts: sync.OnceValue(func() bool {
+			accounts, err := s.Select("/etc/passwd")
+			return err == nil && selection.Contains(accounts[0])
+		}),
+		named: sync.OnceValue(func() map[account]string {
+			names := map[account]string{}
+			for e, err := range s.Entries(selection, true) {
+				if err != nil { // the stager meets it again
+					continue
+				}
+				for _, a := range []account{{false, e.UID, e.User}, {true, e.GID, e.Group}} {
+					if number := (account{group: a.group, id: a.id}); names[number] == "" {
+						names[number] = strings.Clone(a.name)
+					}
+				}
+			}
+			return names
+		}),
+	}
+}
+
+func (o *owners) of(e *tree.Entry) (owner, group local) {
+	return o.find(account{false, e.UID, e.User}), o.find(account{true, e.GID, e.Group})
+}
+
+func (o *owners) find(a account) local {
+	if o.numeric || a.name == "" || a.id == 0 {
+		return local{id: a.id}
+	}
+	found, ok := o.known.Load(a)
+	if !ok {
+		a.name = strings.Clone(a.name)
+		here := a.lookUp()
+		if here.remark != nil && o.ownAccounts() {
+			here = local{id: a.id}
+		}
+		found, _ = o.known.LoadOrStore(a, here)
+	}
+	return found.(local)
+}
+
+func (a account) lookUp() local {
+	var number, holder string
+	what, saved := "user", strconv.FormatUint(uint64(a.id), 10)
+	if a.group {
+		what = "group"
+		if g, err := user.LookupGroup(a.name); err == nil {
+			number = g.Gid
+		} else if g, err := user.LookupGroupId(saved); err == nil {
+			holder = g.Name
+		}
+	} else if u, err := user.Lookup(a.name); err == nil {
+		number = u.Uid
+	} else if u, err := user.LookupId(saved); err == nil {
+		holder = u.Username
+	}
+	if id, err := strconv.ParseUint(number, 10, 32); err == nil && uint32(id) != a.id {
+		return local{id: uint32(id), remark: fmt.Errorf("%s %s was %d, and is %d here", what, a.name, a.id, id)}
+	}
+	if holder != "" {
+		return local{a.id, fmt.Errorf("%s %s is unknown here, and %d is %s", what, a.name, a.id, holder), true}
+	}
+	return local{id: a.id}
+}
+
+// xattrs returns an entry's attributes, with this machine's numbers in its ACLs.
+func (o *owners) xattrs(e *tree.Entry) []tree.Xattr {
+	isACL := func(x tree.Xattr) bool { return x.Name == snapshot.AccessACL || x.Name == snapshot.DefaultACL }
+	if o.numeric || !slices.ContainsFunc(e.Xattrs, isACL) {
+		return e.Xattrs
+	}
+	xattrs := slices.Clone(e.Xattrs)
+	for i, x := range xattrs {
+		if isACL(x) {
+			xattrs[i].Value = snapshot.RenumberACL(x.Value, func(group bool, id uint32) uint32 {
+				return o.find(account{group, id, o.named()[account{group: group, id: id}]}).id
+			})
+		}
+	}
+	return xattrs
+}
