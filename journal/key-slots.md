@@ -37,3 +37,17 @@ record's wrap.
 
 The file never shrinks. Truncating it would free 64 bytes a backup, and would hand blocks that once held shards back
 to the file system.
+
+## File systems that do not write in place
+
+On btrfs all twelve shards of an erased key could be read from the disk's image. `FS_NOCOW_FL` leaves none, but takes only on an
+empty file, and is silently ignored on any other. So the node reads the flag back, and moves an older file into a new one. What
+the old file left in free space cannot be reached by any write; `fstrim` or time removes it.
+
+ZFS, bcachefs, F2FS and NILFS have no such flag that we rely on. Encrypting the slots under a key on another disk would not help,
+since that key outlives each erasure. A new node refuses them, and `key_dir` puts the slots elsewhere, which also keeps them out of
+backups of the data folder. A `CACHEDIR.TAG` would keep more backup programs away, but invites cleaners to delete the folder, so
+the file gets only the no-dump flag.
+
+A move appends and never replaces. Otherwise a `key_dir` that was dropped from the configs and later put back would wipe the keys
+of all backups made in between.

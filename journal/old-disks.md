@@ -64,12 +64,56 @@ Such a cell also refuses to begin a change or to search for a patient's files, a
 the tombstone. `TestR16_TheFirstAnswerAfterTheTwinsReturnIsCurrent` asks five questions at the instant of four kinds of return.
 0.2.0 gave a stale answer in 19 of the 20.
 
-**What is left cannot be closed.** Take two histories. In the first, east is imaged while it is down, west is destroyed, and
-east starts. In the second, east runs on after the image, a backup is erased, west is cut off, and east starts from the image.
-East's disks and all that it hears are the same in both, so it acts the same. Promise 1 requires it to restore that backup in the
-first. Only a memory outside the disks could tell them apart: a third site, a hardware counter, or a person who confirms each
-start. The design has no third site, an image of a virtual machine includes its counter, and waiting for a person would stop
-restores after the likeliest disaster, a power cut with the link down.
+## High-water marks
+
+Take two histories. In the first, east is imaged while it is down, west is destroyed, and east starts. In the second, east runs
+on after the image, a backup is erased, west is cut off, and east starts from the image. East's disks and all that it hears are
+the same in both, and promise 1 requires it to restore that backup in the first. We concluded that this could not be closed, and
+shipped it as a limit. That was wrong twice. The client may reach west when east cannot, and in a check of the release it did, and
+still got the erased backup. And the usual rollback is of the data disks, while each host has another disk that remembers.
+
+So the client now asks the other site about any answer that was given alone, and each node keeps a mark outside its data folder.
+
+| What the mark holds | Verdict |
+| --- | --- |
+| A log index | An old cell's log grows by elections and audit entries until it passes the mark. A cell rebuilt from its twin has a new log, and stays behind for ever. |
+| The last erased ID | Keys are destroyed in another order than erasures are logged, so having that tombstone does not imply the earlier ones. |
+| Every erased ID | Would let an old cell serve the rest, but grows without bound, and the cell has forgotten locks and holds too. |
+| The catalog's count of removed backups | Built. The counter was there already. A cell alone cannot raise it, copying tombstones does, and one number covers any number of erasures. |
+
+The count rides on the call that destroys key shards, and each node syncs it beside that batch's wipe. Two hundred erasures at
+once cost each node 3 syncs (`TestAWaveOfErasuresSharesTheMarksSyncs`). All but two nodes must answer that call, so any three
+marks include a current one. Expiries count too: they take the same path, and a cell that lacks one is as surely old.
+
+Being level with a sound twin opens a cell whatever its count. The twin that decides an erasure counts it before the home has, so
+after a rollback the count can stay short until the home asks again, and waiting for it would need an operator for nothing. Two
+sites that are both behind their marks do not open each other. The first version of that had them wake each other in a loop,
+which showed as a test that took 44 s of CPU and not 1.
+
+What remains: marks that went back with the disks, or are gone, while neither the cell nor the client reaches any node of the twin.
+Only a third site or a person at each start could close that, and a person would stop restores after the likeliest disaster, a
+power cut with the link down.
+
+## A twin that was replaced
+
+Nodes only ever fetched the map, from nodes that their own map named. An emptied cell has the map in its configs, so once its twin
+had been replaced it could ask nobody, though the twin called it every second. The answer to a fetch now carries the node's version,
+and a caller with a newer map hands it over. That alone fails if the old cell's date is so old that its working certificate has
+expired for the caller, so the state folder keeps a copy of the map as well. With neither, `node config` gives the node a newer map.
+
+## A failed sync
+
+Linux marks the pages of a failed sync as written. The log's reader synced what it replayed, which therefore stored nothing, and
+the same held for a wiped key slot. Both now write the bytes again first, as the shard store did. Only the log's newest segment
+needs it, since no later one is begun until that has succeeded. `disktest.Cached` models this.
+
+## Timeouts are not verdicts
+
+A read waited 3 s for the twin to say whether it had a missing chunk, and then called the chunk lost. Failing the whole read as
+unavailable would have kept the rest of a backup from a user whose other site is silent for good. So a reply has a third answer for
+a chunk, out of reach: the rest is restored, and the exit is 5. A chunk is lost only if the twin says so, or all its nodes refuse
+connections. `check` marked backups damaged by the same read. We went through every other timeout, and found one more: `cell replace`
+and `site replace` took a cell that needed over 3 s to answer for lost.
 
 ## Known limits
 
