@@ -4,13 +4,17 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
@@ -171,5 +175,46 @@ func TestR16_TheClientAsksTheOtherSiteAboutAnAnswerGivenAlone(t *testing.T) {
 		listed := collect(t, e.client("east").List(t.Context(), ""))
 		require.Len(t, listed, 1)
 		require.Equal(t, e.kept, listed[0].ID)
+	})
+}
+
+func TestAWaveOfErasuresSharesTheMarksSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const erasures = 200
+		var syncs atomic.Int64
+		c := newClusterOf(t, shape{mount: func(disk vfs.FS) vfs.FS {
+			return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData && strings.HasPrefix(op.Path, stateDir) {
+					syncs.Add(1)
+				}
+				return nil
+			}))
+		}})
+		defer c.close()
+		time.Sleep(settleTime)
+		admin, ids := c.client(""), make([]client.BackupID, erasures)
+		atOnce := func(do func(i int) error) {
+			var all errgroup.Group
+			for i := range ids {
+				all.Go(func() error { return do(i) })
+			}
+			require.NoError(t, all.Wait())
+		}
+		atOnce(func(i int) error {
+			saved, err := admin.Backup(t.Context(), noise(1, 100), client.BackupOptions{Source: strconv.Itoa(i)})
+			if err == nil {
+				ids[i] = saved.ID
+			}
+			return err
+		})
+		syncs.Store(0)
+		atOnce(func(i int) error {
+			_, err := admin.Erase(t.Context(), ids[i])
+			return err
+		})
+		each := int(syncs.Load()) / len(c.machines)
+		t.Log("syncs of each node's mark:", each)
+		require.Positive(t, each)
+		require.Less(t, each, erasures/10)
 	})
 }
