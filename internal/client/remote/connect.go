@@ -54,7 +54,7 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 	var failure error
 	dial(1)
 	var mute []*site.Node
-	starved := false
+	stalled := false
 	for failed, hedges := 0, 0; failed < len(nodes); {
 		select {
 		case <-ctx.Done():
@@ -62,7 +62,7 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 		case due := <-hedge.C:
 			late := time.Since(due) >= lateHedge
 			wire.CatchUp()
-			starved = starved || time.Since(due) >= wire.DefaultPatience
+			stalled = stalled || time.Since(due) >= wire.DefaultPatience
 			if at := slices.IndexFunc(mute, func(n *site.Node) bool { return !c.pool.At(n.Address, n.NodeID()).Down() }); at >= 0 {
 				return mute[at], nil
 			}
@@ -92,8 +92,8 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 			}
 		}
 	}
-	if starved {
-		failure = starvedError{failure}
+	if stalled {
+		failure = stalledError{failure}
 	}
 	return nil, fmt.Errorf("no node of the cluster can be used: %w", failure)
 }
@@ -108,15 +108,15 @@ func (c *Cluster) passOver(ahead []*site.Node, winner *site.Node) {
 	}
 }
 
-// starvedError is a silence that proves nothing, because this process was hardly running.
-type starvedError struct{ error }
+// stalledError is a silence that proves nothing, because this process was hardly running.
+type stalledError struct{ error }
 
-func (e starvedError) Unwrap() error { return e.error }
+func (e stalledError) Unwrap() error { return e.error }
 
-// crowded reports whether a failure may come of a flood, with all nodes at work.
-func crowded(err error) bool {
-	_, starved := errors.AsType[starvedError](err)
-	return starved || wire.Mute(err)
+// maybeOverload reports whether a failure may come of a flood, with all nodes at work.
+func maybeOverload(err error) bool {
+	_, stalled := errors.AsType[stalledError](err)
+	return stalled || wire.Mute(err)
 }
 
 // weight ranks failures to connect by how much they say. A refusal settles the matter,

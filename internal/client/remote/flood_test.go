@@ -224,5 +224,5 @@ func TestAStarvedClientDoesNotTakeSilenceForAnOutage(t *testing.T) {
 	}})
 	starve(t, 1500*time.Millisecond)
 	_, err := cluster.connect(t.Context(), cluster.Map().Nodes[:1], true)
-	require.True(t, crowded(err), "%v", err)
+	require.True(t, maybeOverload(err), "%v", err)
 }

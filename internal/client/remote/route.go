@@ -125,16 +125,16 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 			return err
 		}
 		unknown = unknown || vault.KindOf(err) == vault.Unknown
-		if r.queuing > 0 && crowded(err) {
+		if r.queuing > 0 && maybeOverload(err) {
 			r.patience = max(r.patience, r.queuing)
 			if !troubledSince.IsZero() && r.cluster.heardWithin(r.candidates(r.cluster.Map()), r.queuing/2) {
 				r.patience = max(r.patience, min(time.Since(troubledSince)+r.queuing/2, longestQueue))
 			}
 		}
-		inCrush := broken && r.queuing > 0 // a flood breaks connections, and the next try shows whether nodes are there
+		brokenByOverload := broken && r.queuing > 0 // a flood breaks connections, and the next try shows whether nodes are there
 		if troubledSince.IsZero() {
 			troubledSince = began
-		} else if troubled := time.Since(troubledSince); troubled >= max(busyPatience, r.patience) && (!inCrush || troubled >= longestQueue) {
+		} else if troubled := time.Since(troubledSince); troubled >= max(busyPatience, r.patience) && (!brokenByOverload || troubled >= longestQueue) {
 			if givenUp = err; unknown {
 				givenUp = vault.Rekind(vault.Unknown, err)
 			}
@@ -146,7 +146,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		}
 		if failures++; failures == 1 {
 			failingSince = began
-		} else if !inCrush && time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
+		} else if !brokenByOverload && time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
 			givenUp = err
 			return nil
 		}

@@ -37,14 +37,14 @@ type calls struct {
 
 var quorumCalls = calls{outlineCall, trailCall, summariesCall, copyCall, registryCall}
 
-// witness is the twin, or one of its nodes, and what it said first.
-type witness struct {
+// twinReader is the twin, or one of its nodes, and what it said first.
+type twinReader struct {
 	at wire.Caller
 	*calls
 	*Outline
 }
 
-func (w *witness) begin(ctx context.Context) (err error) {
+func (w *twinReader) begin(ctx context.Context) (err error) {
 	if w.Outline, err = call(ctx, w.outline, w.at, &Nothing{}); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (w *witness) begin(ctx context.Context) (err error) {
 
 // compare adopts all in which the twin is ahead. Each step may be repeated, by any leader.
 func (st *starter) compare(ctx context.Context) error {
-	from := &witness{at: st.twin(), calls: &quorumCalls}
+	from := &twinReader{at: st.twin(), calls: &quorumCalls}
 	if err := from.begin(ctx); err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (st *starter) compare(ctx context.Context) error {
 	}
 	st.behind = st.behind || from.Established && !view(st.Service, established)
 	// Uploads end before the records are read, so that none can become a backup unseen.
-	for _, step := range []func(context.Context, *witness) error{
+	for _, step := range []func(context.Context, *twinReader) error{
 		st.refreshMap, st.copyTrails, st.abandonUploads, st.copyRecords, st.copyRegistries, st.noteLack,
 	} {
 		if err := step(ctx, from); err != nil {
@@ -87,7 +87,7 @@ func (st *starter) compare(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) refreshMap(ctx context.Context, from *witness) error {
+func (s *Service) refreshMap(ctx context.Context, from *twinReader) error {
 	return s.Settings.Refresh(ctx, from.at)
 }
 
@@ -106,7 +106,7 @@ func (s *Service) adopt(ctx context.Context, commands []*catalog.Command) error 
 	return err
 }
 
-func (s *Service) copyTrails(ctx context.Context, from *witness) error {
+func (s *Service) copyTrails(ctx context.Context, from *twinReader) error {
 	for origin := range vault.Site(vault.Sites) {
 		length := from.TrailLengths[origin]
 		after := view(s, func(r kv.Reader) uint64 {
@@ -136,7 +136,7 @@ func (s *Service) copyTrails(ctx context.Context, from *witness) error {
 
 // abandonUploads ends, at their homes, the uploads of which this cell knows less than its twin.
 // It may have promised them epochs and slots that it has forgotten.
-func (s *Service) abandonUploads(ctx context.Context, from *witness) error {
+func (s *Service) abandonUploads(ctx context.Context, from *twinReader) error {
 	var byHome [vault.Sites][]byte
 	for i, raw := range from.Uploads {
 		id, err := vault.ID16[vault.BackupID](raw)
@@ -160,7 +160,7 @@ func (s *Service) abandonUploads(ctx context.Context, from *witness) error {
 	return nil
 }
 
-func (st *starter) copyRecords(ctx context.Context, from *witness) error {
+func (st *starter) copyRecords(ctx context.Context, from *twinReader) error {
 	compared, copied := 0, 0
 	for after := new(Page); ; {
 		page, err := call(ctx, from.summaries, from.at, after)
@@ -199,7 +199,7 @@ func (st *starter) copyRecords(ctx context.Context, from *witness) error {
 	return nil
 }
 
-func (s *Service) copySome(ctx context.Context, from *witness, ids []byte) error {
+func (s *Service) copySome(ctx context.Context, from *twinReader, ids []byte) error {
 	for request := (&CopyRequest{Ids: ids}); len(request.Ids) > 0; {
 		reply, err := call(ctx, from.copies, from.at, request)
 		if err == nil {
@@ -214,7 +214,7 @@ func (s *Service) copySome(ctx context.Context, from *witness, ids []byte) error
 }
 
 // copyRegistries merges in the credentials and erasure cases, which cell 0 keeps.
-func (s *Service) copyRegistries(ctx context.Context, from *witness) error {
+func (s *Service) copyRegistries(ctx context.Context, from *twinReader) error {
 	if s.Peers.Self().Cell != 0 || !from.Established {
 		return nil
 	}
@@ -255,7 +255,7 @@ func (s *Service) merge(ctx context.Context, machine rsm.Machine, commands [][]b
 }
 
 // noteLack logs it if keys or packs must be fetched, and tells the site's other cells, whose backups may use those packs.
-func (st *starter) noteLack(ctx context.Context, _ *witness) error {
+func (st *starter) noteLack(ctx context.Context, _ *twinReader) error {
 	missing, err := st.missingPacks(ctx)
 	if err != nil || len(missing)+len(st.keyless()) == 0 {
 		return err

@@ -65,8 +65,8 @@ func fromSnapshot[Request, Reply any](
 // readAlone serves reads, once the cell has all that the twin's nodes within reach have to tell, and all that its marks count.
 func (st *starter) readAlone(ctx context.Context) error {
 	heard := st.heardUpTo.Load()
-	words := slices.DeleteFunc(st.askTwinsNodes(ctx, st.known), func(w word) bool { return w.applied <= heard })
-	for _, w := range words {
+	states := slices.DeleteFunc(st.askTwinsNodes(ctx, st.known), func(w nodeState) bool { return w.applied <= heard })
+	for _, w := range states {
 		st.setStage(Stage_CLOSED)
 		err := st.hear(ctx, w.from)
 		if err == nil {
@@ -76,8 +76,8 @@ func (st *starter) readAlone(ctx context.Context) error {
 		}
 		st.Logger.Warn("a node of the twin cannot tell all that it has", "twin", w.from, "error", err)
 	}
-	if len(words) > 0 {
-		st.heardUpTo.Store(words[0].applied)
+	if len(states) > 0 {
+		st.heardUpTo.Store(states[0].applied)
 	}
 	if err := st.checkMarks(ctx); err != nil || st.Stage() == Stage_READING {
 		return err
@@ -88,7 +88,7 @@ func (st *starter) readAlone(ctx context.Context) error {
 
 // hear adopts what one node of the twin has. A step that fails does not keep back the others.
 func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
-	from := &witness{at: st.Peers.Node(id), calls: &hearsayCalls}
+	from := &twinReader{at: st.Peers.Node(id), calls: &hearsayCalls}
 	if err := from.begin(ctx); err != nil {
 		return errors.Join(err, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
 	}
@@ -103,15 +103,15 @@ func (st *starter) givesUpOn(ctx context.Context, id vault.NodeID) bool {
 	return st.failedToTell[id] >= hearsayTries
 }
 
-// word is how far one node has applied its log, and its high-water mark.
-type word struct {
+// nodeState is how far one node has applied its log, and its high-water mark.
+type nodeState struct {
 	from          vault.NodeID
 	applied, mark uint64
 	answered      bool
 }
 
-// askTwinsNodes returns a word for each, the furthest first. One that does not answer is at 0.
-func (s *Service) askTwinsNodes(ctx context.Context, reach func(vault.NodeID) (wire.Caller, func())) []word {
+// askTwinsNodes returns the state of each, the furthest first. One that does not answer is at 0.
+func (s *Service) askTwinsNodes(ctx context.Context, reach func(vault.NodeID) (wire.Caller, func())) []nodeState {
 	self := s.Peers.Self()
 	return askNodes(ctx, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), reach)
 }
@@ -119,20 +119,20 @@ func (s *Service) askTwinsNodes(ctx context.Context, reach func(vault.NodeID) (w
 // known reaches a node unless it is known to be down.
 func (s *Service) known(id vault.NodeID) (wire.Caller, func()) { return s.Peers.Node(id), func() {} }
 
-func askNodes(ctx context.Context, nodes []*site.Node, reach func(vault.NodeID) (wire.Caller, func())) []word {
+func askNodes(ctx context.Context, nodes []*site.Node, reach func(vault.NodeID) (wire.Caller, func())) []nodeState {
 	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
 	defer cancel()
-	words := make([]word, len(nodes))
+	states := make([]nodeState, len(nodes))
 	var all sync.WaitGroup
 	for i, node := range nodes {
 		all.Go(func() {
 			to, done := reach(node.NodeID())
 			defer done()
 			standing, err := appliedCall.Call(ctx, to, &Nothing{})
-			words[i] = word{node.NodeID(), standing.GetApplied(), standing.GetMark(), err == nil}
+			states[i] = nodeState{node.NodeID(), standing.GetApplied(), standing.GetMark(), err == nil}
 		})
 	}
 	all.Wait()
-	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(b.applied, a.applied) })
-	return words
+	slices.SortFunc(states, func(a, b nodeState) int { return cmp.Compare(b.applied, a.applied) })
+	return states
 }

@@ -45,8 +45,8 @@ func (s *Service) Vouch(ctx context.Context) (alone bool, err error) {
 // look tells all who wait how far the twin's furthest node is now.
 func (s *Service) look(waiting []struct{}) ([]uint64, error) {
 	var furthest uint64
-	if words := s.askTwinsNodes(context.Background(), s.Afresh); len(words) > 0 {
-		furthest = words[0].applied
+	if states := s.askTwinsNodes(context.Background(), s.Afresh); len(states) > 0 {
+		furthest = states[0].applied
 	}
 	return slices.Repeat([]uint64{furthest}, len(waiting)), nil
 }

@@ -8,9 +8,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// workingHost is the server name that every caller asks for.
-const workingHost = "working." + nodeHost
-
 // postQuantum keeps recorded traffic, which holds backups' keys, from a quantum computer.
 const postQuantum = tls.SecP256r1MLKEM768
 
@@ -54,7 +51,7 @@ func (t *Trust) serverTLS(date func() int64) *tls.Config {
 // clientTLS tells hear when each working certificate that it accepts ends.
 func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Config {
 	config := baseTLS(fullExchanges)
-	config.ServerName, config.InsecureSkipVerify = workingHost, true // VerifyConnection takes its place
+	config.ServerName, config.InsecureSkipVerify = nodeHost, true // VerifyConnection takes its place
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		chain := state.PeerCertificates
 		if err := verify(chain, x509.VerifyOptions{Roots: t.nodes, DNSName: nodeHost}); err != nil {
