@@ -47,6 +47,7 @@ const (
 type pattern struct {
 	typed                      string // before it was expanded
 	text, glob                 string
+	suffix                     string // that every match has
 	subject                    subject
 	literal, foldersOnly, keep bool
 	slip                       *slip // if it is watched
@@ -81,6 +82,7 @@ func parsePattern(text string) (p pattern, ok bool) {
 	case strings.Contains(p.glob, "/"):
 		p.subject, p.glob = ofPath, "**/"+path.Clean(p.glob)
 	}
+	p.suffix = strings.TrimPrefix(p.glob[strings.LastIndexAny(p.glob, `*?]}\`)+1:], "/")
 	p.literal = !strings.ContainsAny(p.glob, `*?[{\`)
 	return p, p.glob != "" && p.glob != "." && len(p.glob) <= maxPatternBytes &&
 		strings.Count(p.glob, "{") <= maxAlternatives && doublestar.ValidatePattern(p.glob)
@@ -96,7 +98,7 @@ func subjectsOf(top, path string) subjects {
 
 func (p *pattern) matches(of *subjects) bool {
 	s := of[p.subject]
-	return s == p.glob || !p.literal && doublestar.MatchUnvalidated(p.glob, s)
+	return s == p.glob || !p.literal && strings.HasSuffix(s, p.suffix) && doublestar.MatchUnvalidated(p.glob, s)
 }
 
 // Match reports whether a path of the tree whose root is at top is excluded if it is a folder, and if it is not.

@@ -7,7 +7,6 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/text/unicode/norm"
@@ -117,7 +116,7 @@ func (ps *Patterns) watch(top, realTop string) {
 			}
 		}
 		folded := reading{*p, true}
-		folded.glob = fold(p.glob)
+		folded.glob, folded.suffix = fold(p.glob), fold(p.suffix)
 		p.slip.readings = append(p.slip.readings, folded)
 	}
 }
@@ -128,7 +127,7 @@ func (ps *Patterns) observe(top, path string, excluded bool) {
 		return
 	}
 	of := subjectsOf(top, path)
-	folded := sync.OnceValue(func() subjects { return subjectsOf(fold(top), fold(path)) })
+	var folded subjects
 	for i := range ps.list {
 		p := &ps.list[i]
 		switch {
@@ -139,7 +138,10 @@ func (ps *Patterns) observe(top, path string, excluded bool) {
 		default:
 			for _, r := range p.slip.readings {
 				if r.folded {
-					if other := folded(); (other != of || r.glob != p.glob) && r.matches(&other) {
+					if folded[ofAbsolutePath] == "" {
+						folded = subjectsOf(fold(top), fold(path))
+					}
+					if r.matches(&folded) {
 						p.slip.advise("it matches nothing, as its letter case or accents are not those of %s", path)
 					}
 				} else if r.matches(&of) {

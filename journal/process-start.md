@@ -1,0 +1,38 @@
+# The cost of starting the command
+
+The aim was to halve the time of 1,000 small backups, each a new process, 64 at once. This page is about the process's own share. **It was not halved.**
+
+Each figure is the mean user and system time of 1,024 processes, each of 20 files of 4 KiB with one changed, against 16 nodes. The variants took turns on a
+busy 32-core virtual machine, so only figures of one table compare.
+
+| Program | CPU, ms | Page faults |
+| --- | --- | --- |
+| 2c308be | 27.2 | 1,573 |
+| The program of the day | 22.5 | 1,259 |
+| ... with the collector's target raised at the start | 21.8 | 1,248 |
+| ... and on one thread | 20.8 | 1,255 |
+| A program that links only `client`, with no flags | 16.9 | 909 |
+| ... with `GOMAXPROCS=1` in its environment | 14.5 | 641 |
+| An empty Go program | 3.0 | 323 |
+
+The first step was not the work of any change aimed at it, and its cause was not traced. Even a separate client program, which the command line's
+contract rules out, stays above half.
+
+| Share of the CPU | Where |
+| --- | --- |
+| 26% | Package initializers, half of it page faults. The largest is Prometheus's at 2%, which Pebble imports. No package of this project's takes 0.5%. |
+| 11% | The runtime's own start |
+| 11% | The config: 5% is Ed25519's base-point table, and 3% the certificates' signatures |
+| 8% | The scheduler and its monitor |
+| 7% | Creating the cache's file for the new root |
+| 7% | Not attributed |
+| 4% | Dialling and TLS |
+
+| Tried | Result |
+| --- | --- |
+| Raising the collector's target before the config is read | 3%. Kept. |
+| One thread, from an early initializer | 5 to 9%. It needs a second mechanism to give large backups their cores back. Not kept. |
+| Faulting the heap in with one `MADV_POPULATE_WRITE` | 5% worse: it maps more than is used. |
+| A static build | 6% worse, with more faults. |
+
+Not tried: leaving the config's signatures unchecked, which would save about 8% and turn a clear message about a damaged config into a failed handshake.

@@ -1,0 +1,55 @@
+# What a walk can miss
+
+Independent checks found backups that exited 0 and were wrong: a file written through a memory map stayed stale for good, a share that
+was not mounted was saved as an empty folder, and a folder renamed during the run was lost. In each case no system call had failed.
+
+## Memory maps
+
+Linux moves a file's times at the first write to a clean mapped page, and not again until the page has been written out.
+
+| Option | Verdict |
+| --- | --- |
+| `sync_file_range(WAIT_BEFORE\|WRITE)` before each reading | Chosen. It flushes no disk. A later write faults, and shows. |
+| `fdatasync` | Flushes the disk's cache for each file. |
+| Ask `cachestat` for dirty pages, and read such files again next time | Every fresh file would be read twice, and the tree would need a new flag, which released clients refuse. |
+| Find writers with a read lease | Only for a file's owner, and it can make the application's own `open` fail. |
+
+Overlayfs does not pass `sync_file_range` down, but does pass down `FIEMAP` with its sync flag. On tmpfs pages are never clean, so
+its files are always read. An overlay on tmpfs cannot be told from one on a disk, and is the case that remains.
+
+A file that an earlier release saved stale would stay so, as would a credential that it saved. So a parent without a `Coverage` is not trusted, once.
+
+## Mounts
+
+Device numbers miss bind mounts, take btrfs subvolumes for mounts, and need a `stat`, which hangs on a dead server. So mounts come from
+`/proc/self/mountinfo`, and a mount point's kind from its parent's listing. Two kinds of line in that table mislead. A mount hidden by a later one above
+it would make `--one-file-system` drop an ordinary folder. So would systemd's sandboxes, which bind `/etc` and `/usr` on themselves.
+
+The manifest lists the mounts that the backup has files from. A missing one is carried forward, or the second night would exit 0 again.
+`--allow-empty` clears it: it already meant "yes, that is gone". Holding each mount open would have saved its files, and made `umount` fail for the
+length of a backup. Comparing the table at the start and the end would have raised an alarm for each automount that expired after it was saved.
+So the table is read again only when an open fails or finds another inode.
+
+## Folders that move
+
+A folder moved from ahead of the walk to behind it is never listed, so no error can show it. After the last file, each listed folder gets one
+more `stat`. Those that changed are listed again, and a subfolder counts as missed if the walk did not get it whole and it holds a file older than
+the backup. That test keeps new folders, copies and reused inode numbers at exit 0. It costs about 40 bytes and one call a folder: an unchanged tree of
+16,703 entries in 1,667 folders took 0.23 to 0.31 CPU-seconds before, and 0.25 to 0.31 after. A second full walk would have needed no memory, and read every folder twice.
+
+## Secrets
+
+Names were no guide: the manual itself suggests `~/.lockvault.json`. Opening each small file to look would read unchanged files. So the first
+bytes that the backup reads anyway are searched, and only a hit is parsed. A mailbox that holds one token is saved: a token expires, and the mail would be lost.
+Data folders carry a tag with the cluster's ID. Key shards do not say whose they are, so any cluster's are skipped, which covers copies made before the tag.
+
+## Patterns
+
+Warning of each pattern that matches nothing would fill every night's mail, since most lines of a shared list match nothing on a given machine. Taking `/tmp`
+to mean `./tmp` as well would drop data in silence. So each pattern gets other readings, and a warning needs one of those to match while the pattern does not.
+At first that doubled the cost of patterns (200 of them: 0.7 to 1.3 CPU-seconds on the tree above). Comparing each glob's literal ending first more than paid it back.
+
+## Attributes
+
+A file whose attributes cannot all be read is saved with those that can, and the backup exits 7, since a lost ACL is a real loss. Its saved change time is 0, or the next
+backup would inherit the gap with exit 0.
