@@ -99,8 +99,16 @@ A source's credential sees only its own. Paths and labels are shown to those who
 				return err
 			}
 			options.Since, options.Until, options.Labels, options.Details = since.First, until.Last, labels, !brief
-			return printRows(a, c.Backups(command.Context(), options), func(l *client.Listing) fmt.Stringer { return listingAsJSON(l) },
+			none := true
+			err = printRows(a, c.Backups(command.Context(), options), func(l *client.Listing) fmt.Stringer {
+				none = false
+				return listingAsJSON(l)
+			},
 				fmt.Sprintf(listingColumns, "ID", "CREATED", "SIZE", "LOCKED UNTIL", "KEPT UNTIL", "SOURCE", "TOP"), "No backups.")
+			if none && (err == nil || vault.KindOf(err) == vault.Denied) {
+				a.suggestSource(command.Context(), options.Source)
+			}
+			return err
 		},
 	}
 	flags := command.Flags()

@@ -41,6 +41,15 @@ func TestDefaultsNeitherLeakNorMislead(t *testing.T) {
 		require.Contains(t, c.OK("cat", c.Backup(home+"/secrets.json", "named").ID, "secrets.json"), "master_secret")
 	})
 
+	t.Run("a source in another letter case is suggested", func(t *testing.T) {
+		c, home := whole.In(t), t.TempDir()
+		e2e.WriteFile(t, home+"/file", []byte("x"))
+		c.Backup(home, "ABC-Laptop")
+		for _, command := range [][]string{{"list"}, {"ls", "latest"}} {
+			require.Contains(t, c.Run(append(command, "--source", "abc-laptop ")...).Stderr, `did you mean the source "ABC-Laptop"`)
+		}
+	})
+
 	t.Run("tokens are for their file's owner alone", func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "alice.token")
 		file, err := os.Create(path)
