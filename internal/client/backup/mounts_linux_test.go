@@ -182,7 +182,7 @@ func TestMountsThatAreLeftOutAreNeverTouched(t *testing.T) {
 	g := newGateway(t, 1024)
 	require.Equal(t, left, g.paths(source.Filter{OneFileSystem: true}, nil, dir))
 	g.requireFiles(map[string]string{"f": "1"})
-	for _, patterns := range [][]string{{"bound", "hung"}, {"bound/", "hung/"}, {"*/"}} {
+	for _, patterns := range [][]string{{"bound", "hung"}, {"bound/", "hung/"}, {"*/"}, {"bound/*", dir + "/hung/*"}, {"bound/**", "hung/**"}} {
 		require.Empty(t, g.paths(source.Filter{Exclude: patterns}, nil, dir))
 		g.requireFiles(map[string]string{"f": "1"})
 	}

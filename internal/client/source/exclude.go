@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -120,6 +121,20 @@ func (ps *Patterns) Match(top, path string) (asFile, asFolder bool) {
 		}
 	}
 	return false, asFolder
+}
+
+// empties reports whether all that may be in a folder is excluded, as by "folder/*".
+func (ps *Patterns) empties(top, folder string) bool {
+	of := subjectsOf(top, tree.Join(folder, "any"))
+	for _, p := range slices.Backward(ps.list) {
+		if p.keep {
+			break
+		}
+		if strings.HasSuffix(p.glob, "/*") && !p.foldersOnly && p.matches(&of) {
+			return true
+		}
+	}
+	return false
 }
 
 func (ps *Patterns) excludes(top, path string, folder bool) bool {

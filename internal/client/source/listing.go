@@ -167,9 +167,12 @@ func (l *diskListing) stat(name string, n *Node) {
 	if n.excluded = asFolder && (asFile || mounted); n.excluded {
 		return
 	}
-	if mounted && d.filter.OneFileSystem {
+	// A tmpfs can do neither, and the mode of /tmp is worth having.
+	if mounted && d.mounts[l.realDir+name].FSType != "tmpfs" && (d.filter.OneFileSystem || d.patterns.empties(d.top, n.Path)) {
 		*n = ImpliedFolder(n.Path)
-		n.waypoint, n.Skipped = true, skippedMount
+		if n.waypoint = true; d.filter.OneFileSystem {
+			n.Skipped = skippedMount
+		}
 		return
 	}
 	err := l.handle.lstat(name, n)

@@ -139,7 +139,7 @@ func (d *Disk) under(point string) (paths []string) {
 			paths = append(paths, path)
 		case tree.Within(point, p.realPath) && !d.filter.OneFileSystem:
 			below := tree.Join(path, strings.TrimPrefix(point[len(p.realPath):], "/"))
-			if scope := (Scope{top: d.top, named: map[string]bool{path: true}, patterns: d.patterns}); !scope.Spares(below, true) {
+			if scope := (Scope{top: d.top, named: map[string]bool{path: true}, patterns: d.patterns}); !scope.Spares(below, true) && !d.patterns.empties(d.top, below) {
 				paths = append(paths, below)
 			}
 		}
