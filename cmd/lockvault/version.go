@@ -1,0 +1,31 @@
+package main
+
+import (
+	"cmp"
+	"runtime/debug"
+)
+
+// release is the release that this source is, or leads up to.
+const release = "0.4.0"
+
+// packaged is set by packaging/build-deb.
+var packaged string
+
+func version() string {
+	info, _ := debug.ReadBuildInfo()
+	return describeBuild(cmp.Or(packaged, release), info)
+}
+
+// describeBuild names the release and the commit. Go records the commit only for a build in a clone.
+func describeBuild(release string, info *debug.BuildInfo) string {
+	const shortHash = 7
+	commit, changed := "unknown", ""
+	for _, setting := range cmp.Or(info, new(debug.BuildInfo)).Settings {
+		if setting.Key == "vcs.revision" {
+			commit = setting.Value[:min(len(setting.Value), shortHash)]
+		} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+			changed = ", modified"
+		}
+	}
+	return release + " (commit " + commit + changed + ")"
+}
