@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 )
@@ -30,6 +32,9 @@ type Grant struct {
 	Roles Roles
 	// Source is the source that RoleSource acts for, or "*" for all. It defaults to Name.
 	Source string
+	// Recovery, if not 0, makes a credential that can only restore Source, for so long by the issuing site's
+	// run time. It needs only one site. All the grants of a call must have the same.
+	Recovery time.Duration
 }
 
 // Identity returns what a new credential for the grant says.
@@ -47,13 +52,15 @@ type Credential struct {
 	Name   string   `json:"name"`
 	Roles  []string `json:"roles"`
 	Source string   `json:"source"`
-	// State is "invited", "enrolled" or "revoked".
+	// RecoverySite is the site that issued a recovery credential, and empty for any other.
+	RecoverySite string `json:"recovery_site,omitempty"`
+	// State is "invited", "enrolled" or "revoked", or "expired" for a recovery credential whose time is up.
 	State   string    `json:"state"`
 	Created time.Time `json:"created,omitzero"`
 }
 
 // Issue makes a credential for each grant, in order. The keys are made here, and the
-// configs share all else. It needs RoleAdmin and both sites.
+// configs share all else. It needs RoleAdmin and, but for recovery credentials, both sites.
 func (c *Client) Issue(ctx context.Context, grants []Grant) ([]*Config, error) {
 	credentials, err := c.issue(ctx, grants, 0)
 	if err != nil {
@@ -67,7 +74,7 @@ func (c *Client) Issue(ctx context.Context, grants []Grant) ([]*Config, error) {
 }
 
 // Invite makes a token for each grant, in order, which Enrol turns into a credential
-// once, within validFor. It needs RoleAdmin and both sites.
+// once, within validFor. It needs what Issue does.
 func (c *Client) Invite(ctx context.Context, grants []Grant, validFor time.Duration) ([]string, error) {
 	if validFor < time.Second {
 		return nil, vault.Errorf(Invalid, "a token must last at least a second")
@@ -93,6 +100,12 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 	for batch := range slices.Chunk(grants, api.MaxCredentialBatch) {
 		request, keys := &api.IssueRequest{TokenSeconds: tokenSeconds}, make([]ed25519.PrivateKey, len(batch))
 		for i, grant := range batch {
+			if grant.Recovery != grants[0].Recovery {
+				return nil, vault.Errorf(Invalid, "recovery credentials are made apart from others, and with one life")
+			}
+			if request.RecoverySeconds = int64(grant.Recovery / time.Second); request.RecoverySeconds == 0 && grant.Recovery != 0 {
+				return nil, vault.Errorf(Invalid, "a recovery credential must last at least a second")
+			}
 			id := grant.Identity()
 			keys[i] = pki.NewKey()
 			request.Credentials = append(request.Credentials, &api.Credential{
@@ -113,44 +126,102 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 	return credentials, nil
 }
 
-// Credentials lists the credentials that the cluster has issued, by name. If match is
-// not empty, it lists those with that name or serial. It needs RoleAdmin or RoleAuditor.
-func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
-	var records []*api.Credential
-	for request := (&api.ListCredentialsRequest{Match: match}); ; {
-		page, err := api.ListCredentials.Call(ctx, c.anywhere(0).Harmless(), request)
-		if err != nil {
-			return nil, err
-		}
-		if records, request.After = append(records, page.Credentials...), page.Next; page.Next == "" {
-			return credentialsOf(records), nil
-		}
-	}
+// Register has the cluster record this client's credential, which it may not know if it was made from the secrets file.
+func (c *Client) Register(ctx context.Context) error {
+	_, err := api.RegisterCredential.Call(ctx, c.cluster.Anywhere(0).Harmless().Patient(0), new(api.Empty))
+	return err
 }
 
-// Revoke ends the credential with a serial, or all with a name, tokens included, and
-// returns them. Their backups stay. It needs RoleAdmin and both sites.
+// Credentials lists the credentials that the cluster has a record of, by name. If match is
+// not empty, it lists those with that name or serial. It needs RoleAdmin or RoleAuditor.
+// A site that is down keeps its recovery credentials to itself.
+func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
+	records, failures := c.atEachSite(func(at remote.Route) (records []*api.Credential, err error) {
+		for request := (&api.ListCredentialsRequest{Match: match}); ; {
+			page, err := api.ListCredentials.Call(ctx, at.Harmless(), request)
+			if err != nil {
+				return nil, err
+			}
+			if records, request.After = append(records, page.Credentials...), page.Next; page.Next == "" {
+				return records, nil
+			}
+		}
+	})
+	if at := slices.IndexFunc(failures, func(err error) bool { return !vault.Transient(err) }); at >= 0 {
+		return nil, failures[at]
+	} else if len(failures) == len(c.cluster.Sites()) {
+		return nil, failures[0]
+	}
+	return c.credentialsOf(records), nil
+}
+
+// Revoke ends the credential with a serial, or all with a name, tokens and those made from the secrets
+// file included, and returns those on record. Their backups stay. It needs RoleAdmin and both sites.
 func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential, error) {
-	list, err := api.RevokeCredential.Call(ctx, c.anywhere(0), &api.RevokeRequest{Match: nameOrSerial})
+	list, err := api.RevokeCredential.Call(ctx, c.anywhere(0), &api.RevokeRequest{Match: nameOrSerial, Now: time.Now().UnixMilli()})
 	if err != nil {
 		return nil, err
 	}
-	return credentialsOf(list.Credentials), nil
+	return c.credentialsOf(list.Credentials), nil
 }
 
-func credentialsOf(records []*api.Credential) []Credential {
+// RevokeRecovery ends the recovery credentials with a name or serial that the sites in reach have issued. It needs RoleAdmin.
+func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Credential, error) {
+	records, failures := c.atEachSite(func(at remote.Route) ([]*api.Credential, error) {
+		list, err := api.RevokeCredential.Call(ctx, at, &api.RevokeRequest{Match: nameOrSerial, Recovery: true})
+		return list.GetCredentials(), err
+	})
+	for _, err := range failures {
+		if len(records) == 0 || !errors.Is(err, Unavailable) {
+			return nil, err
+		}
+	}
+	if len(records) == 0 {
+		return nil, vault.Errorf(NotFound, "no recovery credential has the name or serial %q", nameOrSerial)
+	}
+	return c.credentialsOf(records), nil
+}
+
+// atEachSite merges the records of the sites that answer. Of two with one serial, it keeps the further advanced.
+func (c *Client) atEachSite(ask func(remote.Route) ([]*api.Credential, error)) (records []*api.Credential, failures []error) {
+	for _, at := range c.cluster.Sites() {
+		found, err := ask(c.anywhere(0).At(at).Patient(statusPatience))
+		if records = append(records, found...); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	slices.SortFunc(records, func(a, b *api.Credential) int {
+		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(stageOf(b), stageOf(a)))
+	})
+	return slices.CompactFunc(records, func(a, b *api.Credential) bool { return a.Serial == b.Serial }), failures
+}
+
+var stages = []string{"invited", "enrolled", "expired", "revoked"}
+
+// stageOf returns an index of stages.
+func stageOf(r *api.Credential) int {
+	switch {
+	case r.Revoked:
+		return 3
+	case r.Recovery != nil && r.Recovery.Left() == 0:
+		return 2
+	case len(r.PublicKey) > 0 || r.TokenExpires == 0:
+		return 1
+	}
+	return 0
+}
+
+func (c *Client) credentialsOf(records []*api.Credential) []Credential {
 	credentials := make([]Credential, len(records))
 	for i, r := range records {
-		c := Credential{Serial: r.Serial, Name: r.Name, Roles: Roles(r.Roles).Names(), Source: r.Source, State: "invited"}
-		if r.Revoked {
-			c.State = "revoked"
-		} else if len(r.PublicKey) > 0 {
-			c.State = "enrolled"
+		one := Credential{Serial: r.Serial, Name: r.Name, Roles: Roles(r.Roles).Names(), Source: r.Source, State: stages[stageOf(r)]}
+		if made := cmp.Or(r.Created, r.Made/1000); made != 0 {
+			one.Created = time.Unix(made, 0).UTC()
 		}
-		if r.Created != 0 {
-			c.Created = time.Unix(r.Created, 0).UTC()
+		if r.Recovery != nil {
+			one.RecoverySite = c.cluster.Map().Sites[r.Recovery.Site%vault.Sites].Name
 		}
-		credentials[i] = c
+		credentials[i] = one
 	}
 	slices.SortStableFunc(credentials, func(a, b Credential) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Created.Compare(b.Created)) })
 	return credentials

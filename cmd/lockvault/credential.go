@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -20,7 +23,12 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
-const defaultTokenLife = 7 * 24 * time.Hour
+const (
+	defaultTokenLife    = 7 * 24 * time.Hour
+	defaultRecoveryLife = 24 * time.Hour
+	// registerPatience is how long issue --secrets, which needs no cluster, waits to tell one.
+	registerPatience = 3 * time.Second
+)
 
 func (a *app) credentialCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -42,13 +50,25 @@ func (a *app) credentialCommand() *cobra.Command {
 
 // grantFlags are what a new credential may do.
 type grantFlags struct {
-	roles  []string
-	source string
+	roles    []string
+	source   string
+	recovery bool
+	validFor units.Duration
 }
 
 func (g *grantFlags) addTo(command *cobra.Command) {
 	command.Flags().StringSliceVar(&g.roles, "role", []string{"source"}, "a `ROLE`: source, restore, compliance, auditor or admin; may be repeated")
 	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for, or * for all (default: the credential's name)")
+	command.Flags().BoolVar(&g.recovery, "recovery", false, "only to restore one source, for a short time; this works while a site is down")
+	command.Flags().Var(&g.validFor, "valid-for", "how long a token can be used (default 7d), or a recovery credential and its token (default 24h)")
+}
+
+// explain adds to the failure of an ordinary credential what can be had in its place.
+func (g *grantFlags) explain(err error) error {
+	if g.recovery || !vault.Transient(err) {
+		return err
+	}
+	return fmt.Errorf("%w\nThis needs both sites. While one is down, --recovery makes a credential that can restore one source", err)
 }
 
 func (g *grantFlags) grant(name string) (client.Grant, error) {
@@ -60,6 +80,9 @@ func (g *grantFlags) grant(name string) (client.Grant, error) {
 		return client.Grant{}, vault.Errorf(vault.Invalid, "%q stands for every source, and cannot be a name", name)
 	}
 	grant := client.Grant{Name: name, Roles: roles, Source: g.source}
+	if g.recovery {
+		grant.Recovery = cmp.Or(time.Duration(g.validFor), defaultRecoveryLife)
+	}
 	return grant, enrol.CheckIdentity(new(grant.Identity()))
 }
 
@@ -84,7 +107,6 @@ func (g *grantFlags) grants(names []string, listPath string) (grants []client.Gr
 func (a *app) inviteCommand() *cobra.Command {
 	var flags grantFlags
 	var listPath string
-	validFor := units.Duration(defaultTokenLife)
 	command := &cobra.Command{
 		Use:   "invite [NAME]...",
 		Short: "Make one-time tokens, for lockvault enrol",
@@ -93,7 +115,8 @@ func (a *app) inviteCommand() *cobra.Command {
 For one NAME it prints the token alone. Otherwise each line is a name, a tab and its token.`,
 		Example: `  lockvault credential invite laptop-17 > laptop-17.token
   lockvault credential invite alice --role compliance --valid-for 1h
-  lockvault credential invite --names machines.txt --valid-for 30d > tokens.tsv`,
+  lockvault credential invite --names machines.txt --valid-for 30d > tokens.tsv
+  lockvault credential invite web-1 --recovery > web-1.token`,
 		RunE: func(command *cobra.Command, names []string) error {
 			grants, err := flags.grants(names, listPath)
 			if err != nil {
@@ -105,9 +128,9 @@ For one NAME it prints the token alone. Otherwise each line is a name, a tab and
 			if err != nil {
 				return err
 			}
-			tokens, err := c.Invite(command.Context(), grants, time.Duration(validFor))
+			tokens, err := c.Invite(command.Context(), grants, cmp.Or(time.Duration(flags.validFor), defaultTokenLife))
 			if err != nil {
-				return err
+				return flags.explain(err)
 			}
 			result := make([]map[string]string, len(grants))
 			for i, grant := range grants {
@@ -126,7 +149,6 @@ For one NAME it prints the token alone. Otherwise each line is a name, a tab and
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&listPath, "names", "", "a `FILE` with one name on each line")
-	command.Flags().Var(&validFor, "valid-for", "how long the tokens can be used")
 	return command
 }
 
@@ -138,8 +160,8 @@ func (a *app) issueCommand() *cobra.Command {
 		Short: "Make a credential here, and write its config",
 		Long: `Makes a credential here, and writes its config. To keep a key on one machine, use invite.
 
-With --secrets it needs no cluster and no credential, which is the way back in when a site
-or every administrator's credential is lost. The cluster then has no record of it: note its serial.`,
+With --secrets it needs no cluster and no credential, which is the way back in when
+every administrator's credential is lost. It is revoked by name, like any other.`,
 		Args: cobra.ExactArgs(1),
 		Example: `  lockvault credential issue bob --role restore --out bob.json
   lockvault credential issue rescue --role restore --secrets secrets.json --out rescue.json`,
@@ -148,6 +170,11 @@ or every administrator's credential is lost. The cluster then has no record of i
 			if err != nil {
 				return err
 			}
+			if flags.recovery && secretsPath != "" {
+				return vault.Errorf(vault.Invalid, "a site issues recovery credentials: give --recovery or --secrets, not both")
+			} else if !flags.recovery && flags.validFor != 0 {
+				return vault.Errorf(vault.Invalid, "here --valid-for goes only with --recovery")
+			}
 			if _, err := os.Lstat(out); err == nil {
 				return vault.Errorf(vault.Invalid, "%q already exists: choose another file", out)
 			} else if _, err := os.Stat(filepath.Dir(out)); err != nil {
@@ -155,10 +182,13 @@ or every administrator's credential is lost. The cluster then has no record of i
 			}
 			made, err := a.issue(command.Context(), grant, secretsPath)
 			if err != nil {
-				return err
+				return flags.explain(err)
 			}
 			if err := made.Save(out); err != nil {
 				return err
+			}
+			if secretsPath != "" {
+				a.register(command.Context(), made)
 			}
 			return a.printCredentialFile(made, out)
 		},
@@ -189,26 +219,55 @@ func (a *app) issue(ctx context.Context, grant client.Grant, secretsPath string)
 	return made[0], nil
 }
 
+// register tells the cluster of a credential, if it answers.
+func (a *app) register(ctx context.Context, made *client.Config) {
+	ctx, cancel := context.WithTimeout(ctx, registerPatience)
+	defer cancel()
+	c, err := client.New(made, client.Options{Site: a.site})
+	if err == nil {
+		defer c.Close()
+		err = c.Register(ctx)
+	}
+	if err != nil {
+		a.note("the cluster may not list this credential yet: %v", err)
+	}
+}
+
 func issueOffline(secrets *config.Cluster, grant client.Grant) (*client.Config, error) {
 	id := grant.Identity()
+	id.Made = time.Now().UnixMilli()
 	id.Expires = pki.Expiry(max(time.Now().Unix(), secrets.Map.GetCredentials().GetDate()))
 	return secrets.Client(id)
 }
 
 func (a *app) listCredentialsCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "list [NAME]", Short: "List the credentials and tokens that the cluster has issued", Args: cobra.MaximumNArgs(1),
+		Use: "list [NAME]", Short: "List the credentials and tokens that the cluster knows", Args: cobra.MaximumNArgs(1),
 		Example: "  lockvault credential list\n  lockvault credential list laptop-17 --json",
 		RunE:    a.showingCredentials((*client.Client).Credentials, false),
 	}
 }
 
 func (a *app) revokeCommand() *cobra.Command {
-	return &cobra.Command{
+	var recovery bool
+	command := &cobra.Command{
 		Use: "revoke NAME|SERIAL", Short: "End one credential, or all with a name; their backups stay", Args: cobra.ExactArgs(1),
-		Example: "  lockvault credential revoke laptop-17\n  lockvault credential revoke 5f0c2a9be1d34477a0c8e612",
-		RunE:    a.showingCredentials((*client.Client).Revoke, true),
+		Example: `  lockvault credential revoke laptop-17
+  lockvault credential revoke 5f0c2a9be1d34477a0c8e612
+  lockvault credential revoke web-1 --recovery`,
+		RunE: a.showingCredentials(func(c *client.Client, ctx context.Context, match string) ([]client.Credential, error) {
+			if recovery {
+				return c.RevokeRecovery(ctx, match)
+			}
+			revoked, err := c.Revoke(ctx, match)
+			if errors.Is(err, vault.Unavailable) {
+				err = fmt.Errorf("%w\nThis needs both sites. While one is down, --recovery ends the recovery credentials that the other has issued", err)
+			}
+			return revoked, err
+		}, true),
 	}
+	command.Flags().BoolVar(&recovery, "recovery", false, "only recovery credentials; this works while a site is down")
+	return command
 }
 
 func (a *app) showingCredentials(
@@ -226,7 +285,11 @@ func (a *app) showingCredentials(
 		err = a.print(credentials, func(w io.Writer) {
 			rows := make([][]string, len(credentials))
 			for i, r := range credentials {
-				rows[i] = []string{r.Name, r.Serial, strings.Join(r.Roles, ","), r.Source, r.State, show.Time(r.Created)}
+				roles := strings.Join(r.Roles, ",")
+				if r.RecoverySite != "" {
+					roles = "recovery at " + r.RecoverySite
+				}
+				rows[i] = []string{r.Name, r.Serial, roles, r.Source, r.State, show.Time(r.Created)}
 			}
 			show.Table(w, []string{"NAME", "SERIAL", "ROLES", "SOURCE", "STATE", "CREATED"}, rows)
 		})

@@ -43,7 +43,9 @@ The key is made here and never leaves. Running it again with the same token is s
 			if err == nil && enrolled == nil {
 				enrolled, err = client.Enrol(command.Context(), token, path, client.Options{Site: a.site})
 			}
-			if err != nil {
+			if vault.Transient(err) {
+				return fmt.Errorf("%w\nAn ordinary token needs both sites. While one is down, ask for one made with --recovery", err)
+			} else if err != nil {
 				return err
 			}
 			return a.printCredentialFile(enrolled, path)
@@ -78,6 +80,7 @@ func enrolledBefore(token, path string, replace bool) (*client.Config, error) {
 		if offered, _ := invited.Identity(); had.Serial == offered.Serial {
 			return present, nil
 		}
+		replace = replace || had.Recovery // it was only a stopgap
 	}
 	if _, err := os.Lstat(path); err == nil && !replace {
 		return nil, vault.Errorf(vault.Invalid, "%q already exists: give --replace to put the new credential in its place", path)
@@ -91,9 +94,12 @@ func (a *app) printCredentialFile(made *client.Config, path string) error {
 		return err
 	}
 	result := map[string]any{"config": path, "name": id.Name, "serial": id.Serial, "roles": id.Roles.Names(), "source": id.Source}
+	purpose := "as " + strings.Join(id.Roles.Names(), " and ")
+	if result["recovery"] = id.Recovery; id.Recovery {
+		purpose = "to restore " + show.Name(id.Source) + " for a short time. To back up, enrol again once both sites are up"
+	}
 	return a.print(result, func(w io.Writer) {
-		show.Printf(w, "%s holds credential %s, for %s as %s.\n",
-			show.Line(path), id.Serial, show.Name(id.Name), strings.Join(id.Roles.Names(), " and "))
+		show.Printf(w, "%s holds credential %s, for %s %s.\n", show.Line(path), id.Serial, show.Name(id.Name), purpose)
 	})
 }
 

@@ -90,8 +90,9 @@ func enrolMachines(t *testing.T, admin *e2e.User, work string) *e2e.User {
 	enrolling.Wait()
 	var credentials []client.Credential
 	admin.JSON(&credentials, "credential", "list")
-	require.Len(t, credentials, 3)
-	for i, c := range credentials {
+	require.Len(t, credentials, 4)
+	require.Equal(t, []string{"admin", "enrolled"}, []string{credentials[0].Name, credentials[0].State})
+	for i, c := range credentials[1:] {
 		require.Equal(t, []string{fmt.Sprint("laptop-", i), "enrolled"}, []string{c.Source, c.State})
 	}
 

@@ -35,9 +35,13 @@ type Identity struct {
 	Source string // with RoleSource: the one source it acts for, or AnySource
 	// Expires is the cluster's date, in Unix seconds, at which the certificate ends; 0 is never.
 	Expires int64
+	// Made is when the credential was first made, in Unix milliseconds, or 0. Revoking a name ends those made before.
+	Made int64
+	// Recovery limits RoleSource to restoring, for as long as Site, which issued it, allows.
+	Recovery bool
 
 	Node        NodeID // with RoleNode
-	Site        Site
+	Site        Site   // with RoleNode or Recovery
 	Incarnation uint32
 }
 

@@ -10,7 +10,7 @@ import (
 // Copies yields commands that merge all that r holds into another site's registry (R8).
 func Copies(r kv.Reader) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for _, stored := range kv.ScanPrefix(r, recordKey("")) {
+		for _, stored := range r.Scan(recordKey(""), runningKey("")) {
 			record := new(api.Credential)
 			if decode(stored, record) != nil {
 				continue // Apply wrote it, so it cannot be

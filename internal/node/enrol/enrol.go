@@ -1,6 +1,6 @@
 // Package enrol issues, renews and revokes clients' credentials. A token yields a
 // certificate for one key only: cell 0 of the first site decides which, and both
-// sites log it before the certificate is signed.
+// sites log it before the certificate is signed. A recovery credential is the business of one site's cell 0 alone.
 package enrol
 
 import (
@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -56,11 +58,22 @@ type Config struct {
 type Service struct {
 	config Config
 	date   dateTimer
+	leases leases
+	// recorded has the serials that need no recording, and for those that may yet, when that was last tried.
+	recorded *lru.Cache[string, time.Time]
+	// newRecovery wakes the leader's countdown.
+	newRecovery chan struct{}
 }
 
 // New registers the service's calls and its leader's job.
 func New(config Config) (*Service, error) {
-	s := &Service{config: config}
+	recorded, err := lru.New[string, time.Time](maxRemembered)
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{config: config, recorded: recorded, newRecovery: make(chan struct{}, 1)}
+	s.leases.held = map[string]*lease{}
+	api.RegisterCredential.Handle(config.Server, bounded(s.register))
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
 	api.Enrol.Handle(config.Server, bounded(s.enrol))
 	api.RenewCredential.Handle(config.Server, bounded(s.renew))
@@ -69,6 +82,8 @@ func New(config Config) (*Service, error) {
 	if self := config.Peers.Self(); self.CellID() == registryCell {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
+		config.Log.Watch(rsm.Enrol, func([]byte) { s.wakeCountdown() })
+		config.Log.Lead(s.countDown)
 		if self.SiteID() == decidingSite {
 			s.date.noteNewMap()
 			config.Log.Watch(rsm.Settings, func([]byte) { s.date.noteNewMap() })
@@ -105,9 +120,11 @@ func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.
 	return find(state, request)
 }
 
-// log merges records into both sites' registries, the deciding one first.
-func (s *Service) log(ctx context.Context, records ...*api.Credential) error {
-	for _, at := range []vault.Site{decidingSite, decidingSite.Other()} {
+var bothSites = []vault.Site{decidingSite, decidingSite.Other()}
+
+// log merges records into some sites' registries, in order.
+func (s *Service) log(ctx context.Context, sites []vault.Site, records ...*api.Credential) error {
+	for _, at := range sites {
 		if _, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.CredentialList{Credentials: records}); vault.KindOf(err) == vault.Denied {
 			return err
 		} else if err != nil {
@@ -117,8 +134,22 @@ func (s *Service) log(ctx context.Context, records ...*api.Credential) error {
 	return nil
 }
 
-func (s *Service) list(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
-	return findRecords.Call(ctx, s.config.Peers.Cell(s.config.Peers.Self().SiteID(), registryCell), request)
+// lookUp returns a site's record of a serial, or nil.
+func (s *Service) lookUp(ctx context.Context, at vault.Site, serial string) (*api.Credential, error) {
+	found, err := findRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.ListCredentialsRequest{Match: serial})
+	if err != nil || len(found.Credentials) != 1 || found.Credentials[0].Serial != serial {
+		return nil, err
+	}
+	return found.Credentials[0], nil
+}
+
+func (s *Service) site() vault.Site { return s.config.Peers.Self().SiteID() }
+
+func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
+	if tried, known := s.recorded.Get(from.Serial); !known || !tried.IsZero() {
+		_ = s.recordAt(ctx, s.site(), from) // a listing that cannot be had says why
+	}
+	return findRecords.Call(ctx, s.config.Peers.Cell(s.site(), registryCell), request)
 }
 
 func (s *Service) audit(ctx context.Context, from *vault.Identity, action, detail string) error {

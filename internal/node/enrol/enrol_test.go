@@ -173,6 +173,117 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 	})
 }
 
+func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
+	for _, offset := range []time.Duration{0, 10 * site.Year, -10 * site.Year} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.clock.SetOffset(offset)
+			s := f.services[2]
+			offline := func(name string, made time.Time) *vault.Identity {
+				return &vault.Identity{Name: name, Serial: pki.NewSerial(), Roles: vault.RoleSource, Source: name, Made: made.UnixMilli()}
+			}
+			revoke := func(name string) error {
+				_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: name, Now: time.Now().UnixMilli()})
+				return err
+			}
+			ahead := offline("bob", time.Now().Add(time.Hour))
+			require.NoError(t, s.record(t.Context(), ahead))
+			reply, err := s.renew(t.Context(), offline("bob", time.Now()), newKey())
+			require.NoError(t, err)
+			before := []*vault.Identity{f.issue("bob", 0), offline("bob", time.Now()), offline("bob", time.UnixMilli(0)), ahead, f.identify(reply.Certificate)}
+			for range 2 {
+				require.NoError(t, revoke("bob"))
+				for _, id := range before {
+					require.ErrorIs(t, s.Admit(id, ""), vault.Denied)
+				}
+				again := f.issue("bob", 0)
+				require.NoError(t, s.Admit(again, ""), "the name can be given out again")
+				before = append(before, again)
+			}
+			require.NoError(t, s.Admit(offline("bobby", time.Now()), ""))
+
+			unknown := offline("eve", time.Now())
+			require.ErrorIs(t, revoke("eve"), vault.NotFound, "it may be a slip of the keyboard")
+			require.ErrorIs(t, s.Admit(unknown, ""), vault.Denied)
+			if time.Sleep(time.Millisecond); offset <= 0 {
+				require.NoError(t, s.Admit(offline("eve", time.Now()), ""))
+			}
+		})
+	}
+}
+
+func (f *fixture) recovery(through *Service, life time.Duration) *vault.Identity {
+	reply, err := through.issue(f.Context(), admin, &api.IssueRequest{
+		RecoverySeconds: int64(life / time.Second), TokenSeconds: 1,
+		Credentials: []*api.Credential{{Serial: pki.NewSerial(), Name: "web", Source: "web", Roles: uint32(vault.RoleSource), PublicKey: newKey().PublicKey}},
+	})
+	require.NoError(f, err)
+	require.Contains(f, f.audited.Load().Detail, `to restore "web"`)
+	token := f.identify(reply.Certificates[0])
+	enrolled, err := through.enrol(f.Context(), token, newKey())
+	require.NoError(f, err)
+	_, err = through.enrol(f.Context(), token, newKey())
+	require.ErrorIs(f, err, vault.Denied)
+	return f.identify(enrolled.Certificate)
+}
+
+// reads asks as a client would, which tries again when a node is busy.
+func reads(s *Service, id *vault.Identity) error {
+	_ = s.Admit(id, api.Read.Name)
+	synctest.Wait()
+	return s.Admit(id, api.Read.Name)
+}
+
+func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		east, west, westToo := f.services[0], f.services[3], f.services[1]
+		f.net.Cut.Store(true)
+		brief, revoked, lasting := f.recovery(west, time.Minute), f.recovery(west, day), f.recovery(west, day)
+		require.NoError(t, reads(westToo, brief))
+		require.ErrorIs(t, reads(east, brief), vault.Unavailable)
+		for _, method := range []string{api.Begin.Name, api.Put.Name, api.Commit.Name, api.RenewCredential.Name} {
+			require.ErrorIs(t, west.Admit(brief, method), vault.Denied)
+		}
+
+		require.NoError(t, reads(westToo, revoked))
+		_, err := west.revoke(t.Context(), admin, &api.RevokeRequest{Match: revoked.Serial, Recovery: true})
+		require.NoError(t, err)
+		require.Error(t, westToo.Admit(revoked, api.Read.Name), "no lease outlasts the command")
+		require.ErrorIs(t, reads(westToo, revoked), vault.Denied)
+
+		f.clock.SetOffset(10 * site.Year)
+		time.Sleep(50 * time.Second)
+		require.NoError(t, reads(west, brief), "no clock ends it")
+		f.clock.SetOffset(-10 * site.Year)
+		time.Sleep(10*time.Second + leaseLife)
+		require.ErrorContains(t, reads(west, brief), "expired")
+
+		f.net.Cut.Store(false)
+		require.NoError(t, reads(east, lasting))
+		require.ErrorIs(t, reads(east, revoked), vault.Denied)
+		require.ErrorIs(t, reads(east, brief), vault.Denied)
+		_, err = east.revoke(t.Context(), admin, &api.RevokeRequest{Match: "web"})
+		require.NoError(t, err)
+		require.ErrorIs(t, east.Admit(lasting, api.Read.Name), vault.Denied)
+		require.Empty(t, westToo.running())
+	})
+}
+
+func TestARecoveryCredentialIsForOneSourceAndAWeekAtMost(t *testing.T) {
+	f := newFixture(t)
+	for _, test := range []struct {
+		roles   vault.Roles
+		source  string
+		seconds int64
+	}{{vault.RoleSource, "*", 1}, {vault.RoleRestore, "", 1}, {vault.RoleSource | vault.RoleAdmin, "x", 1}, {vault.RoleSource, "x", -1}, {vault.RoleSource, "x", 8 * 86400}} {
+		_, err := f.services[0].issue(t.Context(), admin, &api.IssueRequest{RecoverySeconds: test.seconds, Credentials: []*api.Credential{
+			{Serial: pki.NewSerial(), Name: "x", Source: test.source, Roles: uint32(test.roles), PublicKey: newKey().PublicKey},
+		}})
+		require.ErrorIs(t, err, vault.Invalid)
+	}
+}
+
 func TestClocksTenYearsOffExpireNobodyWhoRenews(t *testing.T) {
 	for _, offset := range []time.Duration{10 * site.Year, -10 * site.Year} {
 		synctest.Test(t, func(t *testing.T) {
@@ -213,7 +324,7 @@ func FuzzApply(f *testing.F) {
 	f.Add([]byte{formatVersion + 1})
 	f.Fuzz(func(t *testing.T, command []byte) {
 		store := new(kv.Mem)
-		_, refused := Apply(store, new(rsm.Entry), command)
+		_, refused := Apply(store, &rsm.Entry{Emit: func([]byte) {}}, command)
 		list, err := find(store, new(api.ListCredentialsRequest))
 		require.NoError(t, err)
 		if refused != nil {

@@ -33,11 +33,29 @@ func CheckIdentity(id *vault.Identity) error {
 }
 
 func identityOf(record *api.Credential) vault.Identity {
-	return vault.Identity{Name: record.Name, Serial: record.Serial, Roles: vault.Roles(record.Roles), Source: record.Source}
+	return vault.Identity{
+		Name: record.Name, Serial: record.Serial, Roles: vault.Roles(record.Roles), Source: record.Source,
+		Made: record.Made, Recovery: record.Recovery != nil, Site: vault.Site(record.Recovery.GetSite()),
+	}
+}
+
+func recordOf(id *vault.Identity) *api.Credential {
+	return &api.Credential{Serial: id.Serial, Name: id.Name, Roles: uint32(id.Roles), Source: id.Source, Made: id.Made}
+}
+
+// deciders returns the sites whose registries hold a credential, the deciding one first.
+func deciders(id *vault.Identity) []vault.Site {
+	if id.Recovery {
+		return []vault.Site{id.Site}
+	}
+	return bothSites
 }
 
 func describe(record *api.Credential) string {
 	text := fmt.Sprintf("%q (%s) as %s", record.Name, record.Serial, strings.Join(vault.Roles(record.Roles).Names(), "+"))
+	if record.Recovery != nil {
+		return fmt.Sprintf("%q (%s) to restore %q, for %v", record.Name, record.Serial, record.Source, time.Duration(record.Recovery.Life))
+	}
 	if record.Source != "" && record.Source != record.Name {
 		text += fmt.Sprintf(" for %q", record.Source)
 	}
@@ -51,7 +69,7 @@ func (s *Service) issue(ctx context.Context, from *vault.Identity, request *api.
 	if request.TokenSeconds < 0 || request.TokenSeconds > int64(maxTokenLife/time.Second) {
 		return nil, vault.Errorf(vault.Invalid, "a token lasts at most %d days", maxTokenLife/(24*time.Hour))
 	}
-	now, action := s.config.Clock.Now().Unix(), "credential-issue"
+	now, action, sites := s.config.Clock.Now(), "credential-issue", bothSites
 	reply, records := new(api.IssueReply), make([]*api.Credential, len(request.Credentials))
 	for i, asked := range request.Credentials {
 		id := identityOf(asked)
@@ -61,11 +79,20 @@ func (s *Service) issue(ctx context.Context, from *vault.Identity, request *api.
 		if !pki.IsSerial(id.Serial) {
 			return nil, vault.Errorf(vault.Invalid, "the credential for %q has a malformed serial", id.Name)
 		}
-		record := &api.Credential{Serial: id.Serial, Name: id.Name, Roles: uint32(id.Roles), Source: id.Source, Created: now}
+		record := recordOf(&id)
+		// A name that was revoked may be given out again, whatever the clocks say.
+		record.Created, record.Made = now.Unix(), max(now.UnixMilli(), s.revocationOf(nameKey(id.Name)).GetBefore()+1)
+		if request.RecoverySeconds != 0 {
+			if err := s.makeRecovery(record, request.RecoverySeconds); err != nil {
+				return nil, err
+			}
+		}
+		id = identityOf(record)
+		sites = deciders(&id)
 		if request.TokenSeconds == 0 {
 			record.PublicKey = asked.PublicKey
 		} else {
-			record.TokenExpires, action = now+request.TokenSeconds, "credential-invite"
+			record.TokenExpires, action = now.Unix()+request.TokenSeconds, "credential-invite"
 			id.Roles, id.Source = vault.RoleInvited, ""
 		}
 		certificate, err := s.sign(id, asked.PublicKey)
@@ -74,7 +101,7 @@ func (s *Service) issue(ctx context.Context, from *vault.Identity, request *api.
 		}
 		records[i], reply.Certificates = record, append(reply.Certificates, certificate)
 	}
-	if err := s.log(ctx, records...); err != nil {
+	if err := s.log(ctx, sites, records...); err != nil {
 		return nil, err
 	}
 	return reply, s.auditAll(ctx, from, action, records)
@@ -85,7 +112,7 @@ func (s *Service) issue(ctx context.Context, from *vault.Identity, request *api.
 func (s *Service) auditAll(ctx context.Context, from *vault.Identity, action string, records []*api.Credential) error {
 	var machines []*api.Credential
 	for _, record := range records {
-		if vault.Roles(record.Roles) == vault.RoleSource && record.Source == record.Name && record.Source != vault.AnySource {
+		if vault.Roles(record.Roles) == vault.RoleSource && record.Source == record.Name && record.Source != vault.AnySource && record.Recovery == nil {
 			machines = append(machines, record)
 		} else if err := s.audit(ctx, from, action, describe(record)); err != nil {
 			return err
@@ -105,19 +132,18 @@ func (s *Service) enrol(ctx context.Context, from *vault.Identity, request *api.
 	if len(request.PublicKey) != ed25519.PublicKeySize {
 		return nil, vault.Errorf(vault.Invalid, "enrol: the public key is malformed")
 	}
-	found, err := findRecords.Call(ctx, s.config.Peers.Cell(decidingSite, registryCell), &api.ListCredentialsRequest{Match: from.Serial})
+	record, err := s.lookUp(ctx, deciders(from)[0], from.Serial)
 	if err != nil {
 		return nil, fmt.Errorf("look up the token: %w", err)
 	}
-	if len(found.Credentials) != 1 || found.Credentials[0].Serial != from.Serial {
+	if record == nil {
 		return nil, vault.Errorf(vault.Denied, "the cluster has no record of the token for %q: ask for a new one", from.Name)
 	}
-	record := found.Credentials[0]
-	if s.config.Clock.Now().Unix() > record.TokenExpires {
+	if !from.Recovery && s.config.Clock.Now().Unix() > record.TokenExpires {
 		return nil, vault.Errorf(vault.Denied, "the token for %q has expired: ask for a new one", from.Name)
 	}
 	record.PublicKey = request.PublicKey
-	if err := s.log(ctx, record); err != nil {
+	if err := s.log(ctx, deciders(from), record); err != nil {
 		return nil, err
 	}
 	if err := s.audit(ctx, from, "enrol", describe(record)); err != nil {
@@ -128,7 +154,8 @@ func (s *Service) enrol(ctx context.Context, from *vault.Identity, request *api.
 
 // renew logs only to this site's audit trail, so it works at one site alone. The serial stays, and with it any revocation.
 func (s *Service) renew(ctx context.Context, from *vault.Identity, request *api.CertifyRequest) (*api.CertifyReply, error) {
-	record := &api.Credential{Serial: from.Serial, Name: from.Name, Roles: uint32(from.Roles), Source: from.Source}
+	s.recordSoon(from)
+	record := recordOf(from)
 	reply, err := s.certify(identityOf(record), request.PublicKey)
 	if err != nil {
 		return nil, err

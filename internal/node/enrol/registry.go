@@ -15,6 +15,11 @@ const formatVersion = 1
 
 func recordKey(serial string) []byte { return append([]byte{byte(rsm.Enrol)}, serial...) }
 
+// runningMark starts the keys that list the recovery credentials with time left. It sorts after every serial.
+const runningMark = "~"
+
+func runningKey(serial string) []byte { return recordKey(runningMark + serial) }
+
 func encode(m interface{ MarshalVT() ([]byte, error) }) ([]byte, error) {
 	raw, err := m.MarshalVT()
 	return append([]byte{formatVersion}, raw...), err
@@ -31,29 +36,39 @@ func decode(raw []byte, into interface{ UnmarshalVT([]byte) error }) error {
 }
 
 // Apply merges a list of records into the registry. A record only ever gains a key,
-// once, and a revocation, so a command may come again at any time.
-func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+// once, a revocation and used time, so a command may come again at any time.
+func Apply(store kv.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 	var list api.CredentialList
 	if err := decode(command, &list); err != nil {
 		return nil, err
 	}
-	values := make([][]byte, len(list.Credentials))
+	values, running := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials))
 	for i, update := range list.Credentials {
 		merged, err := merge(store.Get(recordKey(update.Serial)), update)
 		if err != nil {
 			return nil, err
 		}
+		running[i] = !merged.Revoked && merged.Recovery.Left() > 0
 		if values[i], err = encode(merged); err != nil {
 			return nil, err
 		}
 	}
 	for i, update := range list.Credentials {
 		store.Set(recordKey(update.Serial), values[i])
+		if running[i] {
+			store.Set(runningKey(update.Serial), []byte{formatVersion})
+			entry.Emit([]byte(update.Serial))
+		} else if store.Get(runningKey(update.Serial)) != nil {
+			store.Delete(runningKey(update.Serial))
+		}
 	}
 	return nil, nil
 }
 
 func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
+	if update.Serial >= runningMark {
+		return nil, vault.Errorf(vault.Invalid, "%q is not a serial", update.Serial)
+	}
 	if stored == nil {
 		return update, nil
 	}
@@ -74,14 +89,17 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 		record.PublicKey = update.PublicKey
 	}
 	record.Revoked = record.Revoked || update.Revoked
+	if record.Recovery != nil {
+		record.Recovery.Used = max(record.Recovery.Used, update.Recovery.GetUsed())
+	}
 	return record, nil
 }
 
 // find returns one page of records.
 func find(state kv.Reader, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
 	list := new(api.CredentialList)
-	from, to := recordKey(request.After+"\x00"), kv.PrefixEnd(recordKey(""))
-	if exact := recordKey(request.Match); state.Get(exact) != nil {
+	from, to := recordKey(request.After+"\x00"), runningKey("")
+	if exact := recordKey(request.Match); request.Match < runningMark && state.Get(exact) != nil {
 		from, to = exact, recordKey(request.Match+"\x00")
 	}
 	for _, value := range state.Scan(from, to) {

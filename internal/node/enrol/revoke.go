@@ -2,6 +2,9 @@ package enrol
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -22,16 +25,39 @@ const (
 )
 
 // Admit refuses the calls of a credential that is revoked, or expired by the cluster's date.
-func (s *Service) Admit(from *vault.Identity, _ string) error {
+func (s *Service) Admit(from *vault.Identity, method string) error {
 	if from.Has(vault.RoleNode) {
 		return nil
 	}
-	state := s.config.Peers.Map().GetCredentials()
-	if _, revoked := findRevocation(state.GetRevoked(), from.Serial); revoked {
-		return vault.Errorf(vault.Denied, "the credential for %q has been revoked", from.Name)
+	if named := s.revocationOf(nameKey(from.Name)); named != nil && from.Made <= named.Before || s.revocationOf(from.Serial) != nil {
+		return errRevoked(from)
 	}
-	if from.Expires != 0 && from.Expires < state.GetDate() {
+	if from.Expires != 0 && from.Expires < s.config.Peers.Map().GetCredentials().GetDate() {
 		return vault.Errorf(vault.Denied, "the credential for %q has expired: enrol again", from.Name)
+	}
+	if from.Recovery {
+		return s.admitRecovery(from, method)
+	}
+	if from.Has(vault.AnyUser &^ vault.RoleSource) { // people are few, and machines many
+		s.recordSoon(from)
+	}
+	return nil
+}
+
+func errRevoked(id *vault.Identity) error {
+	return vault.Errorf(vault.Denied, "the credential for %q has been revoked", id.Name)
+}
+
+// nameKey stands for a name among the serials of revocations, in as few bytes.
+func nameKey(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return "n" + base64.RawStdEncoding.EncodeToString(sum[:12])
+}
+
+func (s *Service) revocationOf(key string) *site.Revocation {
+	revoked := s.config.Peers.Map().GetCredentials().GetRevoked()
+	if at, found := findRevocation(revoked, key); found {
+		return revoked[at]
 	}
 	return nil
 }
@@ -40,41 +66,59 @@ func findRevocation(revoked []*site.Revocation, serial string) (int, bool) {
 	return slices.BinarySearchFunc(revoked, serial, func(r *site.Revocation, serial string) int { return strings.Compare(r.Serial, serial) })
 }
 
+// revoke ends a serial, or a name. A name covers what was made from the secrets file too, of which there may be no record.
 func (s *Service) revoke(ctx context.Context, from *vault.Identity, request *api.RevokeRequest) (*api.CredentialList, error) {
-	records, err := s.matching(ctx, request.Match)
+	if request.Match == "" {
+		return nil, vault.Errorf(vault.Invalid, "name the credential to revoke")
+	}
+	if request.Recovery {
+		return s.revokeRecovery(ctx, from, request.Match)
+	}
+	if request.Match == from.Serial || request.Match == from.Name {
+		return nil, vault.Errorf(vault.Invalid, "a credential cannot revoke itself: use another administrator's")
+	}
+	records, err := s.matching(ctx, bothSites, request.Match)
 	if err != nil {
 		return nil, err
 	}
-	// One that was made from the secrets file has no record, and no known end.
-	if len(records) == 0 {
-		if !pki.IsSerial(request.Match) {
-			return nil, vault.Errorf(vault.NotFound, "no credential has the name or serial %q", request.Match)
-		}
+	revocation := &site.Revocation{Serial: request.Match}
+	if len(records) == 0 && pki.IsSerial(request.Match) {
 		records = []*api.Credential{{Serial: request.Match}}
-	}
-	for _, record := range records {
-		if record.Serial == from.Serial {
-			return nil, vault.Errorf(vault.Invalid, "a credential cannot revoke itself: use another administrator's")
+	} else if len(records) == 0 || records[0].Serial != request.Match {
+		revocation = &site.Revocation{Serial: nameKey(request.Match), Before: max(s.config.Clock.Now().UnixMilli(), request.Now)}
+		for _, record := range records {
+			revocation.Before = max(revocation.Before, record.Made)
 		}
-		record.Revoked, record.PublicKey = true, nil
 	}
-	changed, err := s.config.UpdateMap(ctx, func(m *site.Map) error { return addRevocations(m, records) })
+	// One that the cluster did not issue has no known end.
+	endless := slices.ContainsFunc(records, func(r *api.Credential) bool { return r.Created == 0 })
+	changed, err := s.config.UpdateMap(ctx, func(m *site.Map) error { return addRevocation(m, revocation.CloneVT(), endless) })
 	if err != nil {
 		return nil, err
 	}
 	s.awaitSpread(ctx, changed.Version)
-	for batch := range slices.Chunk(records, api.MaxCredentialBatch) {
-		if err == nil {
-			err = s.log(ctx, batch...)
-		}
-	}
-	if err == nil {
-		err = s.auditAll(ctx, from, "credential-revoke", records)
+	if len(records) > 0 {
+		err = s.logRevoked(ctx, from, bothSites, records)
+	} else if err = s.audit(ctx, from, "credential-revoke", fmt.Sprintf("%q, of which there is no record", request.Match)); err == nil {
+		return nil, vault.Errorf(vault.NotFound,
+			"no credential on record has the name or serial %q: check the spelling. Any that was made under that name with --secrets is revoked all the same", request.Match)
 	}
 	if err != nil {
 		return nil, vault.Errorf(vault.Unknown, "the revocation is in force, and not yet recorded: %v", err)
 	}
 	return &api.CredentialList{Credentials: records}, nil
+}
+
+func (s *Service) logRevoked(ctx context.Context, from *vault.Identity, sites []vault.Site, records []*api.Credential) error {
+	for _, record := range records {
+		record.Revoked, record.PublicKey = true, nil
+	}
+	for batch := range slices.Chunk(records, api.MaxCredentialBatch) {
+		if err := s.log(ctx, sites, batch...); err != nil {
+			return err
+		}
+	}
+	return s.auditAll(ctx, from, "credential-revoke", records)
 }
 
 // awaitSpread gives every node that answers time to take up a map. The rest do so as they catch up.
@@ -91,12 +135,9 @@ func (s *Service) awaitSpread(ctx context.Context, version uint64) {
 	})
 }
 
-// matching asks both sites, since a site that was replaced has no older records.
-func (s *Service) matching(ctx context.Context, match string) (records []*api.Credential, err error) {
-	if match == "" {
-		return nil, vault.Errorf(vault.Invalid, "name the credential to revoke")
-	}
-	for at := range vault.Site(vault.Sites) {
+// matching merges the sites' answers: one may have issued a credential alone, or have been replaced.
+func (s *Service) matching(ctx context.Context, sites []vault.Site, match string) (records []*api.Credential, err error) {
+	for _, at := range sites {
 		for page := (&api.ListCredentialsRequest{Match: match}); ; {
 			found, err := findRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), page)
 			if err != nil {
@@ -111,19 +152,20 @@ func (s *Service) matching(ctx context.Context, match string) (records []*api.Cr
 	return slices.CompactFunc(records, func(a, b *api.Credential) bool { return a.Serial == b.Serial }), nil
 }
 
-func addRevocations(m *site.Map, records []*api.Credential) error {
+func addRevocation(m *site.Map, revocation *site.Revocation, endless bool) error {
 	if m.Credentials == nil {
 		m.Credentials = new(site.Credentials)
 	}
 	state := m.Credentials
-	for _, record := range records {
-		revocation := &site.Revocation{Serial: record.Serial}
-		if record.Created != 0 {
-			revocation.Until = pki.Expiry(state.Date) + int64(revocationMargin/time.Second)
-		}
-		if at, present := findRevocation(state.Revoked, record.Serial); !present {
-			state.Revoked = slices.Insert(state.Revoked, at, revocation)
-		}
+	if !endless {
+		revocation.Until = pki.Expiry(max(state.Date, revocation.Before/1000)) + int64(revocationMargin/time.Second)
+	}
+	if at, present := findRevocation(state.Revoked, revocation.Serial); !present {
+		state.Revoked = slices.Insert(state.Revoked, at, revocation)
+	} else if earlier := state.Revoked[at]; earlier.Until == 0 || endless {
+		earlier.Before, earlier.Until = max(earlier.Before, revocation.Before), 0
+	} else {
+		earlier.Before, earlier.Until = max(earlier.Before, revocation.Before), max(earlier.Until, revocation.Until)
 	}
 	if len(state.Revoked) > maxRevoked {
 		return vault.Errorf(vault.Full, "the cluster already holds its limit of %d revocations that have not expired", maxRevoked)

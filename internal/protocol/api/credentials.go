@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -13,6 +15,11 @@ var (
 	IssueCredentials = wire.NewMethod[IssueRequest, IssueReply]("credential.issue", vault.RoleAdmin)
 	Enrol            = wire.NewMethod[CertifyRequest, CertifyReply]("credential.enrol", vault.RoleInvited)
 	RenewCredential  = wire.NewMethod[CertifyRequest, CertifyReply]("credential.renew", vault.AnyUser)
-	ListCredentials  = wire.NewMethod[ListCredentialsRequest, CredentialList]("credential.list", vault.RoleAdmin|vault.RoleAuditor)
-	RevokeCredential = wire.NewMethod[RevokeRequest, CredentialList]("credential.revoke", vault.RoleAdmin)
+	// RegisterCredential has the cluster record its caller, if it has not.
+	RegisterCredential = wire.NewMethod[Empty, Empty]("credential.register", vault.AnyUser)
+	ListCredentials    = wire.NewMethod[ListCredentialsRequest, CredentialList]("credential.list", vault.RoleAdmin|vault.RoleAuditor)
+	RevokeCredential   = wire.NewMethod[RevokeRequest, CredentialList]("credential.revoke", vault.RoleAdmin)
 )
+
+// Left returns how much of the issuing site's run time the credential has left. It is 0 for nil.
+func (r *Recovery) Left() time.Duration { return time.Duration(max(r.GetLife()-r.GetUsed(), 0)) }

@@ -36,7 +36,11 @@ type Credential struct {
 	// Unix seconds, by the clock of the node that made it.
 	Created int64 `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
 	// When its token stops working, likewise; 0 if it never had one.
-	TokenExpires  int64 `protobuf:"varint,8,opt,name=token_expires,json=tokenExpires,proto3" json:"token_expires,omitempty"`
+	TokenExpires int64 `protobuf:"varint,8,opt,name=token_expires,json=tokenExpires,proto3" json:"token_expires,omitempty"`
+	// As its certificates say: see vault.Identity.
+	Made int64 `protobuf:"varint,9,opt,name=made,proto3" json:"made,omitempty"`
+	// Set for a recovery credential.
+	Recovery      *Recovery `protobuf:"bytes,10,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +131,82 @@ func (x *Credential) GetTokenExpires() int64 {
 	return 0
 }
 
+func (x *Credential) GetMade() int64 {
+	if x != nil {
+		return x.Made
+	}
+	return 0
+}
+
+func (x *Credential) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery is the life of a credential that one site has issued alone.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Nanoseconds of that site's run time: what it was given, and what it has used.
+	Life          int64 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	Used          int64 `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Recovery) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Recovery) GetLife() int64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Recovery) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
 type CredentialList struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Credentials []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
@@ -138,7 +218,7 @@ type CredentialList struct {
 
 func (x *CredentialList) Reset() {
 	*x = CredentialList{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +230,7 @@ func (x *CredentialList) String() string {
 func (*CredentialList) ProtoMessage() {}
 
 func (x *CredentialList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +243,7 @@ func (x *CredentialList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialList.ProtoReflect.Descriptor instead.
 func (*CredentialList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CredentialList) GetCredentials() []*Credential {
@@ -185,14 +265,16 @@ type IssueRequest struct {
 	// Each with a new serial, and the key to certify.
 	Credentials []*Credential `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// If set, the certificates are one-time tokens that last this many seconds.
-	TokenSeconds  int64 `protobuf:"varint,2,opt,name=token_seconds,json=tokenSeconds,proto3" json:"token_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenSeconds int64 `protobuf:"varint,2,opt,name=token_seconds,json=tokenSeconds,proto3" json:"token_seconds,omitempty"`
+	// If set, they are recovery credentials that last this many seconds, and the other site is not needed.
+	RecoverySeconds int64 `protobuf:"varint,3,opt,name=recovery_seconds,json=recoverySeconds,proto3" json:"recovery_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IssueRequest) Reset() {
 	*x = IssueRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +286,7 @@ func (x *IssueRequest) String() string {
 func (*IssueRequest) ProtoMessage() {}
 
 func (x *IssueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +299,7 @@ func (x *IssueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueRequest.ProtoReflect.Descriptor instead.
 func (*IssueRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *IssueRequest) GetCredentials() []*Credential {
@@ -234,6 +316,13 @@ func (x *IssueRequest) GetTokenSeconds() int64 {
 	return 0
 }
 
+func (x *IssueRequest) GetRecoverySeconds() int64 {
+	if x != nil {
+		return x.RecoverySeconds
+	}
+	return 0
+}
+
 type IssueReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
@@ -243,7 +332,7 @@ type IssueReply struct {
 
 func (x *IssueReply) Reset() {
 	*x = IssueReply{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +344,7 @@ func (x *IssueReply) String() string {
 func (*IssueReply) ProtoMessage() {}
 
 func (x *IssueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +357,7 @@ func (x *IssueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueReply.ProtoReflect.Descriptor instead.
 func (*IssueReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IssueReply) GetCertificates() [][]byte {
@@ -287,7 +376,7 @@ type CertifyRequest struct {
 
 func (x *CertifyRequest) Reset() {
 	*x = CertifyRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +388,7 @@ func (x *CertifyRequest) String() string {
 func (*CertifyRequest) ProtoMessage() {}
 
 func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +401,7 @@ func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
 func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CertifyRequest) GetPublicKey() []byte {
@@ -333,7 +422,7 @@ type CertifyReply struct {
 
 func (x *CertifyReply) Reset() {
 	*x = CertifyReply{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +434,7 @@ func (x *CertifyReply) String() string {
 func (*CertifyReply) ProtoMessage() {}
 
 func (x *CertifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +447,7 @@ func (x *CertifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyReply.ProtoReflect.Descriptor instead.
 func (*CertifyReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CertifyReply) GetCertificate() []byte {
@@ -393,7 +482,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +494,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +507,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListCredentialsRequest) GetMatch() string {
@@ -438,14 +527,18 @@ func (x *ListCredentialsRequest) GetAfter() string {
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A serial, or a name for all the credentials that have it.
-	Match         string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
+	Match string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
+	// Only the recovery credentials that the site which is asked has issued.
+	Recovery bool `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The caller's clock in Unix milliseconds. It may be the one that dated a credential made from the secrets file.
+	Now           int64 `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +550,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +563,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeRequest) GetMatch() string {
@@ -480,11 +573,25 @@ func (x *RevokeRequest) GetMatch() string {
 	return ""
 }
 
+func (x *RevokeRequest) GetRecovery() bool {
+	if x != nil {
+		return x.Recovery
+	}
+	return false
+}
+
+func (x *RevokeRequest) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\xde\x01\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\xa7\x02\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -495,13 +602,21 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"public_key\x18\x05 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12#\n" +
-	"\rtoken_expires\x18\b \x01(\x03R\ftokenExpires\"a\n" +
+	"\rtoken_expires\x18\b \x01(\x03R\ftokenExpires\x12\x12\n" +
+	"\x04made\x18\t \x01(\x03R\x04made\x123\n" +
+	"\brecovery\x18\n" +
+	" \x01(\v2\x17.lockvault.api.RecoveryR\brecovery\"F\n" +
+	"\bRecovery\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\"a\n" +
 	"\x0eCredentialList\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"p\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x9b\x01\n" +
 	"\fIssueRequest\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12#\n" +
-	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\"0\n" +
+	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\x12)\n" +
+	"\x10recovery_seconds\x18\x03 \x01(\x03R\x0frecoverySeconds\"0\n" +
 	"\n" +
 	"IssueReply\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"/\n" +
@@ -514,9 +629,11 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\x03map\x18\x03 \x01(\v2\x13.lockvault.site.MapR\x03map\"D\n" +
 	"\x16ListCredentialsRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"%\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"S\n" +
 	"\rRevokeRequest\x12\x14\n" +
-	"\x05match\x18\x01 \x01(\tR\x05matchB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
+	"\brecovery\x18\x02 \x01(\bR\brecovery\x12\x10\n" +
+	"\x03now\x18\x03 \x01(\x03R\x03nowB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_credentials_proto_rawDescOnce sync.Once
@@ -530,27 +647,29 @@ func file_internal_protocol_api_credentials_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_credentials_proto_rawDescData
 }
 
-var file_internal_protocol_api_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_api_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_protocol_api_credentials_proto_goTypes = []any{
 	(*Credential)(nil),             // 0: lockvault.api.Credential
-	(*CredentialList)(nil),         // 1: lockvault.api.CredentialList
-	(*IssueRequest)(nil),           // 2: lockvault.api.IssueRequest
-	(*IssueReply)(nil),             // 3: lockvault.api.IssueReply
-	(*CertifyRequest)(nil),         // 4: lockvault.api.CertifyRequest
-	(*CertifyReply)(nil),           // 5: lockvault.api.CertifyReply
-	(*ListCredentialsRequest)(nil), // 6: lockvault.api.ListCredentialsRequest
-	(*RevokeRequest)(nil),          // 7: lockvault.api.RevokeRequest
-	(*site.Map)(nil),               // 8: lockvault.site.Map
+	(*Recovery)(nil),               // 1: lockvault.api.Recovery
+	(*CredentialList)(nil),         // 2: lockvault.api.CredentialList
+	(*IssueRequest)(nil),           // 3: lockvault.api.IssueRequest
+	(*IssueReply)(nil),             // 4: lockvault.api.IssueReply
+	(*CertifyRequest)(nil),         // 5: lockvault.api.CertifyRequest
+	(*CertifyReply)(nil),           // 6: lockvault.api.CertifyReply
+	(*ListCredentialsRequest)(nil), // 7: lockvault.api.ListCredentialsRequest
+	(*RevokeRequest)(nil),          // 8: lockvault.api.RevokeRequest
+	(*site.Map)(nil),               // 9: lockvault.site.Map
 }
 var file_internal_protocol_api_credentials_proto_depIdxs = []int32{
-	0, // 0: lockvault.api.CredentialList.credentials:type_name -> lockvault.api.Credential
-	0, // 1: lockvault.api.IssueRequest.credentials:type_name -> lockvault.api.Credential
-	8, // 2: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 0: lockvault.api.Credential.recovery:type_name -> lockvault.api.Recovery
+	0, // 1: lockvault.api.CredentialList.credentials:type_name -> lockvault.api.Credential
+	0, // 2: lockvault.api.IssueRequest.credentials:type_name -> lockvault.api.Credential
+	9, // 3: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_credentials_proto_init() }
@@ -564,7 +683,7 @@ func file_internal_protocol_api_credentials_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_credentials_proto_rawDesc), len(file_internal_protocol_api_credentials_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,13 @@ func identityURL(id *vault.Identity) *url.URL {
 	if id.Source != "" {
 		fields.Set("source", id.Source)
 	}
+	if id.Made > 0 {
+		fields.Set("made", strconv.FormatInt(id.Made, 10))
+	}
+	if id.Recovery {
+		fields.Set("recovery", "1")
+		fields.Set("site", fmtUint(id.Site))
+	}
 	if id.Has(vault.RoleNode) {
 		fields.Set("node", fmtUint(id.Node))
 		fields.Set("site", fmtUint(id.Site))
@@ -48,8 +55,8 @@ func Identify(cert *x509.Certificate) (*vault.Identity, error) {
 	}
 	id := &vault.Identity{
 		Name: fields.Get("name"), Serial: cert.Subject.SerialNumber, Source: fields.Get("source"),
-		Roles: vault.Roles(number("roles", 8)),
-		Node:  vault.NodeID(number("node", 32)), Site: vault.Site(number("site", 1)), Incarnation: uint32(number("incarnation", 32)),
+		Roles: vault.Roles(number("roles", 8)), Made: int64(number("made", 63)), Recovery: number("recovery", 1) == 1,
+		Node: vault.NodeID(number("node", 32)), Site: vault.Site(number("site", 1)), Incarnation: uint32(number("incarnation", 32)),
 	}
 	if err != nil {
 		return nil, vault.Errorf(vault.Denied, "the certificate's identity is malformed")
@@ -65,17 +72,21 @@ func Identify(cert *x509.Certificate) (*vault.Identity, error) {
 
 // packIdentity returns what a ticket holds of a client's identity.
 func packIdentity(id *vault.Identity) [][]byte {
-	numbers := binary.BigEndian.AppendUint64([]byte{byte(id.Roles), byte(id.Site)}, uint64(id.Expires))
+	numbers := binary.BigEndian.AppendUint64([]byte{byte(id.Roles), byte(id.Site), 0}, uint64(id.Expires))
+	if numbers = binary.BigEndian.AppendUint64(numbers, uint64(id.Made)); id.Recovery {
+		numbers[2] = 1
+	}
 	return [][]byte{numbers, []byte(id.Name), []byte(id.Serial), []byte(id.Source)}
 }
 
 func unpackIdentity(fields [][]byte) *vault.Identity {
-	if len(fields) != 4 || len(fields[0]) != 10 {
+	if len(fields) != 4 || len(fields[0]) != 19 {
 		return nil
 	}
 	numbers := fields[0]
 	return &vault.Identity{
-		Roles: vault.Roles(numbers[0]), Site: vault.Site(numbers[1]), Expires: int64(binary.BigEndian.Uint64(numbers[2:])),
+		Roles: vault.Roles(numbers[0]), Site: vault.Site(numbers[1]), Recovery: numbers[2] == 1,
+		Expires: int64(binary.BigEndian.Uint64(numbers[3:])), Made: int64(binary.BigEndian.Uint64(numbers[11:])),
 		Name: string(fields[1]), Serial: string(fields[2]), Source: string(fields[3]),
 	}
 }

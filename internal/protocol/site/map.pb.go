@@ -538,10 +538,13 @@ func (x *Credentials) GetRevoked() []*Revocation {
 }
 
 type Revocation struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Serial string                 `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A serial, or "n" and the start of a name's SHA-256 in base64.
+	Serial string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The date by which all its certificates have expired anyway, or 0 if that is not known.
-	Until         int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// For a name: it ends the credentials made up to this time, in Unix milliseconds.
+	Before        int64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +589,13 @@ func (x *Revocation) GetSerial() string {
 func (x *Revocation) GetUntil() int64 {
 	if x != nil {
 		return x.Until
+	}
+	return 0
+}
+
+func (x *Revocation) GetBefore() int64 {
+	if x != nil {
+		return x.Before
 	}
 	return 0
 }
@@ -690,11 +700,12 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\fpolicy_delay\x18\x0e \x01(\x03R\vpolicyDelay\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
-	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\":\n" +
+	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"R\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"7\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x03R\x06before\"7\n" +
 	"\x05Quota\x12\x18\n" +
 	"\asources\x18\x01 \x01(\tR\asources\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytesB7Z5github.com/lockvault/lockvault/internal/protocol/siteb\x06proto3"

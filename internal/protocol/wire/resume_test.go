@@ -135,7 +135,7 @@ func TestAResumedClientIsWhoItsCertificateSaid(t *testing.T) {
 			seen = append(seen, *from)
 			return in, nil
 		})
-		id := vault.Identity{Name: "Zoë", Serial: pki.NewSerial(), Roles: vault.RoleSource | vault.RoleAuditor, Source: "db", Expires: 2e9}
+		id := vault.Identity{Name: "Zoë", Serial: pki.NewSerial(), Roles: vault.RoleSource | vault.RoleAuditor, Source: "db", Expires: 2e9, Made: 7, Recovery: true, Site: 1}
 		user := &visitor{cluster: c, own: c.credential(id)}
 		require.NoError(t, user.try(who, "a", 1))
 		require.NoError(t, user.try(who, "a", 1))
