@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,9 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/show"
 	"github.com/lockvault/lockvault/internal/protocol/units"
 )
+
+// maxDownShown is how many of a site's nodes that are down the text locates. JSON has them all.
+const maxDownShown = 16
 
 func (a *app) statusCommand() *cobra.Command {
 	var patience units.Duration
@@ -69,19 +73,34 @@ func writeStatus(w io.Writer, status *client.Status) {
 		}
 	}
 	show.Table(w, header, rows)
-	switch {
-	case status.Healthy:
-		show.Printf(w, "\nHealthy: every node is up, and all data is at full redundancy at both sites.\n")
-	case status.Writable:
-		show.Printf(w, "\nDegraded: backups and restores go on.\n")
-	default:
-		show.Printf(w, "\nImpaired: backups may be refused.\n")
-	}
+	show.Printf(w, "\n%s: %s.\n", status.Verdict.Title(), status.Verdict.Meaning())
 	for _, problem := range status.Problems {
 		show.Printf(w, "  problem: %s\n", show.Line(problem))
 	}
 	for _, warning := range status.Warnings {
 		show.Printf(w, "  warning: %s\n", show.Line(warning))
+	}
+	if status.Advice != nil {
+		writeAdvice(w, status)
+	}
+}
+
+func writeAdvice(w io.Writer, status *client.Status) {
+	var rows [][]string
+	for _, site := range status.Sites {
+		for _, n := range site.Down[:min(len(site.Down), maxDownShown)] {
+			if site.Reachable {
+				rows = append(rows, []string{n.Node, n.Host(), cmp.Or(n.Rack, "-"), cmp.Or(n.Disk, "not known")})
+			}
+		}
+	}
+	if show.Printf(w, "\n%s\n%s\n", show.Line(status.Advice.Risk), show.Line(status.Advice.Works)); len(rows) > 0 {
+		show.Printf(w, "\n")
+		show.Table(w, []string{"DOWN", "HOST", "RACK", "DISK"}, rows)
+	}
+	show.Printf(w, "\n")
+	for _, step := range status.Advice.Steps {
+		show.Printf(w, "  to do: %s\n", show.Line(step))
 	}
 }
 

@@ -134,6 +134,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	if err := n.assemble(); err != nil {
 		return fmt.Errorf("start %s: %w", cfg.Self().Name, err)
 	}
+	n.start(n.status.Introduce)
 	if reserve != nil {
 		n.start(reserve.keep)
 	}

@@ -82,6 +82,7 @@ func (s scrape) node(r *api.NodeReport) {
 	s.gauge("node_clock_seconds", "The node's wall clock, in Unix time.", float64(r.Clock)/1000)
 	s.gauge("node_disk_bytes", "All that the node stores, measured at most five minutes before.", float64(r.DiskBytes))
 	s.gauge("node_free_bytes", "What the node has room for.", float64(r.FreeBytes))
+	s.gauge("node_full", "Whether the node has no room for backups.", truth(r.Full()))
 	s.gauge("node_memory_bytes", "Memory that the Go runtime holds.", float64(r.MemoryBytes))
 	s.gauge("node_index_entries", "Entries in the node's part of the index.", float64(r.IndexEntries))
 	s.gauge("node_duplicate_chunks", "Second copies among the chunks that the node indexes.", float64(r.DuplicateChunks))
@@ -96,6 +97,7 @@ func (s scrape) node(r *api.NodeReport) {
 func (s scrape) cell(r *api.CellReport, settings *site.Settings) {
 	s.gauge("cell_backups", "Backups in the cell.", float64(r.Backups))
 	s.gauge("cell_open_uploads", "Backups that are running.", float64(r.OpenUploads))
+	s.gauge("cell_restores", "Restores that are running.", float64(r.Restores))
 	s.gauge("cell_packs", "Packs in the cell.", float64(r.Packs))
 	s.gauge("cell_chunks", "Chunks that are stored and not reclaimed.", float64(r.Chunks))
 	s.gauge("cell_chunk_bytes", "Their size, before erasure coding.", float64(r.ChunkBytes))
@@ -112,6 +114,12 @@ func (s scrape) cell(r *api.CellReport, settings *site.Settings) {
 	s.counter("cell_reclaimed_chunks_total", "Chunks that cleanup has reclaimed.", float64(r.ReclaimedChunks))
 	s.counter("cell_rescued_chunks_total", "Condemned chunks that a backup took up again.", float64(r.RescuedChunks))
 	s.counter("cell_removed_backups_total", "Backups that were erased or have expired.", float64(r.RemovedBackups))
+	if last := r.Rehearsal; last != nil {
+		s.gauge("rehearsal_finished_seconds", "When the last rehearsal of a recovery ended, in Unix time. Only cell 0 knows.", float64(last.Finished)/1000)
+		s.gauge("rehearsal_met", "Whether it read every source, within its deadline.", truth(last.Passed()))
+		s.gauge("rehearsal_due_seconds", "How long the sources that the deadline covers took.", seconds(last.DueTook))
+		s.gauge("rehearsal_deadline_seconds", "How long they may take.", seconds(last.Deadline))
+	}
 }
 
 func (s scrape) gauge(name, help string, value float64) {

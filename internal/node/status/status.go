@@ -1,5 +1,5 @@
 // Package status gathers every node's report. It asks each cell through one of
-// its nodes, keeps no state, and leaves out whoever does not answer in time.
+// its nodes, stores nothing, and leaves out whoever does not answer in time.
 package status
 
 import (
@@ -45,6 +45,7 @@ type Config struct {
 type Service struct {
 	config Config
 	disk   diskMeter
+	disks  sync.Map // cellmates' data folders, by node ID
 }
 
 // New registers the service's calls.
@@ -53,6 +54,7 @@ func New(config Config) (*Service, error) {
 	ping.Handle(config.Server, func(context.Context, *vault.Identity, *api.Empty) (*api.Empty, error) {
 		return new(api.Empty), nil
 	})
+	swapDisks.Handle(config.Server, s.serveDisks)
 	askNode.Handle(config.Server, func(ctx context.Context, _ *vault.Identity, r *api.StatusRequest) (*api.NodeReport, error) {
 		return s.Node(ctx, r), nil
 	})
@@ -99,6 +101,11 @@ func (s *Service) cell(ctx context.Context, request *api.StatusRequest) *api.Cel
 	cell.TwinAnswers = s.TwinAnswers(ctx)
 	asking.Wait()
 	for i, member := range members {
+		if cell.Nodes[i].Report != nil {
+			cell.Nodes[i].Address, cell.Nodes[i].Rack = "", ""
+		} else if disk, known := s.disks.Load(member.Id); known {
+			cell.Nodes[i].Disk = disk.(string)
+		}
 		cell.Nodes[i].Slow = slices.ContainsFunc(cell.Nodes, func(n *api.NodeStatus) bool { return slices.Contains(n.Report.GetSlowNodes(), member.Id) })
 	}
 	cell.Age(began)
@@ -142,7 +149,7 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 func unanswered(members []*site.Node) *api.CellStatus {
 	cell := new(api.CellStatus)
 	for _, member := range members {
-		cell.Nodes = append(cell.Nodes, &api.NodeStatus{Name: member.Name})
+		cell.Nodes = append(cell.Nodes, &api.NodeStatus{Name: member.Name, Address: member.Address, Rack: member.Rack})
 	}
 	return cell
 }

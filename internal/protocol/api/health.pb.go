@@ -235,7 +235,11 @@ type NodeStatus struct {
 	// report waited there, so that all the clocks in a reply are of one moment.
 	Report *NodeReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
 	// A cellmate says that it has been set aside as slow.
-	Slow          bool `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Where to find a node that did not answer. disk is its data folder, if a cellmate has heard that.
+	Address       string `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
+	Rack          string `protobuf:"bytes,12,opt,name=rack,proto3" json:"rack,omitempty"`
+	Disk          string `protobuf:"bytes,13,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +295,72 @@ func (x *NodeStatus) GetSlow() bool {
 	return false
 }
 
+func (x *NodeStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDisk() string {
+	if x != nil {
+		return x.Disk
+	}
+	return ""
+}
+
+// Disks has the data folders of a cell's nodes, as far as the sender has heard them.
+type Disks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByNode        map[uint32]string      `protobuf:"bytes,1,rep,name=by_node,json=byNode,proto3" json:"by_node,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disks) Reset() {
+	*x = Disks{}
+	mi := &file_internal_protocol_api_health_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disks) ProtoMessage() {}
+
+func (x *Disks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_health_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disks.ProtoReflect.Descriptor instead.
+func (*Disks) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_health_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Disks) GetByNode() map[uint32]string {
+	if x != nil {
+		return x.ByNode
+	}
+	return nil
+}
+
 var File_internal_protocol_api_health_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_health_proto_rawDesc = "" +
@@ -308,13 +378,21 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\n" +
 	"CellStatus\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.lockvault.api.NodeStatusR\x05nodes\x12!\n" +
-	"\ftwin_answers\x18\x02 \x01(\bR\vtwinAnswers\"g\n" +
+	"\ftwin_answers\x18\x02 \x01(\bR\vtwinAnswers\"\xa9\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.lockvault.api.NodeReportR\x06report\x12\x12\n" +
 	"\x04slow\x18\n" +
-	" \x01(\bR\x04slowB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	" \x01(\bR\x04slow\x12\x18\n" +
+	"\aaddress\x18\v \x01(\tR\aaddress\x12\x12\n" +
+	"\x04rack\x18\f \x01(\tR\x04rack\x12\x12\n" +
+	"\x04disk\x18\r \x01(\tR\x04disk\"}\n" +
+	"\x05Disks\x129\n" +
+	"\aby_node\x18\x01 \x03(\v2 .lockvault.api.Disks.ByNodeEntryR\x06byNode\x1a9\n" +
+	"\vByNodeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_health_proto_rawDescOnce sync.Once
@@ -328,25 +406,28 @@ func file_internal_protocol_api_health_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_health_proto_rawDescData
 }
 
-var file_internal_protocol_api_health_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_api_health_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_api_health_proto_goTypes = []any{
 	(*StatusRequest)(nil), // 0: lockvault.api.StatusRequest
 	(*StatusReply)(nil),   // 1: lockvault.api.StatusReply
 	(*SiteStatus)(nil),    // 2: lockvault.api.SiteStatus
 	(*CellStatus)(nil),    // 3: lockvault.api.CellStatus
 	(*NodeStatus)(nil),    // 4: lockvault.api.NodeStatus
-	(*NodeReport)(nil),    // 5: lockvault.api.NodeReport
+	(*Disks)(nil),         // 5: lockvault.api.Disks
+	nil,                   // 6: lockvault.api.Disks.ByNodeEntry
+	(*NodeReport)(nil),    // 7: lockvault.api.NodeReport
 }
 var file_internal_protocol_api_health_proto_depIdxs = []int32{
 	2, // 0: lockvault.api.StatusReply.sites:type_name -> lockvault.api.SiteStatus
 	3, // 1: lockvault.api.SiteStatus.cells:type_name -> lockvault.api.CellStatus
 	4, // 2: lockvault.api.CellStatus.nodes:type_name -> lockvault.api.NodeStatus
-	5, // 3: lockvault.api.NodeStatus.report:type_name -> lockvault.api.NodeReport
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: lockvault.api.NodeStatus.report:type_name -> lockvault.api.NodeReport
+	6, // 4: lockvault.api.Disks.by_node:type_name -> lockvault.api.Disks.ByNodeEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_health_proto_init() }
@@ -361,7 +442,7 @@ func file_internal_protocol_api_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_health_proto_rawDesc), len(file_internal_protocol_api_health_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@
 package health
 
 import (
+	"net"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -10,8 +11,11 @@ import (
 
 // Cluster is the health and space of both sites.
 type Cluster struct {
+	Verdict Verdict `json:"verdict"`
+	// Advice is for a cluster that is not healthy.
+	Advice *Advice `json:"advice"`
 	// Healthy means that every node is up and caught up, the sites reach each
-	// other, and all data is at full redundancy.
+	// other, all data is at full redundancy, and no cell is full.
 	Healthy bool `json:"healthy"`
 	// Writable means that every cell, at both sites, can commit backups.
 	Writable bool   `json:"writable"`
@@ -34,7 +38,10 @@ type Site struct {
 	Nodes     int    `json:"nodes"`
 	NodesUp   int    `json:"nodes_up"`
 
-	NodesDown          []string     `json:"nodes_down"`
+	NodesDown []string `json:"nodes_down"`
+	// Down says where each of NodesDown is.
+	Down               []DownNode   `json:"down"`
+	FullCells          []int        `json:"full_cells"`
 	NodesCatchingUp    []string     `json:"nodes_catching_up"`
 	NodesSlow          []string     `json:"nodes_slow"`
 	Leaders            []string     `json:"leaders"`
@@ -80,6 +87,21 @@ type Site struct {
 	MostMemoryBytes uint64 `json:"most_memory_bytes"` // of one node
 }
 
+// DownNode is where to find a node that does not answer.
+type DownNode struct {
+	Node    string `json:"node"`
+	Address string `json:"address"`
+	Rack    string `json:"rack"`
+	// Disk is its data folder. It is empty if no running node of its cell has heard from it.
+	Disk string `json:"disk"`
+}
+
+// Host returns the address without its port.
+func (n DownNode) Host() string {
+	host, _, _ := net.SplitHostPort(n.Address)
+	return host
+}
+
 // WrongClock is a node whose wall clock disagrees with most.
 type WrongClock struct {
 	Node string `json:"node"`
@@ -99,7 +121,7 @@ func seconds(nanos int64) Seconds { return Seconds(time.Duration(nanos).Seconds(
 func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 	j := &judge{
 		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}},
-		trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
+		readable: map[int]bool{}, trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
 	}
 	for _, site := range reply.Sites {
 		j.Sites = append(j.Sites, j.site(site))
@@ -109,5 +131,6 @@ func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 	j.explain(now)
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
 	j.Healthy = len(j.Problems) == 0
+	j.conclude()
 	return &j.Cluster
 }

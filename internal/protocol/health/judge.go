@@ -27,6 +27,7 @@ type judge struct {
 	clockSlack   time.Duration
 	cutOff       bool // some cell does not reach its twin
 	nodeProblems []string
+	readable     map[int]bool // the cells whose data some site can read
 }
 
 func clockSlack(maxSkew time.Duration) time.Duration {
@@ -56,17 +57,19 @@ func (j *judge) site(status *api.SiteStatus) Site {
 	s := Site{
 		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.ParityShards,
 		NodesDown: []string{}, NodesCatchingUp: []string{}, NodesSlow: []string{},
-		Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
+		Down: []DownNode{}, FullCells: []int{}, Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
 	}
 	var cycles []uint64
 	for id, cell := range status.Cells {
 		var lead *api.CellReport
 		var leader string
-		ready := 0
+		ready, full := 0, 0
 		for _, node := range cell.Nodes {
 			j.node(&s, node)
 			if node.Report.GetCaughtUp() {
-				ready++
+				if ready++; node.Report.Full() {
+					full++
+				}
 			}
 			// A deposed leader may not know it yet, and hears from fewer voters.
 			if own := node.Report.GetCell(); own != nil && (lead == nil || own.LiveVoters > lead.LiveVoters) {
@@ -74,12 +77,19 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			}
 		}
 		j.cutOff = j.cutOff || !cell.TwinAnswers
-		j.Writable = j.Writable && lead != nil && ready >= vault.TotalShards && cell.TwinAnswers
+		j.Writable = j.Writable && lead != nil && ready-full >= vault.TotalShards && cell.TwinAnswers
+		if ready >= vault.TotalShards && ready-full < vault.TotalShards {
+			s.FullCells = append(s.FullCells, id)
+		}
 		if lead == nil {
 			s.CellsWithoutLeader, s.FailuresTolerated = append(s.CellsWithoutLeader, id), -1
 			continue
 		}
-		s.addCell(lead, len(cell.Nodes))
+		s.addCell(lead)
+		tolerated := failuresTolerated(lead, len(cell.Nodes))
+		if s.FailuresTolerated = min(s.FailuresTolerated, tolerated); tolerated >= 0 {
+			j.readable[id] = true
+		}
 		s.Leaders = append(s.Leaders, leader)
 		cycles = append(cycles, lead.Cycle)
 	}
@@ -96,7 +106,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	}
 	r := node.Report
 	if r == nil {
-		s.NodesDown = append(s.NodesDown, node.Name)
+		s.NodesDown, s.Down = append(s.NodesDown, node.Name), append(s.Down, DownNode{node.Name, node.Address, node.Rack, node.Disk})
 		return
 	}
 	s.NodesUp++
@@ -123,7 +133,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	s.MostMemoryBytes = max(s.MostMemoryBytes, r.MemoryBytes)
 }
 
-func (s *Site) addCell(c *api.CellReport, nodes int) {
+func (s *Site) addCell(c *api.CellReport) {
 	s.Backups += c.Backups
 	s.OpenUploads += c.OpenUploads
 	s.Restores += c.Restores
@@ -138,12 +148,16 @@ func (s *Site) addCell(c *api.CellReport, nodes int) {
 	s.RemovedBackups += c.RemovedBackups
 	s.CleanupAge = max(s.CleanupAge, seconds(c.CycleAge))
 	s.OldestDeadByteAge = max(s.OldestDeadByteAge, seconds(c.OldestDeadByteAge))
+}
+
+// failuresTolerated returns how many more nodes a cell can lose, or -1 if some of its data cannot be read.
+func failuresTolerated(c *api.CellReport, nodes int) int {
 	quorum := min(nodes, vault.Voters)/2 + 1
 	tolerated := min(vault.ParityShards-int(c.WorstMissingShards), int(c.LiveVoters)-quorum)
 	if c.LostPacks > 0 {
 		tolerated = -1
 	}
-	s.FailuresTolerated = min(s.FailuresTolerated, max(tolerated, -1))
+	return max(tolerated, -1)
 }
 
 // explain puts into sentences what the sites' figures say.
@@ -176,6 +190,9 @@ func (j *judge) explainSite(s *Site) {
 	}
 	if len(s.CellsWithoutLeader) > 0 {
 		j.problem("%s has %s without a leader: %s", s.Name, show.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))
+	}
+	if len(s.FullCells) > 0 {
+		j.problem("%s has %s, where backups are refused: %s", s.Name, show.Count(len(s.FullCells), "full cell"), list(s.FullCells))
 	}
 	if len(s.NodesDown) > 0 {
 		j.problem("%s has %s down: %s", s.Name, show.Count(len(s.NodesDown), "node"), list(s.NodesDown))

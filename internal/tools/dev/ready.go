@@ -18,7 +18,7 @@ const (
 	stragglerPatience = 5 * time.Second
 )
 
-// WaitReady returns once backups can commit, or could but for a cut link. It
+// WaitReady returns once backups can commit, or could but for a cut link or full disks. It
 // fails at once if any node is not running.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	orders, err := c.Orders()
@@ -38,7 +38,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		})
 		if !h.Writable {
 			writableSince = time.Time{}
-			return cut && settled
+			return settled && (cut || slices.ContainsFunc(h.Sites, func(s health.Site) bool { return len(s.FullCells) > 0 }))
 		}
 		if writableSince.IsZero() {
 			writableSince = time.Now()

@@ -1,0 +1,131 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/protocol/show"
+)
+
+// Verdict is a cluster's health in a word.
+type Verdict string
+
+// The verdicts, from best to worst.
+const (
+	Healthy  Verdict = "healthy"
+	Degraded Verdict = "degraded"
+	Impaired Verdict = "impaired"
+	DataLost Verdict = "data-lost"
+)
+
+var verdictTexts = map[Verdict][2]string{
+	Healthy:  {"Healthy", "every node is up, and all data is at full redundancy at both sites"},
+	Degraded: {"Degraded", "backups and restores go on"},
+	Impaired: {"Impaired", "backups may be refused"},
+	DataLost: {"Data lost", "some backups can no longer be restored whole"},
+}
+
+// Title returns the verdict as a heading.
+func (v Verdict) Title() string { return verdictTexts[v][0] }
+
+// Meaning explains the verdict in a clause.
+func (v Verdict) Meaning() string { return verdictTexts[v][1] }
+
+// Advice answers an operator's first three questions.
+type Advice struct {
+	// AtRisk means that some data is lost, or out of reach at a site, or one failure from that at both.
+	AtRisk bool   `json:"at_risk"`
+	Risk   string `json:"risk"`
+	Works  string `json:"works"`
+	// Steps are what to do, the most urgent first.
+	Steps []string `json:"steps"`
+}
+
+func (j *judge) anySite(is func(Site) bool) bool { return slices.ContainsFunc(j.Sites, is) }
+
+func (j *judge) conclude() {
+	switch {
+	case j.anySite(func(s Site) bool { return s.LostPacks > 0 }):
+		j.Verdict = DataLost
+	case j.Healthy:
+		j.Verdict = Healthy
+		return
+	case j.Writable:
+		j.Verdict = Degraded
+	default:
+		j.Verdict = Impaired
+	}
+	j.Advice = &Advice{Works: j.works(), Steps: j.steps()}
+	j.Advice.AtRisk, j.Advice.Risk = j.risk()
+}
+
+func (j *judge) allReadable() bool { return len(j.readable) == j.Sites[0].Cells }
+
+func (j *judge) risk() (atRisk bool, text string) {
+	worse, better := j.Sites[0], j.Sites[1]
+	if worse.FailuresTolerated > better.FailuresTolerated {
+		worse, better = better, worse
+	}
+	margin := func(s Site) string {
+		if s.FailuresTolerated == 0 {
+			return s.Name + " cannot spare another node"
+		}
+		return fmt.Sprintf("%s can lose %s in any cell", s.Name, show.Count(s.FailuresTolerated, "more node"))
+	}
+	switch {
+	case j.Verdict == DataLost:
+		return true, "Data is lost: some chunks can be read at neither site."
+	case !j.allReadable():
+		return true, "Data is at risk: some can be read at neither site until nodes return."
+	case better.FailuresTolerated < 0:
+		return true, "Data is at risk: some can be read only at one site, and some only at the other."
+	case worse.FailuresTolerated < 0:
+		return true, fmt.Sprintf("Data is at risk: none is lost, but some or all can be read only at %s, and %s.", better.Name, margin(better))
+	case better.FailuresTolerated == 0:
+		return true, "Data is at risk: both sites can read all of it, but neither can spare another node."
+	}
+	return false, fmt.Sprintf("No data is at risk: both sites can read all of it; %s, and %s.", margin(worse), margin(better))
+}
+
+func (j *judge) works() string {
+	restores := "Every backup can be restored."
+	if j.Verdict == DataLost {
+		restores = "Backups that need the lost chunks restore only in part."
+	} else if !j.allReadable() {
+		restores = "Some backups cannot be restored for now."
+	}
+	switch {
+	case j.Writable:
+		return restores + " New backups, locks and erasures work."
+	case j.anySite(func(s Site) bool { return !s.Reachable }):
+		return restores + " New backups, locks and erasures are refused until both sites are up."
+	case !j.cutOff && !j.anySite(func(s Site) bool {
+		return len(s.CellsWithoutLeader) > 0 || len(s.FullCells) == 0 && len(s.NodesDown) > 0
+	}) &&
+		j.anySite(func(s Site) bool { return len(s.FullCells) > 0 }):
+		return restores + " New backups are refused for lack of room. Locks, erasures and redactions work."
+	}
+	return restores + " New backups, locks and erasures may be refused."
+}
+
+func (j *judge) steps() (steps []string) {
+	step := func(due bool, format string, args ...any) {
+		if due {
+			steps = append(steps, fmt.Sprintf(format, args...))
+		}
+	}
+	step(j.Verdict == DataLost, `Run "lockvault check" to name the damaged backups, and back their sources up again.`)
+	for _, s := range j.Sites {
+		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)
+		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
+	}
+	step(j.cutOff && !j.anySite(func(s Site) bool { return !s.Reachable || len(s.CellsWithoutLeader) > 0 }), "Mend the link between the sites.")
+	for _, s := range j.Sites {
+		step(s.Reachable && len(s.Down) > 0, `Start the nodes that are down at %s. If a disk has failed, mount an empty one in its place first; if a host is gone, run "lockvault node replace".`, s.Name)
+		step(s.Reachable && len(s.CellsWithoutLeader) > 0 && len(s.Down) > 0, `If most of a cell's hosts at %s are gone for good, follow "A cell is lost" in the runbook.`, s.Name)
+		step(s.Reachable && s.FailuresTolerated == 0, "Stop no other node at %s until repair has finished.", s.Name)
+	}
+	step(j.anySite(func(s Site) bool { return len(s.FullCells) > 0 }), `Erase what is not needed and run "lockvault gc --wait", or add nodes or a cell.`)
+	step(len(steps) == 0, `Wait: nodes catch up and repair by themselves. If a problem stays, read the log of the node that it names.`)
+	return steps
+}
