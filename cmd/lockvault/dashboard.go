@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"strings"
 	"time"
 
@@ -15,14 +17,13 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 	"github.com/lockvault/lockvault/internal/tools/dashboard"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 func (a *app) dashboardCommand() *cobra.Command {
-	var address, certificate, key, passwordFile, history string
-	window := units.Duration(report.DefaultWindow)
+	var address, metricsAddress, certificate, key, passwordFile, history string
+	window := report.Night
 	command := &cobra.Command{
 		Use:   "dashboard",
 		Short: "Serve a read-only web page of last night's backups and the cluster's health",
@@ -42,7 +43,7 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 				return err
 			}
 			board, err := dashboard.New(dashboard.Config{
-				Connect: a.eachTime(path), Password: password, Window: time.Duration(window), Zone: time.Local,
+				Connect: a.eachTime(path), Password: password, Window: window, Zone: time.Local,
 				History: cmp.Or(history, path+".space"), Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
 			})
 			if err != nil {
@@ -53,6 +54,13 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 				return err
 			}
 			defer listener.Close()
+			var metrics net.Listener
+			if metricsAddress != "" {
+				if metrics, err = new(net.ListenConfig).Listen(command.Context(), "tcp", metricsAddress); err != nil {
+					return fmt.Errorf("--metrics-listen: %w", err)
+				}
+				defer metrics.Close()
+			}
 			if err := a.print(map[string]string{"url": url, "password": made}, func(w io.Writer) {
 				if show.Printf(w, "The dashboard is at %s\n", url); made != "" {
 					show.Printf(w, "Its password is %s\n", made)
@@ -60,7 +68,7 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 			}); err != nil {
 				return err
 			}
-			return board.Serve(command.Context(), listener)
+			return board.Serve(command.Context(), listener, metrics)
 		},
 	}
 	flags := command.Flags()
@@ -69,7 +77,8 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 	flags.StringVar(&key, "tls-key", "", "a PEM `FILE` with its key")
 	flags.StringVar(&passwordFile, "password-file", "", "a `FILE` that holds the password")
 	flags.StringVar(&history, "history", "", "the `FILE` that records space over time (default: the config's path and .space)")
-	flags.Var(&window, "window", "each source should have a backup this recent")
+	flags.Var(&window, "window", windowHelp)
+	flags.StringVar(&metricsAddress, "metrics-listen", "", "an `ADDRESS` on which to serve the report's counts to Prometheus, with no login")
 	return command
 }
 

@@ -8,16 +8,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
+
+const windowHelp = "when each source should have a backup: set hours such as 20:00-06:00, or the last so long"
 
 // reportRows is how many sources each table shows without --all.
 const reportRows = 20
 
 func (a *app) reportCommand() *cobra.Command {
 	var asCSV, all bool
-	window := units.Duration(report.DefaultWindow)
+	window := report.LastDay
 	command := &cobra.Command{
 		Use:   "report",
 		Short: "Show missed sources, growth, deduplication and erasure deadlines",
@@ -26,6 +27,7 @@ growth, deduplication, locks and open erasure requests. It needs the auditor or 
 administrator role, and exits 0 whatever it finds.`,
 		Args: cobra.NoArgs,
 		Example: `  lockvault report
+  lockvault report --window 20:00-06:00
   lockvault report --window 7d --csv > week.csv`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if asCSV && a.json {
@@ -38,7 +40,7 @@ administrator role, and exits 0 whatever it finds.`,
 			if err != nil {
 				return err
 			}
-			made, err := report.Make(command.Context(), c, time.Duration(window), time.Local)
+			made, err := report.Make(command.Context(), c, window, time.Local)
 			if err != nil {
 				return err
 			}
@@ -52,7 +54,7 @@ administrator role, and exits 0 whatever it finds.`,
 			return a.print(made, func(w io.Writer) { made.WriteText(w, limit) })
 		},
 	}
-	command.Flags().Var(&window, "window", "each source should have a backup this recent")
+	command.Flags().Var(&window, "window", windowHelp)
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
 	command.Flags().BoolVar(&all, "all", false, "list every source that is found, as CSV and JSON do")
 	return command

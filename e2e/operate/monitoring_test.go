@@ -21,7 +21,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/install"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
@@ -66,7 +70,7 @@ func TestMonitoring(t *testing.T) {
 	t.Parallel()
 	e2e.TakeSeat(t)
 	const nodeCount, sources = 16, 12
-	work, port := t.TempDir(), e2e.FreePorts(2*nodeCount+1)
+	work, port := t.TempDir(), e2e.FreePorts(2*nodeCount+2)
 	e2e.WriteFile(t, work+"/plan.yaml", fmt.Appendf(nil, "metrics-port: %d\n%s", port+nodeCount, e2e.LoopbackPlan(port, work)))
 	var nodes []install.Node
 	admin := e2e.NewUser(t, work+"/made/admin.json")
@@ -110,13 +114,28 @@ func TestMonitoring(t *testing.T) {
 	require.Equal(t, sources, made.Window.Backups)
 	require.Equal(t, "near", made.Erasures[0].State)
 
-	t.Run("dashboard", func(t *testing.T) { checkDashboard(t, auditor.Config, nodes[0].Name) })
-	t.Run("prometheus", func(t *testing.T) { checkPrometheus(t, targets, fmt.Sprint("127.0.0.1:", port+2*nodeCount), sources) })
+	recordRehearsal(t, issue("rita", "restore").Config, nodes[1].Address)
+	board := fmt.Sprint("127.0.0.1:", port+2*nodeCount+1)
+	defer checkDashboard(t, auditor.Config, board, nodes[0])()
+	t.Run("prometheus", func(t *testing.T) {
+		checkPrometheus(t, targets, board, fmt.Sprint("127.0.0.1:", port+2*nodeCount), sources)
+	})
 	officer.OK("case", "redact", "DSR-1", "--yes")
 }
 
-func checkDashboard(t *testing.T, config, downNode string) {
-	command := e2e.NewUser(t, config).Command("dashboard", "--listen", "127.0.0.1:0", "--json")
+func recordRehearsal(t *testing.T, configPath, address string) {
+	config, err := client.LoadConfig(configPath)
+	require.NoError(t, err)
+	pool := wire.NewPool(wire.PoolConfig{TLS: config.ClientTLS(), Identify: pki.Identify, Patience: e2e.Patience})
+	defer pool.Close()
+	e2e.Eventually(t, "a rehearsal to be recorded", func() bool {
+		_, err := api.RecordRehearsal.Call(t.Context(), pool.At(address, 0), &api.Rehearsal{Plan: "outage", Sources: 1, Took: 1, DueTook: 1, Deadline: 2})
+		return err == nil
+	})
+}
+
+func checkDashboard(t *testing.T, config, metrics string, down install.Node) (stop func()) {
+	command := e2e.NewUser(t, config).Command("dashboard", "--listen", "127.0.0.1:0", "--metrics-listen", metrics, "--window", "24h", "--json")
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -129,14 +148,18 @@ func checkDashboard(t *testing.T, config, downNode string) {
 	reply, err := browser.PostForm(board.URL+"login", url.Values{"password": {board.Password}})
 	require.NoError(t, err)
 	require.NoError(t, reply.Body.Close())
-	for _, want := range []string{"<bdi>silent</bdi>", "DSR-1", "1 node down: " + downNode} {
+	for _, want := range []string{"<bdi>silent</bdi>", "DSR-1", "1 node down: " + down.Name, "<code>" + down.DataDir, "would be met"} {
 		e2e.Eventually(t, want, func() bool { return strings.Contains(fetch(browser, board.URL), want) })
 	}
-	require.NoError(t, command.Process.Signal(os.Interrupt))
-	require.NoError(t, command.Wait())
+	require.Contains(t, fetch(browser, board.URL+"sources?q=+WARD-11"), "/source?name=ward-11")
+	require.Contains(t, fetch(browser, board.URL+"source?name=ward-11"), "1 backup")
+	return func() {
+		require.NoError(t, command.Process.Signal(os.Interrupt))
+		require.NoError(t, command.Wait())
+	}
 }
 
-func checkPrometheus(t *testing.T, targets []string, address string, backups int) {
+func checkPrometheus(t *testing.T, targets []string, board, address string, backups int) {
 	dir, browser := t.TempDir(), &http.Client{Timeout: e2e.Patience}
 	rules, err := os.ReadFile(alertRules)
 	require.NoError(t, err)
@@ -144,16 +167,19 @@ func checkPrometheus(t *testing.T, targets []string, address string, backups int
 	e2e.WriteFile(t, dir+"/prometheus.yml", fmt.Appendf(nil, `
 global: {scrape_interval: 2s, evaluation_interval: 1s}
 rule_files: [alerts.yml]
-scrape_configs: [{job_name: lockvault, static_configs: [{targets: ["%s"]}]}]`, strings.Join(targets, `", "`)))
+scrape_configs: [{job_name: lockvault, static_configs: [{targets: ["%s"]}]}, {job_name: report, static_configs: [{targets: [%q]}]}]`,
+		strings.Join(targets, `", "`), board))
 	server := exec.CommandContext(t.Context(), tool(t, "prometheus"), "--config.file", dir+"/prometheus.yml", "--storage.tsdb.path", dir+"/data", "--web.listen-address", address)
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	queries := []string{
-		fmt.Sprintf(`count(up == 1) == %d`, len(targets)-1),
+		fmt.Sprintf(`count(up{job="lockvault"} == 1) == %d`, len(targets)-1),
 		fmt.Sprintf(`count(lockvault_cell_backups == %d) == 2`, backups),
 		`min(lockvault_node_disk_bytes) > 0`,
 		`min(lockvault_cell_twin_reachable) == 1`,
 		fmt.Sprintf(`ALERTS{alertname="LockvaultNodeDown", instance=%q}`, targets[0]),
+		`ALERTS{alertname="LockvaultBackupsMissed"}`,
+		`ALERTS{alertname="LockvaultErasureDeadlineNear"}`,
 	}
 	// No rule may rest on a metric that does not exist.
 	for _, query := range append(queries, regexp.MustCompile(`lockvault_\w+`).FindAllString(string(rules), -1)...) {
@@ -167,4 +193,5 @@ scrape_configs: [{job_name: lockvault, static_configs: [{targets: ["%s"]}]}]`, s
 			require.NotRegexp(t, "ward-|"+e2e.PrivateName, page)
 		}
 	}
+	promtool(t, fetch(browser, "http://"+board+"/metrics"), "check", "metrics")
 }

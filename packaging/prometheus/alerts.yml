@@ -1,4 +1,5 @@
-# Alert rules for Lockvault. They expect the nodes to be scraped as the job "lockvault".
+# Alert rules for Lockvault. They expect the nodes to be scraped as the job "lockvault",
+# and "lockvault dashboard --metrics-listen" as any other.
 # Rules on a cell's figures drop the node's labels, so that a new leader does not restart their timers.
 groups:
   - name: lockvault
@@ -63,3 +64,41 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.node }} has under 15% of its room left.'}
+      - alert: LockvaultCellFull
+        expr: sum by (site, cell) (1 - lockvault_node_full) < 6 and sum by (site, cell) (lockvault_node_full) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} is full, so backups are refused.'}
+      - alert: LockvaultRehearsalMissed
+        expr: max by (site) (lockvault_rehearsal_met) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: 'The last rehearsal of a recovery missed its deadline, or could not read every source.'}
+      - alert: LockvaultNoReport
+        expr: absent(lockvault_report_age_seconds < 3 * 3600)
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: 'No dashboard gives a recent report, so missed backups and erasure deadlines raise no alert. Run it with --metrics-listen, and scrape that.'}
+      - alert: LockvaultBackupsMissed
+        expr: max(lockvault_report_silent_sources) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: '{{ $value }} sources missed the last window, and have not backed up since. The dashboard names them.'}
+      - alert: LockvaultManyBackupsMissed
+        expr: max(lockvault_report_silent_sources / lockvault_report_expected_sources) > 0.25
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: '{{ $value | humanizePercentage }} of all sources missed the last window, and have not backed up since.'}
+      - alert: LockvaultBackupsUnsound
+        expr: max by (kind) (lockvault_report_sources{kind=~"damaged|incomplete|shrunk"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: '{{ $value }} sources have {{ $labels.kind }} backups. The dashboard names them.'}
+      - alert: LockvaultErasureDeadlineNear
+        expr: max(lockvault_report_erasure_requests{state="near"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: '{{ $value }} erasure requests are due within 7 days.'}
+      - alert: LockvaultErasureOverdue
+        expr: max(lockvault_report_erasure_requests{state="overdue"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: '{{ $value }} erasure requests are past their deadline.'}

@@ -21,6 +21,17 @@ tests:
       - {series: lockvault_cell_cleanup_held_up, values: 0+0x70}
       - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 99+0x70}
       - {series: lockvault_cell_compaction_deadline_seconds, values: 100+0x70}
+      - {series: lockvault_node_full, values: 0+0x70}
+      - {series: lockvault_rehearsal_met, values: 1+0x70}
+      - {series: lockvault_report_age_seconds, values: 900+0x70}
+      - {series: lockvault_report_silent_sources, values: 0+0x70}
+      - {series: lockvault_report_expected_sources, values: 100+0x70}
+      - {series: 'lockvault_report_sources{kind="retired"}', values: 3+0x70}
+      - {series: 'lockvault_report_sources{kind="incomplete"}', values: 0+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="open"}', values: 2+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="retained"}', values: 2+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="near"}', values: 0+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="overdue"}', values: 0+0x70}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 70m, exp_samples: []}
   - name: each fault raises its alert, through a change of leader
@@ -43,6 +54,17 @@ tests:
       - {series: lockvault_cell_cleanup_held_up, values: 1+0x70}
       - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 101+0x70}
       - {series: lockvault_cell_compaction_deadline_seconds, values: 100+0x70}
+      - {series: lockvault_node_full, values: 1+0x70}
+      - {series: lockvault_rehearsal_met, values: 0+0x70}
+      - {series: lockvault_report_age_seconds, values: 11000+0x70}
+      - {series: lockvault_report_silent_sources, values: 26+0x70}
+      - {series: lockvault_report_expected_sources, values: 100+0x70}
+      - {series: 'lockvault_report_sources{kind="retired"}', values: 3+0x70}
+      - {series: 'lockvault_report_sources{kind="incomplete"}', values: 1+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="open"}', values: 2+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="retained"}', values: 2+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="near"}', values: 1+0x70}
+      - {series: 'lockvault_report_erasure_requests{state="overdue"}', values: 1+0x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
@@ -58,6 +80,14 @@ tests:
           - {labels: '{alertname="LockvaultErasedBytesOverdue"}', value: 1}
           - {labels: '{alertname="LockvaultWrongClock"}', value: 1}
           - {labels: '{alertname="LockvaultDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="LockvaultCellFull"}', value: 1}
+          - {labels: '{alertname="LockvaultRehearsalMissed"}', value: 1}
+          - {labels: '{alertname="LockvaultNoReport"}', value: 1}
+          - {labels: '{alertname="LockvaultBackupsMissed"}', value: 1}
+          - {labels: '{alertname="LockvaultManyBackupsMissed"}', value: 1}
+          - {labels: '{alertname="LockvaultBackupsUnsound"}', value: 1}
+          - {labels: '{alertname="LockvaultErasureDeadlineNear"}', value: 1}
+          - {labels: '{alertname="LockvaultErasureOverdue"}', value: 1}
   - name: a misnamed job is noticed
     interval: 1m
     input_series:

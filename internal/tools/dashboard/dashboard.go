@@ -1,6 +1,6 @@
 // Package dashboard serves a cluster's report and health as web pages. It changes nothing,
-// shows nothing before a login, and sends no script. A page is drawn from the last
-// readings, so its cost does not grow with the cluster, and it says when they are old.
+// shows nothing before a login, and sends no script. Every page but a source's is drawn
+// from the last readings, and says when they are old.
 package dashboard
 
 import (
@@ -15,6 +15,9 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/base/web"
@@ -22,9 +25,8 @@ import (
 )
 
 const (
+	// statusLife is the most that health is shown for without asking again.
 	statusLife = 30 * time.Second
-	// A report lists every backup, so it is made seldom, and only while someone looks.
-	reportLife = 5 * time.Minute
 
 	contentPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 )
@@ -39,7 +41,7 @@ type Connect func(ctx context.Context, use func(report.Cluster) error) error
 type Config struct {
 	Connect  Connect
 	Password string
-	Window   time.Duration
+	Window   report.Period
 	Zone     *time.Location
 	History  string // the file that records space over time
 	Logger   *slog.Logger
@@ -47,12 +49,13 @@ type Config struct {
 
 // Dashboard is the web server's state.
 type Dashboard struct {
-	config  Config
-	pages   *template.Template
-	door    *door
-	history *history
-	status  reading[client.Status]
-	report  reading[report.Report]
+	config   Config
+	pages    *template.Template
+	door     *door
+	history  *history
+	listings *semaphore.Weighted
+	status   reading[client.Status]
+	report   reading[report.Report]
 }
 
 // New checks the config and loads the history.
@@ -60,15 +63,12 @@ func New(config Config) (d *Dashboard, err error) {
 	if length := utf8.RuneCountInString(config.Password); length < minPassword || length > maxPassword {
 		return nil, vault.Errorf(vault.Invalid, "the dashboard's password needs %d to %d characters", minPassword, maxPassword)
 	}
-	if err := report.CheckWindow(config.Window); err != nil {
-		return nil, err
-	}
-	d = &Dashboard{config: config, door: newDoor(config.Password)}
+	d = &Dashboard{config: config, door: newDoor(config.Password), listings: semaphore.NewWeighted(maxListings)}
 	if d.history, err = openHistory(config.History); err != nil {
 		return nil, err
 	}
-	d.status.life, d.status.take = statusLife, d.readStatus
-	d.report.life, d.report.take = reportLife, d.readReport
+	d.status.oldest, d.status.take = statusLife, d.readStatus
+	d.report.take = d.readReport
 	d.pages, err = template.New("").Funcs(d.formats()).ParseFS(files, "page/*.html")
 	return d, err
 }
@@ -102,10 +102,9 @@ func Listen(address, certificateFile, keyFile string) (net.Listener, string, err
 	return listener, fmt.Sprintf("http://%s/", listener.Addr()), nil
 }
 
-// Serve answers browsers, and records the space in use, until ctx ends.
-func (d *Dashboard) Serve(ctx context.Context, listener net.Listener) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+// Serve answers browsers, and Prometheus if metrics is not nil, and records the space in use, until ctx ends.
+func (d *Dashboard) Serve(ctx context.Context, listener, metrics net.Listener) error {
+	group, ctx := errgroup.WithContext(ctx)
 	d.status.ctx, d.report.ctx = ctx, ctx
 	d.report.freshen()
 	go func() {
@@ -117,7 +116,11 @@ func (d *Dashboard) Serve(ctx context.Context, listener net.Listener) error {
 			}
 		}
 	}()
-	return web.Serve(ctx, listener, d.handler(), d.config.Logger)
+	if metrics != nil {
+		group.Go(func() error { return d.serveMetrics(ctx, metrics) })
+	}
+	group.Go(func() error { return web.Serve(ctx, listener, d.handler(), d.config.Logger) })
+	return group.Wait()
 }
 
 func (d *Dashboard) handler() http.Handler {
@@ -129,7 +132,11 @@ func (d *Dashboard) handler() http.Handler {
 	routes.HandleFunc("POST /login", d.logIn)
 	routes.HandleFunc("POST /logout", d.logOut)
 	routes.Handle("GET /{$}", d.door.guard(d.overview))
-	routes.Handle("GET /sources/{kind}", d.door.guard(d.sources))
+	routes.Handle("GET /sources", d.door.guard(d.list(sources)))
+	routes.Handle("GET /sources/{kind}", d.door.guard(d.list(sources)))
+	routes.Handle("GET /source", d.door.guard(d.source))
+	routes.Handle("GET /backups/{kind}", d.door.guard(d.list(protected)))
+	routes.Handle("GET /erasures", d.door.guard(d.list(erasures)))
 	routes.Handle("GET /report.csv", d.door.guard(d.download))
 	sameOrigin := http.NewCrossOriginProtection().Handler(routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -156,7 +163,7 @@ func (d *Dashboard) readStatus(ctx context.Context) (status *client.Status, err 
 
 func (d *Dashboard) readReport(ctx context.Context) (made *report.Report, err error) {
 	err = d.config.Connect(ctx, func(c report.Cluster) error {
-		made, err = report.Make(ctx, c, d.config.Window, d.config.Zone)
+		made, err = report.MakeWithCatalogue(ctx, c, d.config.Window, d.config.Zone)
 		return err
 	})
 	return made, err

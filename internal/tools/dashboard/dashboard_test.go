@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 // visitor calls the handler directly, with the cookie that it was last given.
@@ -52,9 +52,9 @@ func TestNothingIsShownWithoutALogin(t *testing.T) {
 		v := &visitor{Handler: open(t, new(hospital)).handler()}
 		shut := func() {
 			t.Helper()
-			for _, path := range []string{"/", "/sources/missed", "/report.csv"} {
+			for _, path := range []string{"/", "/sources", "/sources/missed", "/source?name=lab-00001", "/backups/held", "/erasures", "/report.csv"} {
 				reply := v.get(path)
-				require.Equal(t, "/login", reply.Header().Get("Location"))
+				require.Regexp(t, `^/login($|\?next=)`, reply.Header().Get("Location"))
 				require.NotContains(t, reply.Body.String(), "ward")
 				require.Equal(t, contentPolicy, reply.Header().Get("Content-Security-Policy"))
 			}
@@ -82,7 +82,7 @@ func TestManyViewersOfAWholeFleetCostOneListing(t *testing.T) {
 		h := new(hospital)
 		v := &visitor{Handler: open(t, h).handler()}
 		v.logIn(password)
-		time.Sleep(reportLife)
+		time.Sleep(slowLife)
 		var viewers sync.WaitGroup
 		for range 20 {
 			viewers.Go(func() {
@@ -105,13 +105,16 @@ func TestOldFiguresAreNeverShownAsFresh(t *testing.T) {
 		v := &visitor{Handler: d.handler()}
 		v.logIn(password)
 		failure := make(chan error)
-		d.config.Connect = func(context.Context, func(report.Cluster) error) error { return <-failure }
+		d.status.take = func(context.Context) (*client.Status, error) { return nil, <-failure }
 		time.Sleep(statusLife)
 		require.Contains(t, v.get("/").Body.String(), "these are the last figures")
+		require.NotContains(t, v.get("/").Body.String(), "8 of 8")
 		failure <- vault.Errorf(vault.Unavailable, "no node answers")
 		page := v.get("/").Body.String()
 		require.Contains(t, page, "no node answers")
 		require.NotContains(t, page, "Healthy")
+		require.NotContains(t, page, "8 of 8")
+		require.Contains(t, page, "0 of 8 answer")
 
 		time.Sleep(retryAfter)
 		v.get("/")
@@ -121,6 +124,32 @@ func TestOldFiguresAreNeverShownAsFresh(t *testing.T) {
 		require.NotContains(t, page, "ward")
 		require.Equal(t, http.StatusServiceUnavailable, v.get("/report.csv").Code)
 	})
+}
+
+func TestALoginLeadsOnlyToTheDashboardsOwnPages(t *testing.T) {
+	for next, want := range map[string]string{
+		"/source?name=a%2Fb&page=2": "/source?name=a%2Fb&page=2", "/report.csv": "/report.csv",
+		"": "/", "//example.invalid": "/", `/\example.invalid`: "/", "https://example.invalid/": "/", "/\t/example.invalid": "/", "/a/../": "/",
+	} {
+		require.Equal(t, want, placeAfterLogin(httptest.NewRequest(http.MethodPost, "/login?"+url.Values{"next": {next}}.Encode(), nil)))
+	}
+}
+
+func TestSearchIgnoresCaseSpacesAndTheFormOfAccents(t *testing.T) {
+	names := []string{"Ward 7 Büro", "ward-70", "STRASSE", "bad\xff", "ward-7"}
+	for typed, want := range map[string][]string{
+		" WARD-7\u00a0": {"ward-7", "ward-70"}, "ward  7 bu\u0308ro\u200b": {"Ward 7 Büro"}, "straße": {"STRASSE"}, `d\xff`: {"bad\xff"}, "x-ray": nil,
+	} {
+		require.Equal(t, want, search(&listPage{Search: typed}, names, func(name string) string { return name }), typed)
+	}
+}
+
+func TestMetricsCountMissesAndDeadlinesAndNameNothing(t *testing.T) {
+	page := (&visitor{Handler: open(t, new(hospital)).metricsHandler()}).get("/metrics").Body.String()
+	for _, line := range []string{`silent_sources 260`, `sources{kind="missed"} 260`, `erasure_requests{state="near"} 1`, `erasure_requests{state="overdue"} 0`} {
+		require.Contains(t, page, "\nlockvault_report_"+line+"\n")
+	}
+	require.NotRegexp(t, "ward|DSR", page)
 }
 
 func TestHistorySurvivesARestartAndSparesOtherFiles(t *testing.T) {

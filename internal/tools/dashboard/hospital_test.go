@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/health"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
@@ -28,8 +31,9 @@ var now = time.Date(2031, 5, 4, 8, 0, 0, 0, time.UTC)
 
 // hospital is a made-up cluster with a week of nightly backups.
 type hospital struct {
-	odd      string // if set, also the name of a source, a site, a case and a problem
-	listings atomic.Int32
+	odd      string       // if set, also the name of a source, a site, a case and a problem
+	listings atomic.Int32 // of all backups
+	cases    int          // beside the usual four
 }
 
 func (h *hospital) Status(context.Context) (*client.Status, error) {
@@ -37,8 +41,12 @@ func (h *hospital) Status(context.Context) (*client.Status, error) {
 		Name: "east", Reachable: true, Nodes: 8, NodesUp: 8, FailuresTolerated: 2, Leaders: []string{"east-0"},
 		ChunkBytes: 41 << 40, DiskBytes: 62 << 40, FreeBytes: 66 << 40, CleanupCycle: 900, CleanupAge: 212, OldestDeadByteAge: 4380,
 	}
-	status := &client.Status{Healthy: true, Writable: true, Time: now, Sites: []client.SiteStatus{site, site}}
+	status := &client.Status{Verdict: health.Healthy, Healthy: true, Writable: true, Time: now, Sites: []client.SiteStatus{site, site}}
 	status.Sites[1].Name = "west"
+	status.Rehearsal = &health.Rehearsal{
+		Finished: now.Add(-5 * day), By: "ops" + h.odd, Plan: "outage.yaml" + h.odd, Site: "west", Met: true, Sources: 200, CriticalSources: 20,
+		Bytes: 9 << 40, Took: 5400, DueTook: 1310, Deadline: 3600, Limit: "this machine's network",
+	}
 	if h.odd != "" {
 		status.Healthy, status.Sites[1].Name, status.Problems = false, h.odd, []string{h.odd}
 	}
@@ -51,7 +59,7 @@ func (h *hospital) Credentials(context.Context, string) ([]client.Credential, er
 
 func (h *hospital) Cases(context.Context) iter.Seq2[*client.Case, error] {
 	return func(yield func(*client.Case, error) bool) {
-		for i, left := range []time.Duration{3 * day, 11 * day, 19 * day, 27 * day} {
+		for i, left := range append([]time.Duration{3 * day, 11 * day, 19 * day, 27 * day}, slices.Repeat([]time.Duration{29 * day}, h.cases)...) {
 			if !yield(&client.Case{Reference: fmt.Sprint("DSR-", 881+i, h.odd), Deadline: now.Add(left), Left: left}, nil) {
 				return
 			}
@@ -59,8 +67,10 @@ func (h *hospital) Cases(context.Context) iter.Seq2[*client.Case, error] {
 	}
 }
 
-func (h *hospital) List(context.Context, string) iter.Seq2[*client.Listing, error] {
-	h.listings.Add(1)
+func (h *hospital) List(_ context.Context, source string) iter.Seq2[*client.Listing, error] {
+	if source == "" {
+		h.listings.Add(1)
+	}
 	return func(yield func(*client.Listing, error) bool) {
 		random := rand.New(rand.NewPCG(1, 2))
 		for i := range fleet {
@@ -78,7 +88,10 @@ func (h *hospital) List(context.Context, string) iter.Seq2[*client.Listing, erro
 				if night == 3 {
 					l.LockedUntil = now.AddDate(7, 0, 0)
 				}
-				if !yield(l, nil) {
+				if l.ID = vault.NewBackupID(0, 0, l.Created.UnixMilli(), random.Uint64()); i == 7 && night == 0 {
+					l.Holds = []client.Hold{{Name: "inquest" + h.odd, PlacedBy: "olga"}}
+				}
+				if (source == "" || source == name) && !yield(l, nil) {
 					return
 				}
 			}
@@ -89,7 +102,7 @@ func (h *hospital) List(context.Context, string) iter.Seq2[*client.Listing, erro
 func configFor(t testing.TB, h *hospital) Config {
 	return Config{
 		Connect:  func(_ context.Context, use func(report.Cluster) error) error { return use(h) },
-		Password: password, Window: day, Zone: time.UTC, History: filepath.Join(t.TempDir(), "space"), Logger: slog.New(slog.DiscardHandler),
+		Password: password, Window: report.Night, Zone: time.UTC, History: filepath.Join(t.TempDir(), "space"), Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

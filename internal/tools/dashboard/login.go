@@ -6,6 +6,8 @@ import (
 	"crypto/subtle"
 	"net"
 	"net/http"
+	"net/url"
+	"regexp"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -46,9 +48,23 @@ func (d *door) guard(page http.HandlerFunc) http.Handler {
 				return
 			}
 		}
-		http.Redirect(w, r, "/login", http.StatusSeeOther)
+		login := "/login"
+		if place := r.URL.RequestURI(); place != "/" {
+			login += "?" + url.Values{"next": {place}}.Encode()
+		}
+		http.Redirect(w, r, login, http.StatusSeeOther)
 	})
 }
+
+// placeAfterLogin returns the page that was first asked for, if it is one of this dashboard's.
+func placeAfterLogin(r *http.Request) string {
+	if next := r.URL.Query().Get("next"); ownPage.MatchString(next) {
+		return next
+	}
+	return "/"
+}
+
+var ownPage = regexp.MustCompile(`^(/[a-z][a-z.]*)+(\?[!-~]*)?$`)
 
 func (d *door) mayGuess(r *http.Request) bool {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
@@ -74,8 +90,9 @@ func (d *Dashboard) logIn(w http.ResponseWriter, r *http.Request) {
 	d.config.Logger.Info("logged in", "from", r.RemoteAddr)
 	token := rand.Text()
 	d.door.sessions.Add(token, time.Now().Add(sessionLife))
-	http.SetCookie(w, &http.Cookie{Name: cookieName, Value: token, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
-	http.Redirect(w, r, "/", http.StatusSeeOther)
+	// Lax lets a link in an alert open its page. No page changes anything.
+	http.SetCookie(w, &http.Cookie{Name: cookieName, Value: token, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteLaxMode})
+	http.Redirect(w, r, placeAfterLogin(r), http.StatusSeeOther)
 }
 
 func (d *Dashboard) logOut(w http.ResponseWriter, r *http.Request) {

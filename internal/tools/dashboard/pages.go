@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"html/template"
 	"net/http"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -22,15 +21,30 @@ import (
 
 const (
 	// pagePatience is how long a page waits for fresh readings before it shows the last ones.
-	pagePatience = time.Second
+	pagePatience = 2 * time.Second
 	overviewRows = 6
-	pageRows     = 100
-	maxErasures  = 50
+	maxDown      = 12
 )
 
 type readings struct {
 	Status view[client.Status]
 	Report view[report.Report]
+}
+
+// Unsure reports whether the last reading of the health may no longer be true.
+func (r readings) Unsure() bool {
+	return r.Status.Value == nil || r.Status.Failure != nil || r.Status.Busy
+}
+
+// Silent reports whether no node answered the last attempt.
+func (r readings) Silent() bool { return vault.Transient(r.Status.Failure) }
+
+// Now returns the cluster's time, as last read.
+func (r readings) Now() time.Time {
+	if r.Status.Value == nil {
+		return time.Now()
+	}
+	return r.Status.Value.Time
 }
 
 func (d *Dashboard) read(r *http.Request) readings {
@@ -47,40 +61,6 @@ func (d *Dashboard) read(r *http.Request) readings {
 
 func (d *Dashboard) overview(w http.ResponseWriter, r *http.Request) {
 	d.render(w, http.StatusOK, "overview.html", d.read(r))
-}
-
-// sourcesPage is one page of one list. Previous and Next are 0 where there is no such page.
-type sourcesPage struct {
-	readings
-	report.Finding
-	Search                string
-	Found, Previous, Next int
-}
-
-func (d *Dashboard) sources(w http.ResponseWriter, r *http.Request) {
-	page := sourcesPage{readings: d.read(r), Search: r.FormValue("q")}
-	if page.Report.Value == nil {
-		http.Redirect(w, r, "/", http.StatusSeeOther)
-		return
-	}
-	findings := page.Report.Value.Findings()
-	at := slices.IndexFunc(findings, func(f report.Finding) bool { return f.Kind == r.PathValue("kind") })
-	if at < 0 {
-		http.NotFound(w, r)
-		return
-	}
-	page.Finding = findings[at]
-	if wanted := strings.ToLower(page.Search); wanted != "" {
-		page.Sources = slices.DeleteFunc(slices.Clone(page.Sources), func(s report.Source) bool { return !strings.Contains(strings.ToLower(s.Name), wanted) })
-	}
-	page.Found = len(page.Sources)
-	number, _ := strconv.Atoi(r.FormValue("page")) // anything else means the first
-	last := max((page.Found+pageRows-1)/pageRows, 1)
-	if number = min(max(number, 1), last); number < last {
-		page.Next = number + 1
-	}
-	page.Previous, page.Sources = number-1, first(page.Sources[(number-1)*pageRows:], pageRows)
-	d.render(w, http.StatusOK, "sources.html", page)
 }
 
 func (d *Dashboard) download(w http.ResponseWriter, r *http.Request) {
@@ -113,20 +93,59 @@ func (d *Dashboard) date(t time.Time) string { return t.In(d.config.Zone).Format
 func (d *Dashboard) formats() template.FuncMap {
 	return template.FuncMap{
 		"name": show.Name, "line": show.Line, "bytes": show.Bytes[uint64], "count": show.Count[int], "date": d.date,
+		"length": report.Length, "sourceLink": sourceLink, "tone": tone, "flaws": flaws, "standing": d.standing,
 		"windowChart": d.windowChart, "spaceChart": d.spaceChart,
-		"zone":      func(t time.Time) string { return t.In(d.config.Zone).Format("MST") },
-		"number":    func(n int) string { return humanize.Comma(int64(n)) },
-		"minus":     func(a, b int) int { return a - b },
-		"plus":      func(a, b uint64) uint64 { return a + b },
-		"daysUntil": func(then, now time.Time) int { return int(max(then.Sub(now), 0) / (24 * time.Hour)) },
+		"zone":    func(t time.Time) string { return t.In(d.config.Zone).Format("MST") },
+		"number":  func(n int) string { return humanize.Comma(int64(n)) },
+		"minus":   func(a, b int) int { return a - b },
+		"plus":    func(a, b uint64) uint64 { return a + b },
+		"total":   func(n uint64) string { return humanize.Comma(int64(n)) },
+		"count64": show.Count[uint64],
+		"clock":   func(t time.Time) string { return t.In(d.config.Zone).Format("Mon 15:04") },
 		"age": func(s health.Seconds) string {
 			return strings.TrimSpace(humanize.RelTime(time.Time{}, time.Time{}.Add(max(s.Duration(), time.Second)), "", ""))
 		},
-		"nearlyFull":   func(room uint64) uint64 { return room / 100 * 85 },
-		"someSources":  func(list []report.Source) []report.Source { return first(list, overviewRows) },
-		"someErasures": func(list []report.Erasure) []report.Erasure { return first(list, maxErasures) },
-		"urgent": func(list []report.Erasure) int {
-			return len(slices.DeleteFunc(slices.Clone(list), func(e report.Erasure) bool { return e.State == "open" }))
+		"nearlyFull": func(room uint64) uint64 { return room / 100 * 85 },
+		"someSources": func(made *report.Report, list []report.Source) []report.Summary {
+			return summaries(made, first(list, overviewRows))
 		},
+		"someErasures": func(list []report.Erasure) []report.Erasure { return first(list, overviewRows) },
+		"someDown":     func(list []health.DownNode) []health.DownNode { return first(list, maxDown) },
 	}
+}
+
+// tone returns the class of a verdict, or of the state of a source, a backup or an erasure request.
+func tone(state any) string {
+	switch fmt.Sprint(state) {
+	case "healthy", "ok":
+		return "good"
+	case "degraded", "missed", "incomplete", "unconfirmed", "shrunk", "near":
+		return "warn"
+	case "impaired", "data-lost", "damaged", "overdue":
+		return "bad"
+	}
+	return ""
+}
+
+func flaws(l *client.Listing) (all []string) {
+	for _, flaw := range []struct {
+		name string
+		is   bool
+	}{{"damaged", l.Damaged}, {"incomplete", l.Incomplete}, {"unconfirmed", l.Unconfirmed}} {
+		if flaw.is {
+			all = append(all, flaw.name)
+		}
+	}
+	return all
+}
+
+func (d *Dashboard) standing(e report.Erasure) string {
+	const day = 24 * time.Hour
+	switch {
+	case e.State == "overdue":
+		return e.State
+	case e.Left < day:
+		return "under a day left"
+	}
+	return show.Count(int(e.Left/day), "day") + " left"
 }

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -12,28 +13,34 @@ import (
 const (
 	// retryAfter spaces the attempts at a reading that fails.
 	retryAfter = 10 * time.Second
-	// restFactor keeps a slow reading from taking more than a small share of the cluster's time.
-	restFactor   = 10
-	takePatience = 30 * time.Minute
+	// A reading takes a hundredth of the cluster's time at most, or a tenth if it would then be older than slowLife.
+	restFactor, slowRestFactor = 100, 10
+	slowLife                   = 5 * time.Minute
+	readingLife                = 10 * time.Second
+	takePatience               = 30 * time.Minute
 )
 
 // reading is a value that is taken again, once at a time, when it is wanted and too old.
 type reading[T any] struct {
 	ctx  context.Context
-	life time.Duration
 	take func(context.Context) (*T, error)
+	// oldest, if set, is how long a slow reading may rest.
+	oldest time.Duration
 
-	mu     sync.Mutex // guards the rest
-	last   view[T]
-	due    time.Time
-	taking chan struct{} // closed when the attempt under way ends; nil if there is none
+	mu      sync.Mutex // guards the rest
+	value   *T
+	failure error
+	taken   time.Time
+	due     time.Time
+	taking  chan struct{} // closed when the attempt under way ends; nil if there is none
 }
 
 // view is a reading as a page shows it.
 type view[T any] struct {
-	Value   *T    // nil if there is none yet
-	Failure error // of the last attempt
-	Busy    bool  // a newer one is being taken
+	Value   *T            // nil if there is none yet
+	Failure error         // of the last attempt
+	Busy    bool          // a newer one is being taken
+	Age     time.Duration // of Value
 }
 
 // freshen starts an attempt if one is due.
@@ -56,11 +63,13 @@ func (r *reading[T]) attempt() {
 	defer r.mu.Unlock()
 	rest := retryAfter
 	if err == nil {
-		r.last.Value, rest = value, max(r.life, restFactor*time.Since(began))
+		took := time.Since(began)
+		r.value, r.taken, rest = value, began, max(readingLife, min(restFactor*took, slowLife), slowRestFactor*took)
+		rest = min(rest, cmp.Or(r.oldest, rest))
 	} else if errors.Is(err, vault.Denied) {
-		r.last.Value = nil // a revoked credential shows nothing more
+		r.value = nil // a revoked credential shows nothing more
 	}
-	r.last.Failure, r.due = err, time.Now().Add(rest)
+	r.failure, r.due = err, time.Now().Add(rest)
 	close(r.taking)
 	r.taking = nil
 }
@@ -73,7 +82,11 @@ func (r *reading[T]) get(ctx context.Context) view[T] {
 		case <-ctx.Done():
 		}
 	}
+	return r.last()
+}
+
+func (r *reading[T]) last() view[T] {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return view[T]{r.last.Value, r.last.Failure, r.taking != nil}
+	return view[T]{r.value, r.failure, r.taking != nil, time.Since(r.taken)}
 }

@@ -10,12 +10,10 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/health"
 )
 
 const (
-	// DefaultWindow holds one whole night, whenever the report is made.
-	DefaultWindow = 24 * time.Hour
 	// Near is how close an erasure's deadline, or a lock's end, is when it is pointed out.
 	Near = 7 * 24 * time.Hour
 	// windowSlices and growthDays are the lengths of the two series.
@@ -34,9 +32,14 @@ type Cluster interface {
 
 // Report is the state of all backups. It counts only those that still exist.
 type Report struct {
-	Window Window `json:"window"`
+	// Made is by the cluster's clocks.
+	Made   time.Time `json:"made"`
+	Window Window    `json:"window"`
 	// Sources is how many should have a backup in the window.
 	Sources int `json:"sources"`
+	// New is how many more first appeared after it. CaughtUp is how many of Missed have backed up after it.
+	New      int `json:"new_sources"`
+	CaughtUp int `json:"caught_up"`
 	// Missed have none, Incomplete have only ones that lack files, and Damaged have a backup of any age
 	// with lost data. Retired would have missed, but all their credentials are revoked.
 	Missed     []Source `json:"missed"`
@@ -49,6 +52,11 @@ type Report struct {
 	Space    Space     `json:"space"`
 	Locks    Locks     `json:"locks"`
 	Erasures []Erasure `json:"erasures"`
+	// Rehearsal is nil if there has been none. Restores are under way.
+	Rehearsal *health.Rehearsal `json:"rehearsal"`
+	Restores  uint64            `json:"restores"`
+
+	Catalogue *Catalogue `json:"-"`
 }
 
 // Window is the time in which each source should have a backup, by the cluster's clocks.
@@ -59,6 +67,8 @@ type Window struct {
 	Last         time.Time `json:"last_backup,omitzero"`
 	Backups      int       `json:"backups"`
 	LogicalBytes uint64    `json:"logical_bytes"`
+	// Later counts the backups since the window.
+	Later int `json:"later_backups"`
 	// Slices counts the backups in equal parts of the window.
 	Slices [windowSlices]int `json:"slices"`
 }
@@ -71,6 +81,8 @@ type Source struct {
 	LogicalBytes uint64    `json:"logical_bytes"`
 	// GrowthBytes compares its size with that of the last backup before the window.
 	GrowthBytes int64 `json:"growth_bytes"`
+	// CaughtUp means that it missed the window, and has backed up since.
+	CaughtUp bool `json:"caught_up,omitempty"`
 }
 
 // Day counts the backups of one day, in the report's time zone.
@@ -103,21 +115,34 @@ type Erasure struct {
 	Deadline  time.Time `json:"deadline"`
 	// State is "open", "near" or "overdue".
 	State string `json:"state"`
+	// Left is the time until the deadline.
+	Left time.Duration `json:"-"`
 }
 
-// CheckWindow refuses a window that is too short to hold anything.
-func CheckWindow(window time.Duration) error {
-	if window < time.Second {
-		return vault.Errorf(vault.Invalid, "the window must be a second or longer")
+// ErasureStates are those that an Erasure can have.
+var ErasureStates = []string{"open", "near", "overdue"}
+
+// ErasuresIn counts the erasure requests in a state.
+func (r *Report) ErasuresIn(state string) (count int) {
+	for _, e := range r.Erasures {
+		if e.State == state {
+			count++
+		}
 	}
-	return nil
+	return count
 }
 
-// Make reads every listing once. The window ends now, and days begin in zone.
-func Make(ctx context.Context, cluster Cluster, window time.Duration, zone *time.Location) (*Report, error) {
-	if err := CheckWindow(window); err != nil {
-		return nil, err
-	}
+// Make reads every listing once. Days and hours are those of zone.
+func Make(ctx context.Context, cluster Cluster, window Period, zone *time.Location) (*Report, error) {
+	return build(ctx, cluster, window, zone, nil)
+}
+
+// MakeWithCatalogue is Make that fills in Catalogue too.
+func MakeWithCatalogue(ctx context.Context, cluster Cluster, window Period, zone *time.Location) (*Report, error) {
+	return build(ctx, cluster, window, zone, new(Catalogue))
+}
+
+func build(ctx context.Context, cluster Cluster, window Period, zone *time.Location, catalogue *Catalogue) (*Report, error) {
 	credentials, err := cluster.Credentials(ctx, "")
 	if err != nil {
 		return nil, fmt.Errorf("list the credentials: %w", err)
@@ -127,6 +152,10 @@ func Make(ctx context.Context, cluster Cluster, window time.Duration, zone *time
 		return nil, err
 	}
 	t := newTally(status.Time.In(zone), window)
+	t.Catalogue, t.Rehearsal = catalogue, status.Rehearsal
+	for _, site := range status.Sites {
+		t.Restores += site.Restores
+	}
 	t.expect(credentials)
 	for listing, err := range cluster.List(ctx, "") {
 		if err != nil {
@@ -168,7 +197,7 @@ func erasures(ctx context.Context, cluster Cluster) ([]Erasure, error) {
 		case found.Left <= Near:
 			state = "near"
 		}
-		open = append(open, Erasure{found.Reference, found.Deadline, state})
+		open = append(open, Erasure{Reference: found.Reference, Deadline: found.Deadline, State: state, Left: found.Left})
 	}
 	slices.SortStableFunc(open, func(a, b Erasure) int { return a.Deadline.Compare(b.Deadline) })
 	return open, nil

@@ -89,7 +89,7 @@ func TestEverySourceIsJudgedByItsBackupsInTheWindow(t *testing.T) {
 			{Reference: "done", Deadline: old, Left: -3 * day, Closed: old},
 		},
 	}
-	r, err := Make(t.Context(), f, DefaultWindow, time.UTC)
+	r, err := Make(t.Context(), f, LastDay, time.UTC)
 	require.NoError(t, err)
 	require.Equal(t, []string{"future", "never", "unconfirmed", "reinstalled", "late"}, names(r.Missed))
 	require.Equal(t, []string{"partial"}, names(r.Incomplete))
@@ -101,12 +101,66 @@ func TestEverySourceIsJudgedByItsBackupsInTheWindow(t *testing.T) {
 	require.Equal(t, 5, r.Window.Backups)
 	require.Equal(t, Space{Backups: 11, LogicalBytes: 400, ChunkBytes: 100, Ratio: 4}, r.Space)
 	require.Equal(t, Locks{Locked: 2, EndingSoon: 1, Held: 1, LastEnds: now.Add(400 * day)}, r.Locks)
-	require.Equal(t, []Erasure{{"late", old, "overdue"}, {"near", now.Add(7 * day), "near"}, {"far", now.Add(8 * day), "open"}}, r.Erasures)
+	require.Equal(t, []Erasure{
+		{Reference: "late", Deadline: old, State: "overdue", Left: -3 * day},
+		{Reference: "near", Deadline: now.Add(7 * day), State: "near", Left: 7 * day},
+		{Reference: "far", Deadline: now.Add(8 * day), State: "open", Left: 8 * day},
+	}, r.Erasures)
 	require.Equal(t, Day{"2031-05-03", 5, 300}, r.Days[growthDays-2])
 
 	f.listErr = vault.Unavailable
-	_, err = Make(t.Context(), f, DefaultWindow, time.UTC)
+	_, err = Make(t.Context(), f, LastDay, time.UTC)
 	require.ErrorIs(t, err, vault.Unavailable, "half a listing would call sources missed")
+}
+
+func TestADaytimeBackupNeitherStretchesTheNightNorHidesAMiss(t *testing.T) {
+	at := func(hour int) time.Time { return time.Date(2031, 5, 4, hour, 0, 0, 0, time.UTC) }
+	f := &fake{
+		status: client.Status{Time: at(15)},
+		credentials: []client.Credential{
+			{Source: "enrolled today", State: "enrolled", Created: at(9)}, {Source: "late", State: "enrolled", Created: at(9)},
+			{Source: "stand-in", State: "enrolled", RecoverySite: "east"},
+		},
+		listings: []*client.Listing{
+			{Source: "late", Created: at(-26)}, {Source: "early", Created: at(-8)}, {Source: "a", Created: at(-2)}, {Source: "b", Created: at(2)},
+			{Source: "late", Created: at(10)}, {Source: "first today", Created: at(11)}, {Source: "a", Created: at(14)},
+		},
+	}
+	r, err := MakeWithCatalogue(t.Context(), f, Night, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []time.Duration{10 * time.Hour, 4 * time.Hour}, []time.Duration{r.Window.Length(), r.Window.Used()})
+	require.Equal(t, []string{"early", "late"}, names(r.Missed))
+	require.True(t, r.Missed[1].CaughtUp)
+	require.Equal(t, []int{4, 2, 1, 2, 3}, []int{r.Sources, r.New, r.CaughtUp, r.Window.Backups, r.Window.Later})
+	require.Len(t, r.Catalogue.Sources, 6)
+	require.Equal(t, "new", r.Catalogue.Source("first today").State)
+}
+
+func TestTheWindowIsTheLastSetHoursToHaveEnded(t *testing.T) {
+	london, err := time.LoadLocation("Europe/London")
+	require.NoError(t, err)
+	for _, test := range []struct {
+		hours, now, from string
+		length           time.Duration
+	}{
+		{"22:00-02:00", "2024-03-05 01:59", "2024-03-03 22:00", 4 * time.Hour},
+		{" 22:00 – 2:00 ", "2024-03-05 02:00", "2024-03-04 22:00", 4 * time.Hour},
+		{"22:00 to 24:00", "2024-03-05 12:00", "2024-03-04 22:00", 2 * time.Hour},
+		{"06:00-06:00", "2024-03-05 12:00", "2024-03-04 06:00", day},
+		{"20:00-06:00", "2024-03-31 12:00", "2024-03-30 20:00", 9 * time.Hour},
+		{"36h", "2024-03-05 12:00", "2024-03-04 00:00", 36 * time.Hour},
+	} {
+		var period Period
+		require.NoError(t, period.Set(test.hours))
+		now, err := time.ParseInLocation("2006-01-02 15:04", test.now, london)
+		require.NoError(t, err)
+		from, to := period.bounds(now)
+		require.Equal(t, test.from, from.Format("2006-01-02 15:04"), test.hours)
+		require.Equal(t, test.length, to.Sub(from), test.hours)
+	}
+	for _, text := range []string{"", "0s", "22:00", "25:00-02:00", "22:00-02:60", "22-02"} {
+		require.Error(t, new(Period).Set(text), text)
+	}
 }
 
 func TestDaysFollowTheZoneThroughSummerTime(t *testing.T) {
@@ -120,7 +174,7 @@ func TestDaysFollowTheZoneThroughSummerTime(t *testing.T) {
 			f.listings = append(f.listings, &client.Listing{Source: "hourly", Created: at})
 			want[at.Format(time.DateOnly)]++
 		}
-		r, err := Make(t.Context(), f, DefaultWindow, zone)
+		r, err := Make(t.Context(), f, LastDay, zone)
 		require.NoError(t, err)
 		for _, d := range r.Days {
 			require.Equal(t, want[d.Date], d.Backups, "%s in %s", d.Date, name)

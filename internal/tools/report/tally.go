@@ -16,20 +16,29 @@ const lateSlack = time.Hour
 
 type tally struct {
 	Report
-	sources   map[string]*history
+	sources map[string]*history
+	// closed is the last moment that counts as in the window.
+	closed    time.Time
 	dayStarts []time.Time // one more than Days
 }
 
 // history is all that is kept about a source.
 type history struct {
+	name                    string
+	backups                 int
+	since                   time.Time       // when it first had a backup or a credential, if that is known
 	newest, before, damaged *client.Listing // before is the newest that is older than the window
 	inWindow, complete      bool
 	credited, revoked       bool // it has a credential that works; one that was revoked
 }
 
-func newTally(now time.Time, window time.Duration) *tally {
+func newTally(now time.Time, window Period) *tally {
 	t := &tally{sources: map[string]*history{}}
-	t.Window.From, t.Window.To = now.Add(-window).UTC(), now.UTC()
+	from, to := window.bounds(now)
+	t.Made, t.Window.From, t.Window.To, t.closed = now.UTC(), from.UTC(), to.UTC(), to
+	if to.Equal(now) {
+		t.closed = now.Add(lateSlack)
+	}
 	year, month, today := now.Date()
 	for day := today - growthDays + 1; day <= today+1; day++ {
 		date := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
@@ -46,7 +55,7 @@ func newTally(now time.Time, window time.Duration) *tally {
 func (t *tally) source(name string) *history {
 	h := t.sources[name]
 	if h == nil {
-		h = new(history)
+		h = &history{name: name}
 		t.sources[name] = h
 	}
 	return h
@@ -55,10 +64,17 @@ func (t *tally) source(name string) *history {
 // expect notes the sources that have credentials, so that one which has never backed up is missed too.
 func (t *tally) expect(credentials []client.Credential) {
 	for _, c := range credentials {
-		if c.Source != "" && c.Source != vault.AnySource {
+		if c.Source != "" && c.Source != vault.AnySource && c.RecoverySite == "" {
 			h, revoked := t.source(c.Source), c.State == "revoked"
 			h.credited, h.revoked = h.credited || !revoked, h.revoked || revoked
+			h.saw(c.Created)
 		}
+	}
+}
+
+func (h *history) saw(date time.Time) {
+	if h.since.IsZero() || date.Before(h.since) {
+		h.since = date.Add(time.Nanosecond) // not zero, even for a date that is not known
 	}
 }
 
@@ -73,21 +89,29 @@ func (t *tally) add(l *client.Listing) {
 	h := t.source(l.Source)
 	t.Space.Backups++
 	t.Space.LogicalBytes += l.LogicalBytes
-	t.Locks.add(l, t.Window.To)
+	t.Locks.add(l, t.Made)
+	if h.backups++; t.Catalogue != nil {
+		t.Catalogue.add(l, h.name, t.Made)
+	}
 	if l.Damaged {
 		h.damaged = later(h.damaged, l)
 	}
 	// An unconfirmed backup may not be at both sites.
-	if l.Unconfirmed || l.Created.After(t.Window.To.Add(lateSlack)) {
+	if l.Unconfirmed || l.Created.After(t.Made.Add(lateSlack)) {
 		return
 	}
 	h.newest = later(h.newest, l)
+	h.saw(l.Created)
 	if day := sort.Search(len(t.dayStarts), func(i int) bool { return t.dayStarts[i].After(l.Created) }) - 1; day >= 0 && day < growthDays {
 		t.Days[day].Backups++
 		t.Days[day].LogicalBytes += l.LogicalBytes
 	}
 	if l.Created.Before(t.Window.From) {
 		h.before = later(h.before, l)
+		return
+	}
+	if l.Created.After(t.closed) {
+		t.Window.Later++
 		return
 	}
 	h.inWindow, h.complete = true, h.complete || !l.Incomplete
@@ -106,8 +130,14 @@ func (w *Window) add(l *client.Listing) {
 	w.Slices[min(l.Created.Sub(w.From)/w.Slice(), windowSlices-1)]++
 }
 
+// Length returns how long the window is.
+func (w Window) Length() time.Duration { return w.To.Sub(w.From) }
+
+// Used returns the time from the window's first backup to its last.
+func (w Window) Used() time.Duration { return w.Last.Sub(w.First) }
+
 // Slice is the length of each of Slices.
-func (w *Window) Slice() time.Duration { return w.To.Sub(w.From) / windowSlices }
+func (w *Window) Slice() time.Duration { return w.Length() / windowSlices }
 
 func (k *Locks) add(l *client.Listing, now time.Time) {
 	if len(l.Holds) > 0 {
@@ -146,16 +176,16 @@ func (t *tally) finish() *Report {
 		if s.GrowthBytes > 0 {
 			r.Growers = append(r.Growers, s)
 		}
-		switch {
-		case !h.inWindow && h.revoked && !h.credited:
-			r.Retired = append(r.Retired, s)
-			continue
-		case !h.inWindow:
-			r.Missed = append(r.Missed, s)
-		case !h.complete:
-			r.Incomplete = append(r.Incomplete, s)
+		state := t.judge(&r, h, &s)
+		if h.damaged != nil {
+			state = "damaged"
 		}
-		r.Sources++
+		if r.Catalogue != nil {
+			r.Catalogue.Sources = append(r.Catalogue.Sources, Summary{s, state, h.backups})
+		}
+	}
+	if r.Catalogue != nil {
+		r.Catalogue.finish()
 	}
 	// The longest without a backup comes first.
 	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired} {
@@ -166,4 +196,29 @@ func (t *tally) finish() *Report {
 	})
 	r.Growers = slices.Clone(r.Growers[:min(len(r.Growers), maxGrowers)])
 	return &r
+}
+
+// judge counts a source by its backups in the window, and returns its state.
+func (t *tally) judge(r *Report, h *history, s *Source) string {
+	switch {
+	case !h.inWindow && h.revoked && !h.credited:
+		r.Retired = append(r.Retired, *s)
+		return "retired"
+	case !h.inWindow && h.since.After(t.closed) && !h.since.After(t.Made.Add(lateSlack)):
+		r.New++
+		return "new"
+	}
+	r.Sources++
+	switch {
+	case !h.inWindow:
+		if s.CaughtUp = s.Created.After(t.closed); s.CaughtUp {
+			r.CaughtUp++
+		}
+		r.Missed = append(r.Missed, *s)
+		return "missed"
+	case !h.complete:
+		r.Incomplete = append(r.Incomplete, *s)
+		return "incomplete"
+	}
+	return "ok"
 }

@@ -15,12 +15,18 @@ import (
 
 // WriteText writes the report as tables, with at most limit sources in each. w keeps its own errors.
 func (r *Report) WriteText(w io.Writer, limit int) {
-	show.Printf(w, "From %s to %s\n", show.Time(r.Window.From), show.Time(r.Window.To))
+	show.Printf(w, "From %s to %s (%s)\n", show.Time(r.Window.From), show.Time(r.Window.To), Length(r.Window.Length()))
+	rehearsal := "none"
+	if r.Rehearsal != nil {
+		rehearsal = show.Time(r.Rehearsal.Finished) + ". " + r.Rehearsal.Verdict()
+	}
 	show.Table(w, []string{"Sources", fmt.Sprintf("%s: %s missed, %s incomplete", comma(r.Sources), comma(len(r.Missed)), comma(len(r.Incomplete)))}, [][]string{
-		{"In the window", show.Count(r.Window.Backups, "backup") + " of " + show.Bytes(r.Window.LogicalBytes)},
+		{"In the window", show.Count(r.Window.Backups, "backup") + " of " + show.Bytes(r.Window.LogicalBytes) + " in " + Length(r.Window.Used())},
 		{"In all", show.Count(r.Space.Backups, "backup") + " of " + show.Bytes(r.Space.LogicalBytes)},
 		{"Deduplication", r.Space.Saving()},
 		{"Protected", fmt.Sprintf("%s locked (%s ending within 7 days), %s held", comma(r.Locks.Locked), comma(r.Locks.EndingSoon), comma(r.Locks.Held))},
+		{"Restores running", comma(int(r.Restores))},
+		{"Last rehearsal", rehearsal},
 	})
 	var rows [][]string
 	for _, e := range r.Erasures {
@@ -57,6 +63,21 @@ func section(w io.Writer, title string, header []string, rows [][]string) {
 	}
 }
 
+// Length prints a length of time to the minute.
+func Length(d time.Duration) string {
+	if d < time.Minute {
+		return "under a minute"
+	}
+	minutes := int(d.Round(time.Minute) / time.Minute)
+	switch {
+	case minutes < 60:
+		return fmt.Sprintf("%d min", minutes)
+	case minutes%60 == 0:
+		return fmt.Sprintf("%d h", minutes/60)
+	}
+	return fmt.Sprintf("%d h %d min", minutes/60, minutes%60)
+}
+
 func comma(n int) string { return humanize.Comma(int64(n)) }
 
 // Saving puts the deduplication into words.
@@ -86,10 +107,14 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	}
 	total("window", stamp(r.Window.From), r.Window.Backups, r.Window.LogicalBytes)
 	total("sources", "", r.Sources, "")
-	total("backups", stamp(r.Window.To), r.Space.Backups, r.Space.LogicalBytes)
+	total("backups", stamp(r.Made), r.Space.Backups, r.Space.LogicalBytes)
 	rows = append(rows, []string{"chunks", "", "", "", "", fmt.Sprint(r.Space.ChunkBytes), ""})
 	total("locked", stamp(r.Locks.LastEnds), r.Locks.Locked, "")
 	total("held", "", r.Locks.Held, "")
+	if last := r.Rehearsal; last != nil {
+		kind := map[bool]string{true: "rehearsal-met", false: "rehearsal-missed"}[last.Met]
+		rows = append(rows, []string{kind, cell(last.Plan), stamp(last.Finished), "", fmt.Sprint(last.Sources), fmt.Sprint(last.Bytes), ""})
+	}
 	for _, e := range r.Erasures {
 		rows = append(rows, []string{"erasure-" + e.State, cell(e.Reference), stamp(e.Deadline), "", "", "", ""})
 	}

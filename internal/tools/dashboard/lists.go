@@ -1,0 +1,199 @@
+package dashboard
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/tools/report"
+)
+
+const (
+	pageRows = 100
+	// A source's page lists its backups afresh, for so many viewers at once and for so long at most.
+	maxListings     = 4
+	listingPatience = 30 * time.Second
+)
+
+// listPage is one page of one list. Previous and Next are empty where there is no such page.
+type listPage struct {
+	readings
+	Title, Search, Note string
+	Found               int
+	Previous, Next      string
+
+	// The rows are in one of these.
+	Sources   []report.Summary
+	Protected []report.Protected
+	Erasures  []report.Erasure
+	Backups   []*client.Listing
+
+	// Name is set on a source's page, with Source if the last report knew it.
+	Name    string
+	Source  *report.Summary
+	Failure error
+}
+
+// searchKey drops what people do not mean to type or to tell apart: case, spaces and the form of accents.
+func searchKey(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return r
+	}, norm.NFKC.String(cases.Fold().String(text)))
+}
+
+// search keeps the items whose names hold the page's search, as they are or as they are shown.
+func search[T any](page *listPage, items []T, nameOf func(T) string) (found []T) {
+	wanted := searchKey(page.Search)
+	if wanted == "" {
+		return items
+	}
+	var exact []T
+	for _, item := range items {
+		name := nameOf(item)
+		if key, shown := searchKey(name), show.Name(name); key == wanted {
+			exact = append(exact, item)
+		} else if strings.Contains(key, wanted) || shown != name && strings.Contains(searchKey(shown), wanted) {
+			found = append(found, item)
+		}
+	}
+	return append(exact, found...)
+}
+
+// turn returns the items of the page that was asked for.
+func turn[T any](page *listPage, r *http.Request, items []T) []T {
+	query := r.URL.Query()
+	number, _ := strconv.Atoi(query.Get("page")) // anything else means the first
+	last := max((len(items)+pageRows-1)/pageRows, 1)
+	link := func(to int) string {
+		if to < 1 || to > last {
+			return ""
+		}
+		query.Set("page", strconv.Itoa(to))
+		return "?" + query.Encode()
+	}
+	number = min(max(number, 1), last)
+	page.Found, page.Previous, page.Next = len(items), link(number-1), link(number+1)
+	return first(items[(number-1)*pageRows:], pageRows)
+}
+
+// list serves a page that fill makes from the last report. Until there is one, the page waits in its place.
+func (d *Dashboard) list(fill func(*listPage, *report.Report, *http.Request) (exists bool)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		page := &listPage{readings: d.read(r), Search: strings.TrimSpace(r.FormValue("q"))}
+		if page.Report.Value == nil {
+			page.Title = "No figures yet"
+		} else if !fill(page, page.Report.Value, r) {
+			http.NotFound(w, r)
+			return
+		}
+		d.render(w, http.StatusOK, "list.html", page)
+	}
+}
+
+func summaries(made *report.Report, sources []report.Source) []report.Summary {
+	all := make([]report.Summary, len(sources))
+	for i, s := range sources {
+		all[i] = *made.Catalogue.Source(s.Name)
+		all[i].Source = s
+	}
+	return all
+}
+
+func sources(page *listPage, made *report.Report, r *http.Request) bool {
+	all, kind := made.Catalogue.Sources, r.PathValue("kind")
+	if page.Title = "All sources"; kind != "" {
+		findings := made.Findings()
+		at := slices.IndexFunc(findings, func(f report.Finding) bool { return f.Kind == kind })
+		if at < 0 {
+			return false
+		}
+		page.Title, all = findings[at].Title, summaries(made, findings[at].Sources)
+	}
+	page.Sources = turn(page, r, search(page, all, func(s report.Summary) string { return s.Name }))
+	return true
+}
+
+func protected(page *listPage, made *report.Report, r *http.Request) bool {
+	var all []report.Protected
+	switch r.PathValue("kind") {
+	case "locked":
+		page.Title, all = "Locked backups", made.Catalogue.Locked
+	case "held":
+		page.Title, all = "Backups on hold", made.Catalogue.Held
+	default:
+		return false
+	}
+	if len(all) == report.MaxProtected {
+		page.Note = "These are the newest " + show.Count(len(all), "backup") + ". A source's page has all of its own."
+	}
+	page.Protected = turn(page, r, search(page, all, func(p report.Protected) string { return p.Source }))
+	return true
+}
+
+func erasures(page *listPage, made *report.Report, r *http.Request) bool {
+	page.Title = "Erasure requests"
+	page.Erasures = turn(page, r, search(page, made.Erasures, func(e report.Erasure) string { return e.Reference }))
+	return true
+}
+
+// sourceLink has the name in the query, where no slash or dot means anything.
+func sourceLink(name string) string { return "/source?" + url.Values{"name": {name}}.Encode() }
+
+func (d *Dashboard) source(w http.ResponseWriter, r *http.Request) {
+	page := &listPage{readings: d.read(r), Name: r.FormValue("name")}
+	if page.Name == "" {
+		http.Redirect(w, r, "/sources", http.StatusSeeOther)
+		return
+	}
+	if page.Title = show.Name(page.Name); page.Report.Value != nil {
+		page.Source = page.Report.Value.Catalogue.Source(page.Name)
+	}
+	var all []*client.Listing
+	all, page.Failure = d.backupsOf(r.Context(), page.Name)
+	page.Backups = turn(page, r, all)
+	code := http.StatusOK
+	if page.Failure != nil {
+		code = http.StatusServiceUnavailable
+	} else if page.Source == nil && len(all) == 0 {
+		code, page.Note = http.StatusNotFound, "No source has this name."
+	}
+	d.render(w, code, "list.html", page)
+}
+
+// backupsOf returns a source's backups, newest first.
+func (d *Dashboard) backupsOf(ctx context.Context, source string) (all []*client.Listing, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listingPatience)
+	defer cancel()
+	if d.listings.Acquire(ctx, 1) != nil {
+		return nil, vault.Errorf(vault.Busy, "too many sources are being listed")
+	}
+	defer d.listings.Release(1)
+	err = d.config.Connect(ctx, func(c report.Cluster) error {
+		for listing, err := range c.List(ctx, source) {
+			if err != nil {
+				return err
+			}
+			all = append(all, listing)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(all)
+	return all, nil
+}

@@ -1,0 +1,65 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+)
+
+// MaxProtected bounds each of a catalogue's lists of backups.
+const MaxProtected = 200_000
+
+// Catalogue is what a dashboard lets people look through, beyond a report's findings.
+type Catalogue struct {
+	// Sources has every source, by name.
+	Sources []Summary
+	// Locked and Held have the newest MaxProtected of each kind, newest first.
+	Locked, Held []Protected
+}
+
+// Summary is one source with its standing.
+type Summary struct {
+	Source
+	// State is "ok", "new" or the kind of a finding.
+	State   string
+	Backups int
+}
+
+// Protected is a backup that cannot be erased.
+type Protected struct {
+	ID                   client.BackupID
+	Source               string
+	Created, LockedUntil time.Time
+	LogicalBytes         uint64
+	Holds                []client.Hold
+}
+
+// add takes listings oldest first. source is l.Source, in memory that all its backups share.
+func (c *Catalogue) add(l *client.Listing, source string, now time.Time) {
+	keep := func(list []Protected) []Protected {
+		return append(list[max(len(list)+1-MaxProtected, 0):], Protected{l.ID, source, l.Created, l.LockedUntil, l.LogicalBytes, l.Holds})
+	}
+	if l.LockedUntil.After(now) {
+		c.Locked = keep(c.Locked)
+	}
+	if len(l.Holds) > 0 {
+		c.Held = keep(c.Held)
+	}
+}
+
+func (c *Catalogue) finish() {
+	slices.SortFunc(c.Sources, func(a, b Summary) int { return cmp.Compare(a.Name, b.Name) })
+	slices.Reverse(c.Locked)
+	slices.Reverse(c.Held)
+}
+
+// Source finds a source by its exact name.
+func (c *Catalogue) Source(name string) *Summary {
+	if at, found := slices.BinarySearchFunc(c.Sources, name, func(s Summary, name string) int { return strings.Compare(s.Name, name) }); found {
+		return &c.Sources[at]
+	}
+	return nil
+}
