@@ -24,7 +24,10 @@ const (
 )
 
 // recoveryMethods are all that a recovery credential may call, beside those of a restore.
-var recoveryMethods = []string{api.List.Name, api.GetDetails.Name, api.FindStream.Name, api.GetMap.Name, api.Doubt.Name, api.Enrol.Name}
+var recoveryMethods = []string{
+	api.Enrol.Name, api.GetMap.Name, api.Doubt.Name, api.Removed.Name,
+	api.List.Name, api.GetDetails.Name, api.FindStream.Name, api.Find.Name, api.CasesIn.Name,
+}
 
 func (s *Service) makeRecovery(record *api.Credential, seconds int64) error {
 	if seconds < 0 || seconds > int64(maxRecoveryLife/time.Second) {
