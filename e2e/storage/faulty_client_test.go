@@ -27,7 +27,6 @@ type rawUpload struct {
 	route remote.Route
 	codec *chunk.Codec
 	id    []byte
-	ahead bool
 }
 
 func beginRaw(c *e2e.Cluster, source string) *rawUpload {
@@ -54,7 +53,7 @@ func (u *rawUpload) putAs(claimed, content []byte) (*api.PutReply, error) {
 	key := u.codec.Key(claimed)
 	sealed := u.codec.Seal(nil, &key, content)
 	return api.Put.Call(u.t.Context(), u.route, &api.PutRequest{
-		Upload: u.id, Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed, Ahead: u.ahead,
+		Upload: u.id, Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed,
 	})
 }
 
@@ -66,21 +65,38 @@ func (u *rawUpload) put(content []byte) (_ vault.Pointer, grant []byte) {
 	return vault.Pointer{Ref: ref, Key: u.codec.Key(content), Size: uint32(len(content))}, reply.Grant
 }
 
-// commit makes a backup of one file, named "file", out of the chunks.
-func (u *rawUpload) commit(grants [][]byte, chunks ...vault.Pointer) error {
+// treeOf returns the root of a tree of one file, named "file", that is made of the chunks.
+func treeOf(t testing.TB, chunks ...vault.Pointer) []byte {
 	file := tree.Entry{Path: "file", Kind: tree.File, Mode: 0o644}
 	for _, p := range chunks {
 		file.Content.Extents = append(file.Content.Extents, tree.Extent{Pointer: p, Length: int64(p.Size)})
 		file.Size += int64(p.Size)
 	}
 	builder := tree.NewBuilder(nil)
-	require.NoError(u.t, builder.Add(&tree.Entry{Kind: tree.Dir, Mode: 0o755}))
-	require.NoError(u.t, builder.Add(&file))
+	require.NoError(t, builder.Add(&tree.Entry{Kind: tree.Dir, Mode: 0o755}))
+	require.NoError(t, builder.Add(&file))
 	plain, err := builder.Finish()
-	require.NoError(u.t, err)
+	require.NoError(t, err)
+	return plain
+}
+
+// save sends a small backup of a source, with content as its one new chunk under the key of claimed.
+func (u *rawUpload) save(source string, parent, claimed, content []byte, inherited ...vault.Pointer) error {
+	key := u.codec.Key(claimed)
+	sealed := u.codec.Seal(nil, &key, content)
+	_, err := api.Save.Call(u.t.Context(), u.route, &api.SaveRequest{
+		Begin: &api.BeginRequest{Source: source}, Parent: parent, Manifest: &api.Manifest{},
+		Chunks: &api.PutRequest{Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed},
+		Tree:   treeOf(u.t, append(inherited, vault.Pointer{Ref: tree.DraftRef(0), Key: key, Size: uint32(len(content))})...),
+	})
+	return err
+}
+
+func (u *rawUpload) commit(grants [][]byte, chunks ...vault.Pointer) error {
+	plain := treeOf(u.t, chunks...)
 	root := vault.Pointer{Key: u.codec.Key(plain), Size: uint32(len(plain))}
-	_, err = api.Commit.Call(u.t.Context(), u.route, &api.CommitRequest{
-		Upload: u.id, Grants: grants, RefsAhead: u.ahead,
+	_, err := api.Commit.Call(u.t.Context(), u.route, &api.CommitRequest{
+		Upload: u.id, Grants: grants,
 		Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: u.codec.Seal(nil, &root.Key, plain),
 	})
 	return err
@@ -107,6 +123,7 @@ func TestAFaultyClientLosesNoDataAndGainsNone(t *testing.T) {
 		defer u.abort()
 		_, err := u.putAs(wanted, own)
 		require.ErrorIs(t, err, vault.Failed)
+		require.ErrorIs(t, u.save("faulty", nil, wanted, own), vault.Failed)
 		folder := t.TempDir()
 		e2e.WriteFile(t, filepath.Join(folder, "wanted"), wanted)
 		c.Restores(c.Backup(folder, "honest").ID, folder)
@@ -116,6 +133,9 @@ func TestAFaultyClientLosesNoDataAndGainsNone(t *testing.T) {
 		defer u.abort()
 		require.ErrorIs(t, u.commit(nil, theirs), vault.Denied)
 		require.ErrorIs(t, u.commit([][]byte{theirGrant}, theirs), vault.Denied, "a grant is for one upload")
+		require.ErrorIs(t, u.save("faulty", nil, own, own, theirs), vault.Denied)
+		require.ErrorIs(t, u.save("faulty", victim.id, own, own, theirs), vault.Stale, "a parent is the same source's")
+		require.ErrorIs(t, u.save("victim", victim.id, own, own, theirs), vault.Denied)
 		for _, under := range [][]byte{u.id, victim.id} {
 			_, err := api.Read.Call(t.Context(), u.route, &api.ReadRequest{Backup: under, Refs: theirs.Ref.Append(nil)})
 			require.ErrorIs(t, err, vault.Denied)

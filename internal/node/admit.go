@@ -49,7 +49,7 @@ func (n *node) cutOff(method string) bool {
 	if leader, _ := n.cell.Leader(); leader != 0 {
 		return false
 	}
-	if !api.Restores(method) && method != api.List.Name && method != api.Begin.Name {
+	if !api.Restores(method) && method != api.List.Name && method != api.Begin.Name && method != api.Hello.Name {
 		return false
 	}
 	voters, silent := n.cell.Voters(), 0

@@ -17,7 +17,8 @@ import (
 
 // needsTwin holds the calls that begin a change, or that one is decided on.
 var needsTwin = map[string]bool{
-	api.Begin.Name: true, api.Lock.Name: true, api.PlaceHold.Name: true, api.Release.Name: true, api.Erase.Name: true,
+	api.Hello.Name: true, api.Save.Name: true, api.Begin.Name: true,
+	api.Lock.Name: true, api.PlaceHold.Name: true, api.Release.Name: true, api.Erase.Name: true,
 	api.Search.Name: true, api.Redact.Name: true, api.OpenCase.Name: true, api.ChangeCase.Name: true,
 }
 

@@ -97,6 +97,9 @@ func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 	return ticket
 }
 
+// Refusal says why the request was not queued, if it was not.
+func (t Ticket[In, Out]) Refusal() error { return t.err }
+
 // Wait returns the request's answer. If ctx ends first, the request may still run.
 func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 	if t.err != nil {
@@ -118,6 +121,9 @@ func (b *Batcher[In, Out]) start() {
 	for len(b.queue) > 0 && b.running < b.limits.InFlight {
 		g := b.queue[0]
 		full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight || b.limits.Enough > 0 && len(g.ins) >= b.limits.Enough
+		if b.limits.Gap == 0 && b.limits.Enough > 0 && b.running > 0 && !full {
+			return
+		}
 		if wait := b.limits.Gap - time.Since(b.lastStart); wait > 0 && (b.running > 0 || b.shared) && !full {
 			b.wakeAfter(wait)
 			return

@@ -11,6 +11,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -27,9 +28,6 @@ import (
 
 // maxManifestBytes leaves room under the servers' limit for the root's pointer.
 const maxManifestBytes = 60 << 10
-
-// A root under this size is mostly keys, and too small to repay compressing.
-const smallRootBytes = 16 << 10
 
 // A backup that sends more than smallBackupBytes fills messages by itself.
 const smallBackupBytes = 512 << 10
@@ -77,14 +75,13 @@ type Result struct {
 // Run makes the backup. If it returns an error, no backup was made, unless the
 // error is of kind vault.Unknown.
 func Run(ctx context.Context, job *Job) (*Result, error) {
-	// A small backup first takes its refs ahead. They rarely fail it, and then little is lost.
 	noted := map[Note]bool{}
-	result, hadParent, err := attempt(ctx, job, tactics{mayRepeat: job.Tree != nil, noted: noted})
-	if vault.KindOf(err) == vault.Stale {
-		first := result
+	small := job.Tree != nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
+	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted})
+	if small && vault.KindOf(err) == vault.Stale {
+		first := cmp.Or(result, new(Result))
 		if result, hadParent, err = attempt(ctx, job, tactics{noted: noted}); err == nil {
-			result.NewBytes, result.SentBytes = result.NewBytes+first.NewBytes, result.SentBytes+first.SentBytes
-			result.Retries += first.Retries + 1
+			result.SentBytes, result.Retries = result.SentBytes+first.SentBytes, result.Retries+first.Retries
 		}
 	}
 	if vault.KindOf(err) == vault.Damaged && hadParent && job.Tree != nil && (result.Files > 0 || job.AllowEmpty) {
@@ -100,8 +97,8 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 // tactics are what differs between attempts at a job.
 type tactics struct {
 	noParent bool
-	// mayRepeat says that another attempt follows if this one ends as vault.Stale.
-	mayRepeat bool
+	// small tries to do without an upload. If that ends as vault.Stale, an attempt with one follows.
+	small bool
 	// noted holds the first notes of all attempts, so that none is told twice.
 	noted map[Note]bool
 }
@@ -117,6 +114,7 @@ type run struct {
 	cutter     *chunk.Cutter
 	blockBytes int
 	upload     *upload
+	draft      *draft // nil unless the attempt is small
 	parent     *parent
 	sender     sender
 	telling    sync.Mutex // held during Progress and Note
@@ -129,7 +127,6 @@ type run struct {
 	counts    Counts
 	firstLoss Note
 	review    *source.Review // of a walk of the disk
-	refsAhead bool
 }
 
 func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
@@ -150,10 +147,14 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	r.blockBytes = blockSize(average, job.BytesPerSecond)
 
 	var begun *api.BeginReply
-	if r.upload, begun, err = begin(r.ctx, job, how.noParent, r.fail); err != nil {
+	if r.upload, begun, err = begin(r.ctx, job, how, r.fail); err != nil {
 		return nil, false, err
 	}
 	defer r.upload.end()
+	if how.small {
+		r.draft = &draft{request: api.SaveRequest{Begin: r.upload.unopened, Since: begun.Since, Parent: begun.Parent}}
+		defer func() { r.release(r.draft.buffer) }()
+	}
 	r.startReview()
 	r.parent = newParent(r, begun)
 	r.sender.init(r)
@@ -161,23 +162,29 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	r.builder, r.content = tree.NewBuilder(&r.treeStore), tree.NewContentWriter(&r.treeStore)
 
 	result = &Result{ID: r.upload.id}
-	request, err := r.send(manifest)
+	root, err := r.send(manifest)
 	if err != nil {
 		r.fail(err)
 		_ = r.treeStore.Flush()
 		r.upload.abort(ctx)
 		return result, false, context.Cause(r.ctx)
 	}
-	err = r.upload.commit(ctx, request)
-	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), r.upload.listing
+	var reply *api.CommitReply
+	if how.small {
+		reply, err = r.save(ctx, manifest, root)
+	} else {
+		reply, err = r.commit(ctx, manifest, root)
+	}
+	r.check(err) // a call that was given up may still read its buffer
+	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), reply.GetBackup()
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
 	// A first backup says nothing of the size of the next.
 	job.Cluster.NoteSize(job.Source, result.SentBytes > smallBackupBytes && len(begun.Parent) > 0)
 	return result, len(begun.Parent) > 0, err
 }
 
-// send stores all but the tree's root, and returns the commit to ask for.
-func (r *run) send(manifest *api.Manifest) (*api.CommitRequest, error) {
+// send stores all but the tree's root, which it returns.
+func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 	p := r.newPipeline(0)
 	if r.Tree != nil {
 		r.check(source.Walk(r.ctx, r.Tree, p.visit))
@@ -191,24 +198,24 @@ func (r *run) send(manifest *api.Manifest) (*api.CommitRequest, error) {
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {
 		return nil, vault.Errorf(vault.Failed, "no backup was made, as no file could be read: %s: %s", r.firstLoss.Path, r.firstLoss.Reason)
 	}
-	plain, err := r.builder.Finish()
-	if err != nil {
+	if root, err = r.builder.Finish(); err != nil {
 		return nil, err
 	}
-	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.counts.Unreadable+r.counts.Torn > 0, AllowEmpty: r.AllowEmpty}
-	request.RefsAhead = r.refsAhead
+	return root, context.Cause(r.ctx)
+}
+
+func (r *run) incomplete() bool { return r.counts.Unreadable+r.counts.Torn > 0 }
+
+func (r *run) commit(interrupt context.Context, manifest *api.Manifest, plain []byte) (*api.CommitReply, error) {
+	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.incomplete(), AllowEmpty: r.AllowEmpty}
 	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
 	if root.Ref = r.parent.treeRef(&root.Key); root.Ref.IsZero() {
-		seal := r.Codec.Seal
-		if len(plain) < smallRootBytes {
-			seal = r.Codec.SealRaw
-		}
-		request.SealedRoot = seal(nil, &root.Key, plain)
+		request.SealedRoot = r.Codec.SealRoot(&root.Key, plain)
 		r.Cache.Put(root.Key.ID(), request.SealedRoot)
 		r.sender.count(len(plain), len(request.SealedRoot))
 	}
 	manifest.Root = root.Append(nil)
-	return request, context.Cause(r.ctx)
+	return r.upload.commit(interrupt, request)
 }
 
 // check fails the run if err is not nil.

@@ -412,6 +412,15 @@ func TestOnlyACommitInDoubtIsUnknown(t *testing.T) {
 		"always busy":             {api.Put.Name, []outcome{{false, vault.Busy}}, false, vault.Unavailable},
 		"full":                    {api.Put.Name, []outcome{{false, vault.Full}}, false, vault.Full},
 		"commit refused":          {api.Commit.Name, []outcome{{false, vault.Unavailable}}, false, vault.Unavailable},
+		"hello":                   {api.Hello.Name, []outcome{lost}, false, vault.Unavailable},
+		"save refused":            {api.Save.Name, []outcome{{false, vault.Unavailable}}, false, vault.Unavailable},
+		"save needs an upload":    {api.Save.Name, []outcome{{false, vault.Stale}}, false, 0},
+		"save's answer lost once": {api.Save.Name, []outcome{lost, {true, nil}}, false, 0},
+		"save's always lost":      {api.Save.Name, []outcome{lost}, false, 0},
+		"save always unsent":      {api.Save.Name, []outcome{unsent}, false, vault.Unavailable},
+		"save lost, then cut off": {api.Save.Name, []outcome{lost, {false, vault.Unavailable}}, true, vault.Unknown},
+		"save lost, then stale":   {api.Save.Name, []outcome{lost, {false, vault.Stale}}, false, 0},
+		"stale, and cut off":      {api.Save.Name, []outcome{lost, {false, vault.Stale}}, true, vault.Unknown},
 		"answer lost once":        {api.Commit.Name, []outcome{lost, {true, nil}}, false, 0},
 		"answer always lost":      {api.Commit.Name, []outcome{lost}, false, vault.Unknown},
 		"lost, then cut off":      {api.Commit.Name, []outcome{lost, {false, vault.Unavailable}}, true, vault.Unknown},
@@ -422,6 +431,7 @@ func TestOnlyACommitInDoubtIsUnknown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g := newGateway(t, 1024)
+				g.takesSaves = c.method == api.Hello.Name || c.method == api.Save.Name
 				g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) (err error) {
 					if method == api.Abort.Name && c.noAbort {
 						return vault.Unavailable
@@ -452,11 +462,12 @@ func TestOnlyACommitInDoubtIsUnknown(t *testing.T) {
 func TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, refusals := newGateway(t, 1024), []error{vault.Unknown, vault.Stale}
+		g.takesSaves = true
 		g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) (err error) {
 			if method == api.Abort.Name {
 				time.Sleep(2 * farewell)
 			}
-			if method == api.Commit.Name && len(refusals) > 0 {
+			if method == api.Save.Name && len(refusals) > 0 {
 				err, refusals = refusals[0], refusals[1:]
 				return err
 			}
@@ -470,14 +481,15 @@ func TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
 func TestACommitInDoubtIsSettledWhenTheAbortFindsItMade(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, commits := newGateway(t, 1024), 0
+		g.takesSaves = true
 		g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) error {
 			switch method {
 			case api.Abort.Name:
 				return vault.Errorf(vault.Failed, "it has been committed")
-			case api.Commit.Name:
+			case api.Save.Name:
 				if commits++; commits == 1 { // its gateway dies before it answers
 					return errors.Join(vault.Unknown, serve())
-				} else if commits == 2 { // the next lags, and never saw the refs given ahead
+				} else if commits == 2 { // the next lags, and has another parent in mind
 					return vault.Stale
 				}
 			}
@@ -519,6 +531,7 @@ func TestTheRateLimitHolds(t *testing.T) {
 func BenchmarkSmallBackup(b *testing.B) {
 	g, f := newGateway(b, 1024), newFolder(30, 4000)
 	var serving time.Duration
+	g.takesSaves = true
 	g.around = func(_ context.Context, _ vault.NodeID, _ string, serve func() error) error {
 		defer func(began time.Time) { serving += time.Since(began) }(time.Now())
 		return serve()

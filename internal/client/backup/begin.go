@@ -9,11 +9,14 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// ask sends a Begin. Where it may have opened an upload that this client will never use, it is
+// ask sends a Hello or a Begin. Where it may have opened an upload that this client will never use, it is
 // withdrawn: that upload would hold cleanup up until it timed out.
 func (u *upload) ask(ctx context.Context, route remote.Route, request *api.BeginRequest) (reply *api.BeginReply, err error) {
 	var unanswered [vault.Sites]bool
 	patient := route.Queuing(floodPatience).Graceful(remote.Grace).Harmless()
+	if u.unopened != nil {
+		return call(ctx, u, patient, api.Hello, request)
+	}
 	err = u.do(ctx, patient, func(at vault.Site, node wire.Caller) (err error) {
 		reply, err = api.Begin.Call(ctx, node, request)
 		unanswered[at] = err != nil && (vault.Transient(err) || ctx.Err() != nil)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -35,12 +36,14 @@ type gateway struct {
 	// These are set between backups. around, if set, makes each call.
 	around     func(ctx context.Context, node vault.NodeID, method string, serve func() error) error
 	renewEvery time.Duration
+	takesSaves bool // if not, every backup needs an upload
 
 	mu             sync.Mutex // guards the rest
 	wantCheckpoint bool
 	index          map[vault.ChunkID]vault.Ref
 	sealed         map[vault.Ref][]byte
 	uploads        map[vault.BackupID]*openUpload
+	greeted        *greeting
 	backups        []*committed
 	calls          []string
 	putAt          map[vault.NodeID]bool
@@ -76,6 +79,8 @@ func newGateway(t testing.TB, chunkSize uint32) *gateway {
 		g.layout.Nodes = append(g.layout.Nodes, &site.Node{Id: id + 1, Name: name, Address: name + ":1"})
 	}
 	g.layout.Nodes = append(g.layout.Nodes, &site.Node{Id: 5, Name: "west-0", Address: "west-0:1", Site: 1})
+	api.Hello.Handle(g, g.hello)
+	api.Save.Handle(g, g.save)
 	api.Begin.Handle(g, g.begin)
 	api.Query.Handle(g, g.query)
 	api.Put.Handle(g, g.store)
@@ -121,6 +126,9 @@ func (g *gateway) job() *Job {
 
 func (g *gateway) serveAt(node vault.NodeID, route wire.Route) func(context.Context, *vault.Identity, wire.Message) (wire.Message, error) {
 	return func(ctx context.Context, from *vault.Identity, request wire.Message) (reply wire.Message, err error) {
+		if route.Name == api.Hello.Name && !g.takesSaves {
+			return nil, vault.Stale
+		}
 		if route.Name == api.Query.Name || route.Name == api.Put.Name {
 			g.locked(func() { g.running++ })
 			defer g.locked(func() { g.running-- })
@@ -160,6 +168,56 @@ func (g *gateway) begin(_ context.Context, _ *vault.Identity, request *api.Begin
 		u.rights.Merge(parent.summary.Refs)
 	}
 	return reply, nil
+}
+
+// hello opens an upload as begin does, but only notes it, so that an abort can bar its save.
+func (g *gateway) hello(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+	reply, err := g.begin(ctx, from, request)
+	id := vault.BackupID(reply.Upload)
+	if request.WithRoot {
+		reply.ParentRoot = g.sealed[g.backups[len(g.backups)-1].root.Ref]
+	} else {
+		g.greeted = &greeting{id, g.uploads[id]}
+	}
+	delete(g.uploads, id)
+	return reply, err
+}
+
+type greeting struct {
+	id vault.BackupID
+	*openUpload
+}
+
+func (g *gateway) save(ctx context.Context, from *vault.Identity, request *api.SaveRequest) (*api.CommitReply, error) {
+	if g.greeted == nil {
+		return nil, vault.NotFound
+	}
+	id := g.greeted.id
+	commit := &api.CommitRequest{Upload: id[:], Manifest: request.Manifest, Incomplete: request.Incomplete}
+	if len(g.backups) > 0 && g.backups[len(g.backups)-1].id == id {
+		return g.commit(ctx, from, commit)
+	}
+	g.uploads[id] = g.greeted.openUpload
+	if len(request.Tree) == 0 {
+		commit.Manifest.Root = g.backups[len(g.backups)-1].root.Append(nil)
+		return g.commit(ctx, from, commit)
+	}
+	draft, err := tree.ParseDraft(request.Tree, request.Chunks.GetKeys())
+	if err != nil {
+		return nil, err
+	}
+	put := cmp.Or(request.Chunks, new(api.PutRequest))
+	put.Upload = id[:]
+	stored, err := g.store(ctx, from, put)
+	if err != nil {
+		return nil, err
+	}
+	refs, _ := vault.ParseRefs(stored.Refs)
+	plain := draft.Complete(refs)
+	root := vault.Pointer{Key: g.codec.Key(plain), Size: uint32(len(plain))}
+	commit.Manifest.Root, commit.SealedRoot, commit.Grants = root.Append(nil), g.codec.SealRoot(&root.Key, plain), [][]byte{stored.Grant}
+	_, err = g.commit(ctx, from, commit)
+	return &api.CommitReply{SealedRoot: commit.SealedRoot, RootKey: root.Key[:]}, err
 }
 
 func (g *gateway) grant(id []byte, refs []vault.Ref) ([]byte, error) {
@@ -254,6 +312,7 @@ func (g *gateway) commit(ctx context.Context, _ *vault.Identity, request *api.Co
 
 func (g *gateway) abort(_ context.Context, _ *vault.Identity, request *api.AbortRequest) (*api.Empty, error) {
 	delete(g.uploads, vault.BackupID(request.Upload))
+	g.greeted = nil
 	return &api.Empty{}, nil
 }
 

@@ -92,6 +92,9 @@ func (r *run) record(n *source.Node) error {
 	if n.Kind == 0 {
 		return nil
 	}
+	if n.Content.Level > 0 && r.draft != nil {
+		return errNotSmall
+	}
 	if n.XattrErr != nil && n.Kind == tree.File {
 		n.ChangeTime = time.Unix(0, 0) // so that the next backup tries again
 	}

@@ -66,7 +66,7 @@ func (p *packer) ask(g *group) {
 }
 
 func (p *packer) put(g *group) {
-	p.run.sender.put(&api.PutRequest{Sealed: g.buffer.Bytes[:g.used]}, g.wants)
+	p.run.sender.put(g.buffer.Bytes[:g.used], g.wants)
 }
 
 // group is the chunks of one call, copied into one buffer.

@@ -24,6 +24,9 @@ type parent struct {
 	// distrusted marks a backup of paths by a program that missed writes through memory maps, and saved credentials.
 	distrusted bool
 
+	// small, if set, reads the root for an attempt that has no upload under which to read more.
+	small *run
+
 	// These belong to the walk.
 	reader *tree.Reader // nil when there is no more to read
 	next   *tree.Entry
@@ -39,6 +42,9 @@ func newParent(r *run, begun *api.BeginReply) *parent {
 		p.scanStarted, p.nodes = time.Unix(0, begun.ParentManifest.ScanStarted), map[vault.ChunkKey]vault.Ref{}
 		p.coverage = begun.ParentManifest.Coverage
 		p.distrusted = p.coverage == nil && r.review != nil
+		if r.draft != nil {
+			p.small = r
+		}
 		p.reader = tree.NewReader(r.ctx, root, p.fetch)
 		p.advance()
 	}
@@ -46,7 +52,11 @@ func newParent(r *run, begun *api.BeginReply) *parent {
 }
 
 func (p *parent) fetch(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
-	plains, err := p.chunks.Tree(ctx, pointers)
+	read := p.chunks.Tree
+	if p.small != nil {
+		read = p.readRoot
+	}
+	plains, err := read(ctx, pointers)
 	if err == nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()

@@ -153,6 +153,7 @@ func (p *pipeline) start() {
 	if p.packer != nil {
 		return
 	}
+	_ = p.needUpload() // the rest then only winds down
 	share := 1
 	if p.readings > 0 {
 		share = rereadShare
@@ -209,7 +210,7 @@ func (p *pipeline) tellProgress(logicalBytes uint64) {
 func (p *pipeline) finish() error {
 	if p.packer == nil {
 		b := p.take()
-		p.sender.sendNow(p.read(b), p.mayRepeat && p.readings == 0)
+		p.sender.sendNow(p.read(b))
 		p.release(b.buffer)
 		p.builder.Grow(len(b.steps) * recordBytesGuess)
 		p.check(p.recordBatch(b))

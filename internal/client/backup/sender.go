@@ -19,8 +19,6 @@ const (
 	// Once an upload has had this much to ask about, it takes the cell's nodes in turn.
 	stripeAfterBytes = 4 << 20
 	maxLanes         = 16
-	// A change this small is mostly new, and cheaper to send than to ask about.
-	unaskedBytes = 32 << 10
 )
 
 // pending is a chunk that the cluster is yet to give a ref for.
@@ -87,25 +85,26 @@ func (r *run) release(b *huge.Buffer) {
 }
 
 // sendNow settles the chunks of a pipeline's only batch, on the caller's goroutine.
-// ahead asks for refs before they are durable, so that the commit can share their flush.
-func (s *sender) sendNow(wants []want, ahead bool) {
-	unasked := ahead && s.limit == nil && s.run.parent.nodes != nil && totalBytes(wants) <= unaskedBytes
-	if !unasked {
-		wants = s.query(wants)
+func (s *sender) sendNow(wants []want) {
+	if s.run.draft != nil {
+		s.run.keepForSave(wants)
+	} else if wants = s.query(wants); len(wants) > 0 {
+		buffer, sealed := s.run.seal(wants)
+		s.put(sealed, wants)
+		s.run.release(buffer)
 	}
-	if len(wants) == 0 {
-		return
-	}
-	buffer := huge.Take(totalBytes(wants) + len(wants)*chunk.Overhead)
-	defer s.run.release(buffer)
-	sealed := buffer.Bytes[:0]
+}
+
+// seal replaces the chunks' bytes by their sealed ones, which lie end to end in a new buffer.
+func (r *run) seal(wants []want) (buffer *huge.Buffer, sealed []byte) {
+	buffer = huge.Take(totalBytes(wants) + len(wants)*chunk.Overhead)
+	sealed = buffer.Bytes[:0]
 	for i, w := range wants {
 		start := len(sealed)
-		sealed = s.run.Codec.Seal(sealed, &w.Key, w.bytes)
+		sealed = r.Codec.Seal(sealed, &w.Key, w.bytes)
 		wants[i].bytes = sealed[start:]
 	}
-	s.run.refsAhead = s.run.refsAhead || ahead
-	s.put(&api.PutRequest{Sealed: sealed, Ahead: ahead, Unasked: unasked}, wants)
+	return buffer, sealed
 }
 
 // query settles the chunks that the cluster has, and returns the rest. After a failure it settles all.
@@ -141,31 +140,35 @@ func (s *sender) lookUp(wants []want) ([]vault.Ref, error) {
 		return nil, err
 	}
 	s.askedBytes.Add(int64(totalBytes(wants)))
-	refs, _, err := obtain(u, s.lane(), api.Query, request)
+	refs, err := obtain(u, s.lane(), api.Query, request)
 	if len(refs) > 0 && len(refs) != len(wants) {
 		return nil, vault.Errorf(vault.Failed, "a node answered a query for %d chunks with %d", len(wants), len(refs))
 	}
 	return refs, err
 }
 
-// put stores and settles the chunks, whose sealed bytes lie end to end in the request.
-func (s *sender) put(request *api.PutRequest, wants []want) {
-	s.run.check(s.store(request, wants))
+// put stores and settles the chunks, whose sealed bytes lie end to end.
+func (s *sender) put(sealed []byte, wants []want) {
+	s.run.check(s.store(putRequest(sealed, wants), wants))
 	for _, w := range wants {
 		w.settled.Done()
 	}
 }
 
-func (s *sender) store(request *api.PutRequest, wants []want) error {
-	request.Upload = s.run.upload.id[:]
-	request.Keys, request.Lengths = make([]byte, 0, len(wants)*len(vault.ChunkKey{})), make([]uint32, len(wants))
+func putRequest(sealed []byte, wants []want) *api.PutRequest {
+	request := &api.PutRequest{Sealed: sealed, Keys: make([]byte, 0, len(wants)*len(vault.ChunkKey{})), Lengths: make([]uint32, len(wants))}
 	for i, w := range wants {
 		request.Keys, request.Lengths[i] = append(request.Keys, w.Key[:]...), uint32(len(w.bytes))
 	}
+	return request
+}
+
+func (s *sender) store(request *api.PutRequest, wants []want) error {
+	request.Upload = s.run.upload.id[:]
 	if err := s.pace(len(request.Sealed) + len(request.Keys)); err != nil {
 		return err
 	}
-	refs, reply, err := obtain(s.run.upload, s.lane(), api.Put, request)
+	refs, err := obtain(s.run.upload, s.lane(), api.Put, request)
 	if err != nil {
 		return err
 	}
@@ -174,9 +177,7 @@ func (s *sender) store(request *api.PutRequest, wants []want) error {
 	}
 	fresh := 0
 	for i, w := range wants {
-		if w.Ref = refs[i]; !slices.Contains(reply.Found, uint32(i)) {
-			fresh += int(w.Size)
-		}
+		w.Ref, fresh = refs[i], fresh+int(w.Size)
 	}
 	s.count(fresh, len(request.Sealed))
 	return nil

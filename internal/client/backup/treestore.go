@@ -23,6 +23,9 @@ type awaited struct {
 }
 
 func (t *treeStore) Add(plain []byte, into *vault.Pointer) error {
+	if err := t.run.needUpload(); err != nil {
+		return err
+	}
 	*into = vault.Pointer{Key: t.run.Codec.Key(plain), Size: uint32(len(plain))}
 	if into.Ref = t.run.parent.treeRef(&into.Key); !into.Ref.IsZero() {
 		return nil

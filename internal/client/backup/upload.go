@@ -38,7 +38,8 @@ type upload struct {
 	id      vault.BackupID
 	began   time.Time
 	retries atomic.Uint64
-	listing *api.Backup // once it is committed
+	// unopened is the Hello of a small backup, which has an ID but no upload at the cluster.
+	unopened *api.BeginRequest
 
 	// A Query, a Put or the Commit holds one share of gate, and a checkpoint all of them (R12).
 	gate          *semaphore.Weighted
@@ -52,16 +53,19 @@ type upload struct {
 	renewEvery time.Duration
 }
 
-func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCauseFunc) (*upload, *api.BeginReply, error) {
+func begin(ctx context.Context, job *Job, how tactics, fail context.CancelCauseFunc) (*upload, *api.BeginReply, error) {
 	for ended := 0; ; {
 		known := job.Cluster.Map()
 		cell, err := job.Cluster.CellOf(ctx, known, job.Source)
 		if err != nil {
 			return nil, nil, err
 		}
-		u := &upload{ctx: ctx, fail: fail, began: time.Now(), gate: semaphore.NewWeighted(gateShares)}
+		u := &upload{ctx: ctx, fail: fail, began: time.Now()}
 		request := &api.BeginRequest{
-			Source: job.Source, NoParent: noParent, Keep: job.Keep, Lock: job.Lock, Nonce: rand.Uint64(), AskedAt: u.began.UnixMilli(),
+			Source: job.Source, NoParent: how.noParent, Keep: job.Keep, Lock: job.Lock, Nonce: rand.Uint64(), AskedAt: u.began.UnixMilli(),
+		}
+		if how.small {
+			u.unopened = request
 		}
 		route := job.Cluster.Anywhere(cell).Together(job.Source)
 		reply, err := u.ask(ctx, route, request)
@@ -84,7 +88,11 @@ func begin(ctx context.Context, job *Job, noParent bool, fail context.CancelCaus
 				continue
 			}
 		}
+		if how.small {
+			return u, reply, nil
+		}
 		u.mu.Lock()
+		u.gate = semaphore.NewWeighted(gateShares)
 		u.renewEvery = max(time.Duration(reply.RenewEvery), minRenewal)
 		u.heartbeat = time.AfterFunc(u.renewEvery, u.renew)
 		u.mu.Unlock()
@@ -136,14 +144,14 @@ type granting interface {
 }
 
 // obtain makes a Query or a Put, keeps its grant, and returns its refs.
-func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, *Reply, error) {
+func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, error) {
 	if err := u.gate.Acquire(u.ctx, 1); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	reply, err := call(u.ctx, u, u.patient().Lane(lane).Harmless(), method, request)
 	if err != nil {
 		u.gate.Release(1)
-		return nil, nil, u.lost(err)
+		return nil, u.lost(err)
 	}
 	granted := any(reply).(granting)
 	u.mu.Lock()
@@ -159,9 +167,9 @@ func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request,
 	}
 	refs, err := vault.ParseRefs(granted.GetRefs())
 	if err != nil {
-		return nil, nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
+		return nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
 	}
-	return refs, reply, nil
+	return refs, nil
 }
 
 // renew is the heartbeat. Whether an outage is too long is for the other calls to say.
@@ -212,81 +220,25 @@ func (u *upload) checkpoint() {
 	}
 }
 
-// commit makes the backup. After an error that is not vault.Unknown, the upload has made none and never will.
-func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) error {
+// commit makes the backup, with all the grants that the upload has.
+func (u *upload) commit(interrupt context.Context, request *api.CommitRequest) (*api.CommitReply, error) {
 	if u.gate.Acquire(u.ctx, 1) != nil {
 		u.abort(interrupt)
-		return context.Cause(u.ctx)
+		return nil, context.Cause(u.ctx)
 	}
 	defer u.gate.Release(1)
 	u.mu.Lock()
 	request.Upload, request.Grants, u.committing = u.id[:], u.grants, true
 	u.mu.Unlock()
-
-	// The heartbeat's failures no longer count: a commit that succeeds ends the upload too.
-	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupt))
-	defer cancel()
-	defer context.AfterFunc(interrupt, func() { time.AfterFunc(farewell, cancel) })()
-	tries, doubtful := 0, false
-	try := func(_ vault.Site, node wire.Caller) error {
-		if tries++; tries > 1 {
-			u.retries.Add(1)
-		}
-		reply, err := api.Commit.Call(ctx, node, request)
-		u.listing = reply.GetBackup()
-		doubtful = doubtful || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
-		return err
-	}
-	err := u.patient().Do(ctx, try)
-	if vault.KindOf(err) == vault.Stale && !doubtful {
-		// The cluster is there, if perhaps slow, and an upload left open would hold cleanup up.
-		if _, abortErr := api.Abort.Call(ctx, u.patient().Harmless(), &api.AbortRequest{Upload: u.id[:]}); abortErr == nil {
-			return err
-		}
-	}
-	switch {
-	case err == nil || vault.KindOf(err) == vault.NotFound:
-	case !doubtful:
-		u.abort(ctx)
-	case u.ended(ctx):
-		// An earlier try may be on its way still. With the upload ended, asking again settles it.
-		if again := u.route.Do(ctx, try); again == nil || vault.KindOf(again) == vault.NotFound {
-			doubtful = false
-			if again == nil {
-				err = nil
-			}
-		}
-	}
-	switch kind := vault.KindOf(err); {
-	case err == nil:
-		return nil
-	case kind == vault.NotFound:
-		return u.lost(err)
-	case doubtful:
-		return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: look for it with lockvault list (%v)", u.id, err)
-	case kind == vault.Unknown || kind == vault.Busy:
-		return vault.Rekind(vault.Unavailable, err)
-	}
-	return err
-}
-
-// abort ends the upload if that takes only a moment. One that it cannot reach times out.
-func (u *upload) abort(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
-	defer cancel()
-	u.ended(ctx)
-}
-
-// ended ends the upload, and reports whether it has. An abort is refused as Failed if a commit ended it first.
-func (u *upload) ended(ctx context.Context) bool {
-	_, err := api.Abort.Call(ctx, u.route.Harmless(), &api.AbortRequest{Upload: u.id[:]})
-	return err == nil || vault.KindOf(err) == vault.Failed
+	return conclude(interrupt, u, api.Commit, request)
 }
 
 // end stops the heartbeat.
 func (u *upload) end() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.heartbeat.Stop()
-	u.heartbeat = nil
+	if u.heartbeat != nil {
+		u.heartbeat.Stop()
+		u.heartbeat = nil
+	}
 }

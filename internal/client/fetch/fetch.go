@@ -256,12 +256,17 @@ func (r *Reader) verify(dst []byte, p *vault.Pointer, sealed []byte) ([]byte, bo
 	return plain, err == nil && len(plain)-len(dst) == int(p.Size)
 }
 
+// Cached returns the plain bytes of a tree chunk, if the cache has them.
+func (r *Reader) Cached(p *vault.Pointer) ([]byte, bool) {
+	return r.verify(nil, p, r.Cache.Get(p.Key.ID()))
+}
+
 // Tree returns the plain bytes of tree chunks, through the cache. It is a tree.Fetch.
 func (r *Reader) Tree(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 	plains := make([][]byte, len(pointers))
 	var missing []Want
 	for i := range pointers {
-		if plain, ok := r.verify(nil, &pointers[i], r.Cache.Get(pointers[i].Key.ID())); ok {
+		if plain, ok := r.Cached(&pointers[i]); ok {
 			plains[i] = plain
 		} else {
 			missing = append(missing, Want{pointers[i].Ref, pointers[i].Size})

@@ -10,7 +10,7 @@ const largePurpose = "large source v1 "
 
 // Together returns a route whose lane 0 starts at one of the cell's entry nodes, unless the source is large.
 func (r Route) Together(source string) Route {
-	r.entry = !r.cluster.isLarge(source)
+	r.entry = !r.cluster.IsLarge(source)
 	return r
 }
 
@@ -32,7 +32,8 @@ func (c *Cluster) cacheKey(purpose, of string) [32]byte {
 	return sha256.Sum256(append(append([]byte(purpose), c.first.ClusterId...), of...))
 }
 
-func (c *Cluster) isLarge(source string) bool {
+// IsLarge reports what NoteSize last heard of a source.
+func (c *Cluster) IsLarge(source string) bool {
 	return len(c.cache.Get(c.cacheKey(largePurpose, source))) > 0
 }
 
@@ -40,7 +41,7 @@ func (c *Cluster) isLarge(source string) bool {
 func (c *Cluster) NoteSize(source string, large bool) {
 	if large {
 		c.cache.Put(c.cacheKey(largePurpose, source), []byte{1})
-	} else if c.isLarge(source) {
+	} else if c.IsLarge(source) {
 		c.cache.Put(c.cacheKey(largePurpose, source), []byte{})
 	}
 }

@@ -85,6 +85,15 @@ func (*Codec) SealRaw(dst []byte, key *vault.ChunkKey, plain []byte) []byte {
 	return encrypt(dst, key, formatRaw, plain)
 }
 
+// SealRoot is Seal for a tree's root. A small one is mostly keys, and does not repay compressing.
+func (c *Codec) SealRoot(key *vault.ChunkKey, plain []byte) []byte {
+	const smallRootBytes = 16 << 10
+	if len(plain) < smallRootBytes {
+		return c.SealRaw(nil, key, plain)
+	}
+	return c.Seal(nil, key, plain)
+}
+
 func encrypt(dst []byte, key *vault.ChunkKey, format byte, body []byte) []byte {
 	start := len(dst)
 	dst = slices.Grow(dst, len(body)+Overhead)[:start+headerSize]

@@ -62,6 +62,19 @@ func (s Set) Without(o Set) Set {
 	return rest
 }
 
+// Covers reports whether every ref of o is in s.
+func (s Set) Covers(o Set) bool {
+	for pack, slots := range o {
+		have := s[pack]
+		for i, word := range slots {
+			if word != 0 && (i >= len(have) || word&^have[i] != 0) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // Clone returns an independent copy, which is never nil.
 func (s Set) Clone() Set {
 	c := make(Set, len(s))

@@ -146,19 +146,7 @@ func (s *survey) leaf(ctx context.Context, entries []Entry) error {
 // add notes c's refs, and returns its nodes that nobody has read yet. s.mu is held.
 func (s *survey) add(c Content) Content {
 	unread := Content{Level: c.Level}
-	for i := 0; i < len(c.Extents); {
-		if c.Extents[i].IsHole() {
-			i++
-			continue
-		}
-		// Neighbours mostly share a pack, which is then looked up once.
-		pack := c.Extents[i].Ref.Pack
-		slots := s.summary.Refs[pack]
-		for ; i < len(c.Extents) && c.Extents[i].Ref.Pack == pack && !c.Extents[i].IsHole(); i++ {
-			slots = slots.With(c.Extents[i].Ref.Slot)
-		}
-		s.summary.Refs[pack] = slots
-	}
+	addRefs(s.summary.Refs, c.Extents)
 	for i := 0; c.Level > 0 && i < len(c.Extents); i++ {
 		if s.seen == nil {
 			s.seen = map[seenNode]bool{}
@@ -169,6 +157,22 @@ func (s *survey) add(c Content) Content {
 		}
 	}
 	return unread
+}
+
+func addRefs(to refset.Set, extents []Extent) {
+	for i := 0; i < len(extents); {
+		if extents[i].IsHole() {
+			i++
+			continue
+		}
+		// Neighbours mostly share a pack, which is then looked up once.
+		pack := extents[i].Ref.Pack
+		slots := to[pack]
+		for ; i < len(extents) && extents[i].Ref.Pack == pack && !extents[i].IsHole(); i++ {
+			slots = slots.With(extents[i].Ref.Slot)
+		}
+		to[pack] = slots
+	}
 }
 
 // content reads the nodes that c points to, and all under them.

@@ -32,7 +32,11 @@ func (b *Backup) settled(r kv.Reader, id vault.BackupID) uint64 {
 func Summaries(r kv.Reader, after []byte, limit int) (summaries []byte) {
 	var ids []vault.BackupID
 	for k := range r.Scan(append(append(backupTable.key(), after...), 0), kv.PrefixEnd(backupTable.key())) {
-		if ids = append(ids, idAtEnd(k)); len(ids) == limit {
+		// The twin ends a group only together with its members' commits, which need what the group holds.
+		if id := idAtEnd(k); GetIntent(r, id).GetAction() != Action_COMMIT_GROUP {
+			ids = append(ids, id)
+		}
+		if len(ids) == limit {
 			break
 		}
 	}

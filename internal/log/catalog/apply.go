@@ -100,6 +100,9 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_Epoch:
 		m.logEpoch(op.Epoch)
 		return nil, nil
+	case *Command_CutOff:
+		m.Set(cutOffTable.key(), number(m.at.Index))
+		return nil, nil
 	case *Command_Note:
 		return nil, m.note(op.Note)
 	case *Command_Mirror:
@@ -120,6 +123,8 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, m.stage(id, op.Stage)
 	case *Command_Checkpoint:
 		return m.checkpoint(id, op.Checkpoint)
+	case *Command_OpenGroup:
+		return m.openGroup(id, op.OpenGroup)
 	case *Command_Shredded:
 		m.shredded(id)
 		return nil, nil
@@ -146,6 +151,8 @@ func (m *machine) runAtHome(id vault.BackupID, c *Command) ([]byte, error) {
 		return nil, m.abort(id, op.Abort.GetSilence())
 	case *Command_Commit:
 		return nil, m.commit(id, op.Commit)
+	case *Command_CommitGroup:
+		return m.commitGroup(id, op.CommitGroup)
 	case *Command_Intend:
 		return nil, m.intend(id, op.Intend)
 	case *Command_Refuse:

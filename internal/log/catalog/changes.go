@@ -120,6 +120,8 @@ func (m *machine) decide(id vault.BackupID, c *Decide) (*Decision, error) {
 		return &Decision{}, nil
 	case b == nil && in.GetAction() == Action_COMMIT:
 		return decision, m.accept(id, c)
+	case b == nil && in.GetAction() == Action_COMMIT_GROUP:
+		return decision, m.acceptGroup(id, c)
 	case b == nil && in.GetAction() == Action_ABORT:
 		m.bury(id, GetUpload(m, id))
 		return decision, nil
@@ -167,6 +169,7 @@ func (m *machine) settle(id vault.BackupID, decision *Decision) {
 		return
 	}
 	m.Delete(m.key(intentTable).id(id))
+	m.settleMembers(in)
 	if decision.Refusal != nil {
 		m.dropCopy(in)
 	}

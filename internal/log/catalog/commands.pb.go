@@ -38,6 +38,7 @@ type Command struct {
 	//	*Command_Refuse
 	//	*Command_Settle
 	//	*Command_Finish
+	//	*Command_CommitGroup
 	//	*Command_Join
 	//	*Command_Decide
 	//	*Command_Stage
@@ -48,6 +49,8 @@ type Command struct {
 	//	*Command_Epoch
 	//	*Command_Note
 	//	*Command_Mirror
+	//	*Command_OpenGroup
+	//	*Command_CutOff
 	//	*Command_SourceHolds
 	//	*Command_Adopt
 	//	*Command_AdoptPart
@@ -182,6 +185,15 @@ func (x *Command) GetFinish() *Finish {
 	return nil
 }
 
+func (x *Command) GetCommitGroup() *CommitGroup {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CommitGroup); ok {
+			return x.CommitGroup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetJoin() *Upload {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Join); ok {
@@ -272,6 +284,24 @@ func (x *Command) GetMirror() *Mirror {
 	return nil
 }
 
+func (x *Command) GetOpenGroup() *OpenGroup {
+	if x != nil {
+		if x, ok := x.Op.(*Command_OpenGroup); ok {
+			return x.OpenGroup
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCutOff() *CutOff {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CutOff); ok {
+			return x.CutOff
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSourceHolds() *SourceHolds {
 	if x != nil {
 		if x, ok := x.Op.(*Command_SourceHolds); ok {
@@ -349,6 +379,10 @@ type Command_Finish struct {
 	Finish *Finish `protobuf:"bytes,10,opt,name=finish,proto3,oneof"`
 }
 
+type Command_CommitGroup struct {
+	CommitGroup *CommitGroup `protobuf:"bytes,22,opt,name=commit_group,json=commitGroup,proto3,oneof"`
+}
+
 type Command_Join struct {
 	// At its twin.
 	Join *Upload `protobuf:"bytes,11,opt,name=join,proto3,oneof"`
@@ -391,6 +425,14 @@ type Command_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,20,opt,name=mirror,proto3,oneof"`
 }
 
+type Command_OpenGroup struct {
+	OpenGroup *OpenGroup `protobuf:"bytes,21,opt,name=open_group,json=openGroup,proto3,oneof"`
+}
+
+type Command_CutOff struct {
+	CutOff *CutOff `protobuf:"bytes,23,opt,name=cut_off,json=cutOff,proto3,oneof"`
+}
+
 type Command_SourceHolds struct {
 	SourceHolds *SourceHolds `protobuf:"bytes,60,opt,name=source_holds,json=sourceHolds,proto3,oneof"`
 }
@@ -426,6 +468,8 @@ func (*Command_Settle) isCommand_Op() {}
 
 func (*Command_Finish) isCommand_Op() {}
 
+func (*Command_CommitGroup) isCommand_Op() {}
+
 func (*Command_Join) isCommand_Op() {}
 
 func (*Command_Decide) isCommand_Op() {}
@@ -445,6 +489,10 @@ func (*Command_Epoch) isCommand_Op() {}
 func (*Command_Note) isCommand_Op() {}
 
 func (*Command_Mirror) isCommand_Op() {}
+
+func (*Command_OpenGroup) isCommand_Op() {}
+
+func (*Command_CutOff) isCommand_Op() {}
 
 func (*Command_SourceHolds) isCommand_Op() {}
 
@@ -982,6 +1030,317 @@ func (x *Commit) GetAllowEmpty() bool {
 	return false
 }
 
+// OpenGroup opens one upload for many small backups. Its result is the Upload.
+type OpenGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that drives it.
+	Node          uint32         `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Members       []*GroupMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenGroup) Reset() {
+	*x = OpenGroup{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenGroup) ProtoMessage() {}
+
+func (x *OpenGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenGroup.ProtoReflect.Descriptor instead.
+func (*OpenGroup) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OpenGroup) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *OpenGroup) GetMembers() []*GroupMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// CutOff keeps the small backups that have begun to read out of every later group.
+type CutOff struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOff) Reset() {
+	*x = CutOff{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOff) ProtoMessage() {}
+
+func (x *CutOff) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
+func (*CutOff) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+}
+
+type GroupMember struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Source string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// The home chooses a parent unless told not to, and the twin pins the one that is named.
+	NoParent      bool   `protobuf:"varint,3,opt,name=no_parent,json=noParent,proto3" json:"no_parent,omitempty"`
+	Parent        []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupMember) Reset() {
+	*x = GroupMember{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupMember) ProtoMessage() {}
+
+func (x *GroupMember) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
+func (*GroupMember) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GroupMember) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *GroupMember) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *GroupMember) GetNoParent() bool {
+	if x != nil {
+		return x.NoParent
+	}
+	return false
+}
+
+func (x *GroupMember) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+// CommitGroup is the intent to turn some of a group's members into backups. Its result is a Refusals.
+type CommitGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*GroupCommit         `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitGroup) Reset() {
+	*x = CommitGroup{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitGroup) ProtoMessage() {}
+
+func (x *CommitGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitGroup.ProtoReflect.Descriptor instead.
+func (*CommitGroup) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CommitGroup) GetMembers() []*GroupCommit {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type GroupCommit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its place among the members that the home opened.
+	Place         uint32  `protobuf:"varint,1,opt,name=place,proto3" json:"place,omitempty"`
+	Commit        *Commit `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupCommit) Reset() {
+	*x = GroupCommit{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupCommit) ProtoMessage() {}
+
+func (x *GroupCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
+func (*GroupCommit) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GroupCommit) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *GroupCommit) GetCommit() *Commit {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+type Refusals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Places, and why each was refused.
+	Members       []uint32   `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+	Refusals      []*Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusals) Reset() {
+	*x = Refusals{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusals) ProtoMessage() {}
+
+func (x *Refusals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
+func (*Refusals) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Refusals) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Refusals) GetRefusals() []*Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
 // Refuse ends a request that has no intent outstanding.
 type Refuse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -993,7 +1352,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1364,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1377,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refuse) GetIntent() *Intent {
@@ -1042,15 +1401,17 @@ type Decide struct {
 	// Refuse, unless already decided.
 	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// For a commit.
-	Backup        *Backup `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
-	Refs          *Parts  `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	Backup *Backup `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	Refs   *Parts  `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	// For a group's commit.
+	Members       []*GroupDecide `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1423,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1436,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decide) GetIntent() *Intent {
@@ -1106,6 +1467,73 @@ func (x *Decide) GetRefs() *Parts {
 	return nil
 }
 
+func (x *Decide) GetMembers() []*GroupDecide {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type GroupDecide struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Backup        *Backup                `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	Refs          [][]byte               `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupDecide) Reset() {
+	*x = GroupDecide{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupDecide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupDecide) ProtoMessage() {}
+
+func (x *GroupDecide) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupDecide.ProtoReflect.Descriptor instead.
+func (*GroupDecide) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GroupDecide) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *GroupDecide) GetBackup() *Backup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *GroupDecide) GetRefs() [][]byte {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
 type Decision struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1118,7 +1546,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1558,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1571,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Decision) GetSequence() uint64 {
@@ -1176,7 +1604,7 @@ type Shredded struct {
 
 func (x *Shredded) Reset() {
 	*x = Shredded{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1616,7 @@ func (x *Shredded) String() string {
 func (*Shredded) ProtoMessage() {}
 
 func (x *Shredded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1629,7 @@ func (x *Shredded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shredded.ProtoReflect.Descriptor instead.
 func (*Shredded) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 // Finish records that both sites have.
@@ -1213,7 +1641,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1653,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1666,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 // Revise changes what only this site knows of a backup, if its revision is still the one named.
@@ -1257,7 +1685,7 @@ type Revise struct {
 
 func (x *Revise) Reset() {
 	*x = Revise{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1697,7 @@ func (x *Revise) String() string {
 func (*Revise) ProtoMessage() {}
 
 func (x *Revise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1710,7 @@ func (x *Revise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revise.ProtoReflect.Descriptor instead.
 func (*Revise) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Revise) GetRevision() uint64 {
@@ -1364,7 +1792,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1804,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1817,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -1431,7 +1859,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1871,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1884,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Note) GetNonce() uint64 {
@@ -1483,7 +1911,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1923,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1936,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -1537,7 +1965,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1977,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1990,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -1611,7 +2039,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xda\t\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\x94\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
@@ -1623,7 +2051,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06refuse\x18\b \x01(\v2\x19.lockvault.catalog.RefuseH\x00R\x06refuse\x125\n" +
 	"\x06settle\x18\t \x01(\v2\x1b.lockvault.catalog.DecisionH\x00R\x06settle\x123\n" +
 	"\x06finish\x18\n" +
-	" \x01(\v2\x19.lockvault.catalog.FinishH\x00R\x06finish\x12/\n" +
+	" \x01(\v2\x19.lockvault.catalog.FinishH\x00R\x06finish\x12C\n" +
+	"\fcommit_group\x18\x16 \x01(\v2\x1e.lockvault.catalog.CommitGroupH\x00R\vcommitGroup\x12/\n" +
 	"\x04join\x18\v \x01(\v2\x19.lockvault.catalog.UploadH\x00R\x04join\x123\n" +
 	"\x06decide\x18\f \x01(\v2\x19.lockvault.catalog.DecideH\x00R\x06decide\x120\n" +
 	"\x05stage\x18\r \x01(\v2\x18.lockvault.catalog.StageH\x00R\x05stage\x12?\n" +
@@ -1635,7 +2064,10 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04tick\x18\x11 \x01(\v2\x17.lockvault.catalog.TickH\x00R\x04tick\x12\x16\n" +
 	"\x05epoch\x18\x12 \x01(\x04H\x00R\x05epoch\x12-\n" +
 	"\x04note\x18\x13 \x01(\v2\x17.lockvault.catalog.NoteH\x00R\x04note\x123\n" +
-	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirror\x12C\n" +
+	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirror\x12=\n" +
+	"\n" +
+	"open_group\x18\x15 \x01(\v2\x1c.lockvault.catalog.OpenGroupH\x00R\topenGroup\x124\n" +
+	"\acut_off\x18\x17 \x01(\v2\x19.lockvault.catalog.CutOffH\x00R\x06cutOff\x12C\n" +
 	"\fsource_holds\x18< \x01(\v2\x1e.lockvault.catalog.SourceHoldsH\x00R\vsourceHolds\x120\n" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
@@ -1673,15 +2105,37 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12 \n" +
 	"\vcheckpoints\x18\x03 \x01(\rR\vcheckpoints\x12\x1f\n" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
-	"allowEmpty\"q\n" +
+	"allowEmpty\"Y\n" +
+	"\tOpenGroup\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
+	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\"\b\n" +
+	"\x06CutOff\"j\n" +
+	"\vGroupMember\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1b\n" +
+	"\tno_parent\x18\x03 \x01(\bR\bnoParent\x12\x16\n" +
+	"\x06parent\x18\x04 \x01(\fR\x06parent\"G\n" +
+	"\vCommitGroup\x128\n" +
+	"\amembers\x18\x01 \x03(\v2\x1e.lockvault.catalog.GroupCommitR\amembers\"V\n" +
+	"\vGroupCommit\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\rR\x05place\x121\n" +
+	"\x06commit\x18\x02 \x01(\v2\x19.lockvault.catalog.CommitR\x06commit\"\\\n" +
+	"\bRefusals\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\x126\n" +
+	"\brefusals\x18\x02 \x03(\v2\x1a.lockvault.catalog.RefusalR\brefusals\"q\n" +
 	"\x06Refuse\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\"\xb4\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\"\xee\x01\n" +
 	"\x06Decide\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x121\n" +
 	"\x06backup\x18\x03 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
-	"\x04refs\x18\x04 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"r\n" +
+	"\x04refs\x18\x04 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x128\n" +
+	"\amembers\x18\x05 \x03(\v2\x1e.lockvault.catalog.GroupDecideR\amembers\"d\n" +
+	"\vGroupDecide\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
+	"\x06backup\x18\x02 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12\x12\n" +
+	"\x04refs\x18\x03 \x03(\fR\x04refs\"r\n" +
 	"\bDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
@@ -1726,7 +2180,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -1739,23 +2193,30 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Stage)(nil),       // 8: lockvault.catalog.Stage
 	(*Checkpoint)(nil),  // 9: lockvault.catalog.Checkpoint
 	(*Commit)(nil),      // 10: lockvault.catalog.Commit
-	(*Refuse)(nil),      // 11: lockvault.catalog.Refuse
-	(*Decide)(nil),      // 12: lockvault.catalog.Decide
-	(*Decision)(nil),    // 13: lockvault.catalog.Decision
-	(*Shredded)(nil),    // 14: lockvault.catalog.Shredded
-	(*Finish)(nil),      // 15: lockvault.catalog.Finish
-	(*Revise)(nil),      // 16: lockvault.catalog.Revise
-	(*Tick)(nil),        // 17: lockvault.catalog.Tick
-	(*Note)(nil),        // 18: lockvault.catalog.Note
-	(*Mirror)(nil),      // 19: lockvault.catalog.Mirror
-	(*Adopt)(nil),       // 20: lockvault.catalog.Adopt
-	(*Intent)(nil),      // 21: lockvault.catalog.Intent
-	(*Upload)(nil),      // 22: lockvault.catalog.Upload
-	(*SourceHolds)(nil), // 23: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 24: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 25: lockvault.catalog.Refusal
-	(*Wrap)(nil),        // 26: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 27: lockvault.audit.Event
+	(*OpenGroup)(nil),   // 11: lockvault.catalog.OpenGroup
+	(*CutOff)(nil),      // 12: lockvault.catalog.CutOff
+	(*GroupMember)(nil), // 13: lockvault.catalog.GroupMember
+	(*CommitGroup)(nil), // 14: lockvault.catalog.CommitGroup
+	(*GroupCommit)(nil), // 15: lockvault.catalog.GroupCommit
+	(*Refusals)(nil),    // 16: lockvault.catalog.Refusals
+	(*Refuse)(nil),      // 17: lockvault.catalog.Refuse
+	(*Decide)(nil),      // 18: lockvault.catalog.Decide
+	(*GroupDecide)(nil), // 19: lockvault.catalog.GroupDecide
+	(*Decision)(nil),    // 20: lockvault.catalog.Decision
+	(*Shredded)(nil),    // 21: lockvault.catalog.Shredded
+	(*Finish)(nil),      // 22: lockvault.catalog.Finish
+	(*Revise)(nil),      // 23: lockvault.catalog.Revise
+	(*Tick)(nil),        // 24: lockvault.catalog.Tick
+	(*Note)(nil),        // 25: lockvault.catalog.Note
+	(*Mirror)(nil),      // 26: lockvault.catalog.Mirror
+	(*Adopt)(nil),       // 27: lockvault.catalog.Adopt
+	(*Intent)(nil),      // 28: lockvault.catalog.Intent
+	(*Upload)(nil),      // 29: lockvault.catalog.Upload
+	(*SourceHolds)(nil), // 30: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 31: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 32: lockvault.catalog.Refusal
+	(*Wrap)(nil),        // 33: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 34: lockvault.audit.Event
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	1,  // 0: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
@@ -1763,45 +2224,54 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	5,  // 2: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 3: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 4: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	21, // 5: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	11, // 6: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	13, // 7: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	15, // 8: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	22, // 9: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	12, // 10: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
-	8,  // 11: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
-	9,  // 12: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	14, // 13: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	16, // 14: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	17, // 15: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	18, // 16: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	19, // 17: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	23, // 18: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	20, // 19: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 20: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	19, // 21: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	0,  // 22: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 23: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	22, // 24: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 25: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	24, // 26: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 27: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	21, // 28: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	25, // 29: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	21, // 30: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	24, // 31: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 32: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	25, // 33: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	26, // 34: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	27, // 35: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	24, // 36: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 37: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	27, // 38: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	28, // 5: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	17, // 6: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	20, // 7: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	22, // 8: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	14, // 9: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	29, // 10: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	18, // 11: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	8,  // 12: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
+	9,  // 13: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
+	21, // 14: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	23, // 15: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	24, // 16: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	25, // 17: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	26, // 18: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	11, // 19: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	12, // 20: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	30, // 21: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	27, // 22: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 23: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	26, // 24: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	0,  // 25: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 26: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	29, // 27: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 28: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	31, // 29: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 30: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	13, // 31: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	15, // 32: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 33: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	32, // 34: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	28, // 35: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	32, // 36: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	28, // 37: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	31, // 38: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 39: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	19, // 40: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	31, // 41: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	32, // 42: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	33, // 43: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	34, // 44: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	31, // 45: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 46: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	34, // 47: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -1820,6 +2290,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Refuse)(nil),
 		(*Command_Settle)(nil),
 		(*Command_Finish)(nil),
+		(*Command_CommitGroup)(nil),
 		(*Command_Join)(nil),
 		(*Command_Decide)(nil),
 		(*Command_Stage)(nil),
@@ -1830,12 +2301,14 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Epoch)(nil),
 		(*Command_Note)(nil),
 		(*Command_Mirror)(nil),
+		(*Command_OpenGroup)(nil),
+		(*Command_CutOff)(nil),
 		(*Command_SourceHolds)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),
 	}
-	file_internal_log_catalog_commands_proto_msgTypes[16].OneofWrappers = []any{
+	file_internal_log_catalog_commands_proto_msgTypes[23].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
@@ -1846,7 +2319,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

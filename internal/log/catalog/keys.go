@@ -18,6 +18,8 @@ const (
 	auditTable      table = 'a'
 	backupTable     table = 'b'
 	dueTable        table = 'd'
+	groupTable      table = 'f'
+	cutOffTable     table = 'z'
 	lossTable       table = 'g'
 	headTable       table = 'h'
 	intentTable     table = 'i'

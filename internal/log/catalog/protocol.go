@@ -14,11 +14,13 @@ import (
 // outstanding intent, or none if there is none. Settle takes the last one's result.
 // With cancel set, any change but a commit or an abort is withdrawn (R5).
 func ToDecide(r kv.Reader, id vault.BackupID, sequence uint64, cancel bool) (commands []*Command) {
+	id = DecidedAs(r, id)
 	in := GetIntent(r, id)
 	if in == nil || in.Decided || in.Sequence != sequence {
 		return nil
 	}
-	decide := &Decide{Intent: in, Cancel: cancel}
+	decide := &Decide{Intent: in, Cancel: cancel, Members: membersToDecide(r, in)}
+	in.Members = nil
 	if in.Action == Action_COMMIT {
 		b := liveBackup(r, id)
 		decide.Backup = b.shared()

@@ -35,6 +35,8 @@ const (
 	Action_RELEASE Action = 5
 	Action_ERASE   Action = 6
 	Action_EXPIRE  Action = 7
+	// Commits the members of a group, and ends the group.
+	Action_COMMIT_GROUP Action = 8
 )
 
 // Enum value maps for Action.
@@ -48,6 +50,7 @@ var (
 		5: "RELEASE",
 		6: "ERASE",
 		7: "EXPIRE",
+		8: "COMMIT_GROUP",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -58,6 +61,7 @@ var (
 		"RELEASE":            5,
 		"ERASE":              6,
 		"EXPIRE":             7,
+		"COMMIT_GROUP":       8,
 	}
 )
 
@@ -295,6 +299,8 @@ type Upload struct {
 	// Parts of a large refset are waiting.
 	Staged   bool      `protobuf:"varint,13,opt,name=staged,proto3" json:"staged,omitempty"`
 	Replaces *Replaces `protobuf:"bytes,14,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Set, and source and parent not, if it stands for many small backups.
+	Group *Group `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
 	// The credential that began it, and the home's log index then. Earlier releases set neither.
 	By            string `protobuf:"bytes,40,opt,name=by,proto3" json:"by,omitempty"`
 	Began         uint64 `protobuf:"varint,41,opt,name=began,proto3" json:"began,omitempty"`
@@ -416,6 +422,13 @@ func (x *Upload) GetReplaces() *Replaces {
 	return nil
 }
 
+func (x *Upload) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 func (x *Upload) GetBy() string {
 	if x != nil {
 		return x.By
@@ -430,6 +443,68 @@ func (x *Upload) GetBegan() uint64 {
 	return 0
 }
 
+type Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that drives it.
+	Node uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// IDs, end to end. A member that has no parent pinned at this site has zeros.
+	Members       []byte `protobuf:"bytes,2,opt,name=members,proto3" json:"members,omitempty"`
+	Parents       []byte `protobuf:"bytes,3,opt,name=parents,proto3" json:"parents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_internal_log_catalog_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Group) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Group) GetMembers() []byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Group) GetParents() []byte {
+	if x != nil {
+		return x.Parents
+	}
+	return nil
+}
+
 // Replaces marks a redacted copy of a backup.
 type Replaces struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +517,7 @@ type Replaces struct {
 
 func (x *Replaces) Reset() {
 	*x = Replaces{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +529,7 @@ func (x *Replaces) String() string {
 func (*Replaces) ProtoMessage() {}
 
 func (x *Replaces) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +542,7 @@ func (x *Replaces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replaces.ProtoReflect.Descriptor instead.
 func (*Replaces) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Replaces) GetOriginal() []byte {
@@ -533,7 +608,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +620,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +633,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Backup) GetId() []byte {
@@ -769,7 +844,7 @@ type Baseline struct {
 
 func (x *Baseline) Reset() {
 	*x = Baseline{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +856,7 @@ func (x *Baseline) String() string {
 func (*Baseline) ProtoMessage() {}
 
 func (x *Baseline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +869,7 @@ func (x *Baseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
 func (*Baseline) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Baseline) GetId() []byte {
@@ -832,7 +907,7 @@ type Precedent struct {
 
 func (x *Precedent) Reset() {
 	*x = Precedent{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +919,7 @@ func (x *Precedent) String() string {
 func (*Precedent) ProtoMessage() {}
 
 func (x *Precedent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +932,7 @@ func (x *Precedent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precedent.ProtoReflect.Descriptor instead.
 func (*Precedent) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Precedent) GetOrder() uint64 {
@@ -899,7 +974,7 @@ type SourceHolds struct {
 
 func (x *SourceHolds) Reset() {
 	*x = SourceHolds{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +986,7 @@ func (x *SourceHolds) String() string {
 func (*SourceHolds) ProtoMessage() {}
 
 func (x *SourceHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +999,7 @@ func (x *SourceHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceHolds.ProtoReflect.Descriptor instead.
 func (*SourceHolds) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SourceHolds) GetRevision() uint64 {
@@ -957,7 +1032,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1044,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1057,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Charge) GetWhole() uint64 {
@@ -1033,7 +1108,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1120,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1133,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tombstone) GetShred() *Wrap {
@@ -1090,7 +1165,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1177,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1190,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Erasure) GetRequest() []byte {
@@ -1177,6 +1252,9 @@ type Intent struct {
 	Replacement []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Counts the twin's restarts while this was undecided. An earlier round's decision may be one that it has lost (R16).
 	Round uint32 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
+	// A member's commit names its group, and the group's the members that it committed, end to end.
+	Group   []byte `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
+	Members []byte `protobuf:"bytes,16,opt,name=members,proto3" json:"members,omitempty"`
 	// Its refset is the replacement's only checkpoint.
 	Copy *Backup `protobuf:"bytes,40,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The twin keeps the audit event too, for a home that loses its log.
@@ -1189,7 +1267,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1279,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1292,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Intent) GetAction() Action {
@@ -1315,6 +1393,20 @@ func (x *Intent) GetRound() uint32 {
 	return 0
 }
 
+func (x *Intent) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *Intent) GetMembers() []byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 func (x *Intent) GetCopy() *Backup {
 	if x != nil {
 		return x.Copy
@@ -1352,7 +1444,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1456,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1469,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refusal) GetKind() uint32 {
@@ -1421,7 +1513,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_log_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1525,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1538,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Verdict) GetRefusal() *Refusal {
@@ -1486,7 +1578,7 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12/\n" +
-	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\xc8\x03\n" +
+	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\xf8\x03\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
@@ -1500,9 +1592,14 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x05heard\x18\v \x01(\v2\x19.lockvault.catalog.MomentR\x05heard\x12)\n" +
 	"\x10checkpoint_nonce\x18\f \x01(\x06R\x0fcheckpointNonce\x12\x16\n" +
 	"\x06staged\x18\r \x01(\bR\x06staged\x127\n" +
-	"\breplaces\x18\x0e \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\x12\x0e\n" +
+	"\breplaces\x18\x0e \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\x12.\n" +
+	"\x05group\x18\x0f \x01(\v2\x18.lockvault.catalog.GroupR\x05group\x12\x0e\n" +
 	"\x02by\x18( \x01(\tR\x02by\x12\x14\n" +
-	"\x05began\x18) \x01(\x04R\x05began\"8\n" +
+	"\x05began\x18) \x01(\x04R\x05began\"O\n" +
+	"\x05Group\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
+	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
+	"\aparents\x18\x03 \x01(\fR\aparents\"8\n" +
 	"\bReplaces\x12\x1a\n" +
 	"\boriginal\x18\x01 \x01(\fR\boriginal\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\fR\x03tag\"\x99\b\n" +
@@ -1571,7 +1668,7 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\"\n" +
 	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\x12 \n" +
-	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xbc\x04\n" +
+	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xec\x04\n" +
 	"\x06Intent\x121\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x19.lockvault.catalog.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1587,7 +1684,9 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x03age\x18\v \x01(\v2\x19.lockvault.catalog.PeriodR\x03age\x12\x18\n" +
 	"\aredacts\x18\f \x01(\bR\aredacts\x12 \n" +
 	"\vreplacement\x18\r \x01(\fR\vreplacement\x12\x14\n" +
-	"\x05round\x18\x0e \x01(\rR\x05round\x12-\n" +
+	"\x05round\x18\x0e \x01(\rR\x05round\x12\x14\n" +
+	"\x05group\x18\x0f \x01(\fR\x05group\x12\x18\n" +
+	"\amembers\x18\x10 \x01(\fR\amembers\x12-\n" +
 	"\x04copy\x18( \x01(\v2\x19.lockvault.catalog.BackupR\x04copy\x12\"\n" +
 	"\revent_at_twin\x18) \x01(\bR\veventAtTwin\x12%\n" +
 	"\x0eholds_revision\x18* \x01(\x04R\rholdsRevision\"g\n" +
@@ -1599,7 +1698,7 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\aVerdict\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12,\n" +
-	"\x05event\x18\x03 \x01(\v2\x16.lockvault.audit.EventR\x05event*o\n" +
+	"\x05event\x18\x03 \x01(\v2\x16.lockvault.audit.EventR\x05event*\x81\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1610,7 +1709,8 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\aRELEASE\x10\x05\x12\t\n" +
 	"\x05ERASE\x10\x06\x12\n" +
 	"\n" +
-	"\x06EXPIRE\x10\aB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
+	"\x06EXPIRE\x10\a\x12\x10\n" +
+	"\fCOMMIT_GROUP\x10\bB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
 
 var (
 	file_internal_log_catalog_records_proto_rawDescOnce sync.Once
@@ -1625,60 +1725,62 @@ func file_internal_log_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_log_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_log_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_log_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_log_catalog_records_proto_goTypes = []any{
 	(Action)(0),         // 0: lockvault.catalog.Action
 	(*Wrap)(nil),        // 1: lockvault.catalog.Wrap
 	(*Moment)(nil),      // 2: lockvault.catalog.Moment
 	(*Period)(nil),      // 3: lockvault.catalog.Period
 	(*Upload)(nil),      // 4: lockvault.catalog.Upload
-	(*Replaces)(nil),    // 5: lockvault.catalog.Replaces
-	(*Backup)(nil),      // 6: lockvault.catalog.Backup
-	(*Baseline)(nil),    // 7: lockvault.catalog.Baseline
-	(*Precedent)(nil),   // 8: lockvault.catalog.Precedent
-	(*SourceHolds)(nil), // 9: lockvault.catalog.SourceHolds
-	(*Charge)(nil),      // 10: lockvault.catalog.Charge
-	(*Tombstone)(nil),   // 11: lockvault.catalog.Tombstone
-	(*Erasure)(nil),     // 12: lockvault.catalog.Erasure
-	(*Intent)(nil),      // 13: lockvault.catalog.Intent
-	(*Refusal)(nil),     // 14: lockvault.catalog.Refusal
-	(*Verdict)(nil),     // 15: lockvault.catalog.Verdict
-	(*api.Span)(nil),    // 16: lockvault.api.Span
-	(*api.Hold)(nil),    // 17: lockvault.api.Hold
-	(*audit.Event)(nil), // 18: lockvault.audit.Event
+	(*Group)(nil),       // 5: lockvault.catalog.Group
+	(*Replaces)(nil),    // 6: lockvault.catalog.Replaces
+	(*Backup)(nil),      // 7: lockvault.catalog.Backup
+	(*Baseline)(nil),    // 8: lockvault.catalog.Baseline
+	(*Precedent)(nil),   // 9: lockvault.catalog.Precedent
+	(*SourceHolds)(nil), // 10: lockvault.catalog.SourceHolds
+	(*Charge)(nil),      // 11: lockvault.catalog.Charge
+	(*Tombstone)(nil),   // 12: lockvault.catalog.Tombstone
+	(*Erasure)(nil),     // 13: lockvault.catalog.Erasure
+	(*Intent)(nil),      // 14: lockvault.catalog.Intent
+	(*Refusal)(nil),     // 15: lockvault.catalog.Refusal
+	(*Verdict)(nil),     // 16: lockvault.catalog.Verdict
+	(*api.Span)(nil),    // 17: lockvault.api.Span
+	(*api.Hold)(nil),    // 18: lockvault.api.Hold
+	(*audit.Event)(nil), // 19: lockvault.audit.Event
 }
 var file_internal_log_catalog_records_proto_depIdxs = []int32{
 	2,  // 0: lockvault.catalog.Period.start:type_name -> lockvault.catalog.Moment
-	16, // 1: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
-	16, // 2: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
+	17, // 1: lockvault.catalog.Upload.keep:type_name -> lockvault.api.Span
+	17, // 2: lockvault.catalog.Upload.lock:type_name -> lockvault.api.Span
 	2,  // 3: lockvault.catalog.Upload.heard:type_name -> lockvault.catalog.Moment
-	5,  // 4: lockvault.catalog.Upload.replaces:type_name -> lockvault.catalog.Replaces
-	1,  // 5: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
-	3,  // 6: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
-	3,  // 7: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
-	17, // 8: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
-	5,  // 9: lockvault.catalog.Backup.replaces:type_name -> lockvault.catalog.Replaces
-	10, // 10: lockvault.catalog.Backup.charge:type_name -> lockvault.catalog.Charge
-	7,  // 11: lockvault.catalog.Backup.shrunk_from:type_name -> lockvault.catalog.Baseline
-	14, // 12: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
-	11, // 13: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
-	2,  // 14: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
-	7,  // 15: lockvault.catalog.Precedent.baseline:type_name -> lockvault.catalog.Baseline
-	17, // 16: lockvault.catalog.SourceHolds.holds:type_name -> lockvault.api.Hold
-	1,  // 17: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
-	12, // 18: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
-	0,  // 19: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
-	3,  // 20: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
-	17, // 21: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
-	3,  // 22: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
-	6,  // 23: lockvault.catalog.Intent.copy:type_name -> lockvault.catalog.Backup
-	14, // 24: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
-	18, // 25: lockvault.catalog.Verdict.event:type_name -> lockvault.audit.Event
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 4: lockvault.catalog.Upload.replaces:type_name -> lockvault.catalog.Replaces
+	5,  // 5: lockvault.catalog.Upload.group:type_name -> lockvault.catalog.Group
+	1,  // 6: lockvault.catalog.Backup.wraps:type_name -> lockvault.catalog.Wrap
+	3,  // 7: lockvault.catalog.Backup.keep:type_name -> lockvault.catalog.Period
+	3,  // 8: lockvault.catalog.Backup.lock:type_name -> lockvault.catalog.Period
+	18, // 9: lockvault.catalog.Backup.holds:type_name -> lockvault.api.Hold
+	6,  // 10: lockvault.catalog.Backup.replaces:type_name -> lockvault.catalog.Replaces
+	11, // 11: lockvault.catalog.Backup.charge:type_name -> lockvault.catalog.Charge
+	8,  // 12: lockvault.catalog.Backup.shrunk_from:type_name -> lockvault.catalog.Baseline
+	15, // 13: lockvault.catalog.Backup.last_refusal:type_name -> lockvault.catalog.Refusal
+	12, // 14: lockvault.catalog.Backup.gone:type_name -> lockvault.catalog.Tombstone
+	2,  // 15: lockvault.catalog.Backup.made:type_name -> lockvault.catalog.Moment
+	8,  // 16: lockvault.catalog.Precedent.baseline:type_name -> lockvault.catalog.Baseline
+	18, // 17: lockvault.catalog.SourceHolds.holds:type_name -> lockvault.api.Hold
+	1,  // 18: lockvault.catalog.Tombstone.shred:type_name -> lockvault.catalog.Wrap
+	13, // 19: lockvault.catalog.Tombstone.erasure:type_name -> lockvault.catalog.Erasure
+	0,  // 20: lockvault.catalog.Intent.action:type_name -> lockvault.catalog.Action
+	3,  // 21: lockvault.catalog.Intent.lock:type_name -> lockvault.catalog.Period
+	18, // 22: lockvault.catalog.Intent.hold:type_name -> lockvault.api.Hold
+	3,  // 23: lockvault.catalog.Intent.age:type_name -> lockvault.catalog.Period
+	7,  // 24: lockvault.catalog.Intent.copy:type_name -> lockvault.catalog.Backup
+	15, // 25: lockvault.catalog.Verdict.refusal:type_name -> lockvault.catalog.Refusal
+	19, // 26: lockvault.catalog.Verdict.event:type_name -> lockvault.audit.Event
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_records_proto_init() }
@@ -1692,7 +1794,7 @@ func file_internal_log_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_records_proto_rawDesc), len(file_internal_log_catalog_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -116,6 +116,9 @@ func pinnedParents(r kv.Reader) map[vault.BackupID]bool {
 		if len(u.Parent) > 0 {
 			pinned[vault.BackupID(u.Parent)] = true
 		}
+		for parent := range idsIn(u.Group.GetParents()) {
+			pinned[parent] = true
+		}
 	}
 	return pinned
 }

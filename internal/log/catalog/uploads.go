@@ -67,14 +67,30 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 			return nil, err
 		}
 		u.Source, u.Parent, u.Replaces = original.Source, original.Id, asked.Replaces
-	} else if head := headOf(m, u.Source); head != nil {
-		var usable bool
-		if u.ParentFiles, usable = m.parent(idAtEnd(head), u.Source); usable && !c.NoParent {
-			u.Parent = m.bytesOf(idAtEnd(head))
-		}
+	} else {
+		m.chooseParent(u, c.NoParent)
 	}
 	m.at.Emit(workEvent)
 	return m.putUpload(u), nil
+}
+
+// chooseParent is the home's part of R3.
+func (m *machine) chooseParent(u *Upload, none bool) {
+	if head := headOf(m, u.Source); head != nil {
+		var usable bool
+		if u.ParentFiles, usable = m.parent(idAtEnd(head), u.Source); usable && !none {
+			u.Parent = m.bytesOf(idAtEnd(head))
+		}
+	}
+}
+
+// pinParent is the twin's. While packs are being copied, a parent's refs must be claimed like any others (R8).
+func (m *machine) pinParent(u *Upload, parent []byte) {
+	if len(parent) == idSize && packdir.SiteWhole(m) {
+		if _, usable := m.parent(vault.BackupID(parent), u.Source); usable {
+			u.Parent = parent
+		}
+	}
 }
 
 func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
@@ -82,12 +98,7 @@ func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
 		return raw, err
 	}
 	u := &Upload{Id: m.bytesOf(id), Source: asked.GetSource(), Epoch: m.meta.epoch}
-	// While packs are being copied from the twin, a parent's refs must be claimed like any others (R8).
-	if len(asked.GetParent()) == idSize && packdir.SiteWhole(m) {
-		if _, usable := m.parent(vault.BackupID(asked.Parent), u.Source); usable {
-			u.Parent = asked.Parent
-		}
-	}
+	m.pinParent(u, asked.GetParent())
 	return m.putUpload(u), nil
 }
 
@@ -186,43 +197,57 @@ func (m *machine) closeUpload(id vault.BackupID, u *Upload) {
 	}
 	m.Delete(m.key(uploadTable).id(id))
 	m.dropStaged(u)
+	if u.Group != nil {
+		m.closeGroup(u)
+	}
 	if u.Checkpoints > 0 {
 		deletePrefix(m, checkpointTable.key().id(id))
 	}
 }
 
 func (m *machine) commit(id vault.BackupID, c *Commit) error {
-	u, b := GetUpload(m, id), c.GetBackup()
+	u := GetUpload(m, id)
 	switch {
 	case u == nil && liveBackup(m, id) != nil:
 		return nil
 	case u == nil:
 		return NoSuchUpload(id)
-	case len(b.GetWraps()) != vault.Sites || u.Replaces != nil && len(u.Replaces.Tag) == 0:
+	case u.Group != nil:
 		return malformed("commit")
-	case c.Checkpoints != u.Checkpoints:
-		return StaleCheckpoint(id)
 	}
-	if err := u.CheckEmpty(b.Files, c.AllowEmpty); err != nil {
-		return err
-	}
-	parts, err := m.gather(id, c.Refs)
+	parts, err := m.admit(id, u, c)
 	if err != nil {
 		return err
 	}
+	m.closeUpload(id, u)
+	m.add(id, c.Backup, parts)
+	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})
+	return nil
+}
+
+// admit judges a commit at its home, completes its record, and returns its refset. It writes nothing.
+func (m *machine) admit(id vault.BackupID, u *Upload, c *Commit) (parts [][]byte, err error) {
+	b := c.GetBackup()
+	switch {
+	case len(b.GetWraps()) != vault.Sites || u.Replaces != nil && len(u.Replaces.Tag) == 0:
+		return nil, malformed("commit")
+	case c.Checkpoints != u.Checkpoints:
+		return nil, StaleCheckpoint(id)
+	}
+	if err := u.CheckEmpty(b.Files, c.AllowEmpty); err != nil {
+		return nil, err
+	}
+	if parts, err = m.gather(id, c.Refs); err != nil {
+		return nil, err
+	}
 	if packdir.ReachesLoss(m, parts...) {
-		return vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", id)
+		return nil, vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", id)
 	}
 	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)
 	if u.Replaces != nil {
-		if err := b.inherit(m, u.Replaces); err != nil {
-			return err
-		}
+		err = b.inherit(m, u.Replaces)
 	}
-	m.closeUpload(id, u)
-	m.add(id, b, parts)
-	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})
-	return nil
+	return parts, err
 }
 
 // CheckEmpty refuses a source that has turned empty, unless the caller says that this is right (R17).

@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
@@ -26,9 +25,6 @@ const (
 	// raceRounds is how many winners a chunk's writer tries before it keeps its own copy.
 	raceRounds = 2
 )
-
-// borrowedPutBytes is the size from which a put's memory is used again once it is answered.
-const borrowedPutBytes = 256 << 10
 
 const idSize = len(vault.ChunkID{})
 
@@ -100,15 +96,9 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err := g.Quotas.Admit(u.Upload, len(request.Sealed)); err != nil {
 		return nil, err
 	}
-	if request.Ahead && wire.Borrowed(ctx) {
-		request.Sealed = slices.Clone(request.Sealed) // its chunks outlive the call
-	}
 	chunks, err := g.verifyAll(request)
 	if err != nil {
 		return nil, err
-	}
-	if request.Ahead {
-		return g.putAhead(ctx, u, chunks, request)
 	}
 	pending, err := g.Packs.Append(chunks)
 	if err != nil {

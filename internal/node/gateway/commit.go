@@ -17,13 +17,16 @@ import (
 // maxManifestBytes bounds a backup's paths and labels, which go through the log.
 const maxManifestBytes = 64 << 10
 
+func checkManifest(manifest *api.Manifest) error {
+	if size := manifest.SizeVT(); manifest == nil || size > maxManifestBytes {
+		return vault.Errorf(vault.Invalid, "the backup's paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
+	}
+	return nil
+}
+
 // commit fails as NotFound only if the upload has made no backup and never will (R5).
 func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
 	reply, err := g.commitOpen(ctx, from, request)
-	// A client in doubt ends its upload and asks again, and this replica may not have heard of that.
-	if vault.KindOf(err) == vault.Stale && g.Log.Barrier(ctx) == nil && !g.isOpen(vault.BackupID(request.Upload)) {
-		err = vault.NotFound
-	}
 	// Any step may be the first to find the upload gone: the twin can know of a commit before this replica does.
 	if vault.KindOf(err) == vault.NotFound {
 		return g.commitAgain(ctx, from, vault.BackupID(request.Upload))
@@ -37,10 +40,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		return nil, err
 	}
 	commit, err := g.makeDurable(ctx, u, request)
-	if vault.KindOf(err) == vault.Denied && request.RefsAhead {
-		// The Put may have been repeated, and this node may remember the try whose answer was lost.
-		err = vault.Rekind(vault.Stale, err)
-	} else if vault.KindOf(err) == vault.Denied {
+	if vault.KindOf(err) == vault.Denied {
 		err = g.unlessBehind(ctx, u, err)
 	}
 	if err != nil {
@@ -60,7 +60,11 @@ func (g *Gateway) unlessBehind(ctx context.Context, u *upload, denial error) err
 	if err := g.Log.Barrier(ctx); err != nil {
 		return err
 	}
-	if now, err := g.Twin.Upload(ctx, u.id); err != nil || now.Checkpoints != u.Checkpoints {
+	now, err := g.Twin.Upload(ctx, u.id)
+	if err != nil {
+		return err
+	}
+	if now.Checkpoints != u.Checkpoints {
 		return catalog.StaleCheckpoint(u.id)
 	}
 	return denial
@@ -93,8 +97,8 @@ func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vaul
 // the key's shards, and a hold at both sites on every ref that the tree reaches.
 func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.CommitRequest) (commit twin.Commit, err error) {
 	manifest := request.Manifest
-	if size := manifest.SizeVT(); size > maxManifestBytes {
-		return commit, vault.Errorf(vault.Invalid, "the backup's paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
+	if err := checkManifest(manifest); err != nil {
+		return commit, err
 	}
 	root, err := g.takeRoot(u, request)
 	if err != nil {
@@ -104,14 +108,11 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
+	key := keys.NewKey()
+	writing := g.Keys.Write(u.id, &key)
 	rights, err := g.rightsOf(u, request.Grants, joined)
 	if err != nil {
 		return commit, err
-	}
-	if request.RefsAhead {
-		if err := u.awaitAhead(ctx, rights, joined.Epochs); err != nil {
-			return commit, err
-		}
 	}
 	summary, err := g.survey(ctx, u, root, rights)
 	if err != nil {
@@ -121,7 +122,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
-	key, wraps, err := g.storedKey(ctx, u)
+	wraps, err := writing.Wait(ctx)
 	if err != nil {
 		return commit, err
 	}

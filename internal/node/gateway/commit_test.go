@@ -95,24 +95,11 @@ func TestR12_AGatewayThatLacksTheLastCheckpointAsksForAnotherTry(t *testing.T) {
 	})
 }
 
-func TestR4_RefsAheadFromAnotherTryAreStale(t *testing.T) {
-	withUpload(t, func(t *testing.T, g, _ *Gateway, request *api.CommitRequest, _ vault.Ref) {
-		u, err := g.upload(t.Context(), owner, request.Upload)
-		require.NoError(t, err)
-		unheard := &aheadRefs{done: make(chan struct{}), refs: refset.Of(vault.Ref{Pack: vault.NewPackID(0, 1, 2)})}
-		close(unheard.done)
-		u.ahead.Store(unheard)
-		request.RefsAhead = true
-		_, err = g.commit(t.Context(), owner, request)
-		require.Equal(t, vault.Stale, vault.KindOf(err))
-	})
-}
-
 // commitUnheard commits an upload through a gateway, as a try whose answer is lost does.
 func commitUnheard(t *testing.T, g *Gateway, request *api.CommitRequest, root vault.Ref) {
 	u, err := g.upload(t.Context(), owner, request.Upload)
 	require.NoError(t, err)
-	_, wraps, err := g.storedKey(t.Context(), u)
+	wraps, err := g.Keys.Write(u.id, new(keys.NewKey())).Wait(t.Context())
 	require.NoError(t, err)
 	_, err = g.Twin.Commit(t.Context(), u.Upload, twin.Commit{Refs: refset.Of(root), Wraps: wraps, Files: 1})
 	require.NoError(t, err)
@@ -133,7 +120,6 @@ func TestR5_AGatewayThatLacksTheAbortStillSaysThatTheUploadEnded(t *testing.T) {
 		behind.Log.(*lagging).freeze()
 		_, err := current.abort(t.Context(), owner, &api.AbortRequest{Upload: request.Upload})
 		require.NoError(t, err)
-		request.RefsAhead = true
 		_, err = behind.commit(t.Context(), owner, request)
 		require.Equal(t, vault.NotFound, vault.KindOf(err))
 	})

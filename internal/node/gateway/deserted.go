@@ -90,7 +90,7 @@ func (g *Gateway) openUploads(known map[vault.BackupID]time.Time) map[vault.Back
 	defer release()
 	open, now := map[vault.BackupID]time.Time{}, time.Now()
 	for u := range catalog.Uploads(state) {
-		if id := u.ID(); id.Home() == g.Peers.Self().SiteID() && u.Replaces == nil {
+		if id := u.ID(); id.Home() == g.Peers.Self().SiteID() && u.Replaces == nil && u.Group == nil {
 			if open[id] = known[id]; open[id].IsZero() {
 				open[id] = now
 			}

@@ -56,6 +56,7 @@ type Gateway struct {
 	Config
 	codec    *chunk.Codec
 	grants   *GrantSigner
+	groups   *groups
 	sessions *lru.Cache[vault.BackupID, *session]
 	refsets  *lru.Cache[vault.BackupID, refset.Set]
 }
@@ -69,9 +70,12 @@ func New(config Config) (g *Gateway, err error) {
 	if g.refsets, err = lru.New[vault.BackupID, refset.Set](maxRefsets); err != nil {
 		return nil, err
 	}
+	g.groups = newGroups(g)
+	api.Hello.Handle(g.Server, g.hello)
+	api.Save.Handle(g.Server, g.save)
 	api.Begin.Handle(g.Server, g.begin)
 	api.Query.Handle(g.Server, g.query)
-	api.Put.BorrowFrom(borrowedPutBytes, g.Server, g.put)
+	api.Put.Borrow(g.Server, g.put)
 	api.Renew.Handle(g.Server, g.renew)
 	api.Commit.Handle(g.Server, g.commit)
 	api.Abort.Handle(g.Server, g.abort)

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	catalog "github.com/lockvault/lockvault/internal/log/catalog"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -171,11 +172,116 @@ func (x *Sightings) GetSightings() []*Sighting {
 	return nil
 }
 
+// JoinGroup opens a group at the twin, and gives it the key of each member.
+type JoinGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Open          *catalog.Command       `protobuf:"bytes,1,opt,name=open,proto3" json:"open,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinGroup) Reset() {
+	*x = JoinGroup{}
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinGroup) ProtoMessage() {}
+
+func (x *JoinGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
+func (*JoinGroup) Descriptor() ([]byte, []int) {
+	return file_internal_node_gateway_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JoinGroup) GetOpen() *catalog.Command {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *JoinGroup) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type JoinedGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         *catalog.Upload        `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Wraps         []*catalog.Wrap        `protobuf:"bytes,2,rep,name=wraps,proto3" json:"wraps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinedGroup) Reset() {
+	*x = JoinedGroup{}
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinedGroup) ProtoMessage() {}
+
+func (x *JoinedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinedGroup.ProtoReflect.Descriptor instead.
+func (*JoinedGroup) Descriptor() ([]byte, []int) {
+	return file_internal_node_gateway_gateway_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *JoinedGroup) GetGroup() *catalog.Upload {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *JoinedGroup) GetWraps() []*catalog.Wrap {
+	if x != nil {
+		return x.Wraps
+	}
+	return nil
+}
+
 var File_internal_node_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/gateway/gateway.proto\x12\x11lockvault.gateway\",\n" +
+	"#internal/node/gateway/gateway.proto\x12\x11lockvault.gateway\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\",\n" +
 	"\x10SightingsRequest\x12\x18\n" +
 	"\auploads\x18\x01 \x03(\fR\auploads\"L\n" +
 	"\bSighting\x12\x16\n" +
@@ -183,7 +289,13 @@ const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\x03ago\x18\x02 \x01(\x03R\x03ago\x12\x16\n" +
 	"\x06asleep\x18\x03 \x01(\bR\x06asleep\"F\n" +
 	"\tSightings\x129\n" +
-	"\tsightings\x18\x01 \x03(\v2\x1b.lockvault.gateway.SightingR\tsightingsB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
+	"\tsightings\x18\x01 \x03(\v2\x1b.lockvault.gateway.SightingR\tsightings\"O\n" +
+	"\tJoinGroup\x12.\n" +
+	"\x04open\x18\x01 \x01(\v2\x1a.lockvault.catalog.CommandR\x04open\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"m\n" +
+	"\vJoinedGroup\x12/\n" +
+	"\x05group\x18\x01 \x01(\v2\x19.lockvault.catalog.UploadR\x05group\x12-\n" +
+	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wrapsB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
 
 var (
 	file_internal_node_gateway_gateway_proto_rawDescOnce sync.Once
@@ -197,19 +309,27 @@ func file_internal_node_gateway_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_node_gateway_gateway_proto_rawDescData
 }
 
-var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_node_gateway_gateway_proto_goTypes = []any{
 	(*SightingsRequest)(nil), // 0: lockvault.gateway.SightingsRequest
 	(*Sighting)(nil),         // 1: lockvault.gateway.Sighting
 	(*Sightings)(nil),        // 2: lockvault.gateway.Sightings
+	(*JoinGroup)(nil),        // 3: lockvault.gateway.JoinGroup
+	(*JoinedGroup)(nil),      // 4: lockvault.gateway.JoinedGroup
+	(*catalog.Command)(nil),  // 5: lockvault.catalog.Command
+	(*catalog.Upload)(nil),   // 6: lockvault.catalog.Upload
+	(*catalog.Wrap)(nil),     // 7: lockvault.catalog.Wrap
 }
 var file_internal_node_gateway_gateway_proto_depIdxs = []int32{
 	1, // 0: lockvault.gateway.Sightings.sightings:type_name -> lockvault.gateway.Sighting
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: lockvault.gateway.JoinGroup.open:type_name -> lockvault.catalog.Command
+	6, // 2: lockvault.gateway.JoinedGroup.group:type_name -> lockvault.catalog.Upload
+	7, // 3: lockvault.gateway.JoinedGroup.wraps:type_name -> lockvault.catalog.Wrap
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_gateway_gateway_proto_init() }
@@ -223,7 +343,7 @@ func file_internal_node_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_gateway_gateway_proto_rawDesc), len(file_internal_node_gateway_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
 		MapVersion: g.MapVersion(),
 	}
-	go g.prepare(u)
+	go g.joinSoon(u)
 	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
 		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {
 			parentKey = g.Keys.StartRead(parent)

@@ -12,10 +12,23 @@ const (
 	MaxBatchBytes  = 8 << 20
 )
 
+// Limits of one Save.
+const (
+	MaxSaveChunks    = 1024
+	MaxSaveBytes     = 2 << 20
+	MaxSaveTreeBytes = 256 << 10
+)
+
 // Readers are the roles that may read a backup's contents; a source, only its own.
 const Readers = vault.RoleSource | vault.RoleRestore
 
-// The calls that make a backup.
+// The calls that make a small backup.
+var (
+	Hello = wire.NewMethod[BeginRequest, BeginReply]("upload.hello", vault.RoleSource)
+	Save  = wire.NewMethod[SaveRequest, CommitReply]("upload.save", vault.RoleSource)
+)
+
+// The calls that make any other.
 var (
 	Begin  = wire.NewMethod[BeginRequest, BeginReply]("upload.begin", vault.RoleSource)
 	Query  = wire.NewMethod[QueryRequest, QueryReply]("upload.query", vault.RoleSource)

@@ -29,6 +29,8 @@ type BeginRequest struct {
 	// What the commit will ask for. Checked now, so that a refusal comes early.
 	Keep *Span `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
 	Lock *Span `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
+	// Only in a Hello: the client's cache lacks the parent's root.
+	WithRoot bool `protobuf:"varint,5,opt,name=with_root,json=withRoot,proto3" json:"with_root,omitempty"`
 	// Random, and the client's time in Unix milliseconds. A repeat with both the same finds
 	// the upload that it opened at that site, and leaves no second one to hold cleanup up.
 	Nonce         uint64 `protobuf:"fixed64,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -95,6 +97,13 @@ func (x *BeginRequest) GetLock() *Span {
 	return nil
 }
 
+func (x *BeginRequest) GetWithRoot() bool {
+	if x != nil {
+		return x.WithRoot
+	}
+	return false
+}
+
 func (x *BeginRequest) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
@@ -119,7 +128,11 @@ type BeginReply struct {
 	// Call Renew this often, in nanoseconds.
 	RenewEvery int64 `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
 	// A client with an older map should fetch the newest.
-	MapVersion    uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// Only from Hello: hand it back with the Save.
+	Since uint64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	// Only if a Hello asked for it.
+	ParentRoot    []byte `protobuf:"bytes,8,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +200,20 @@ func (x *BeginReply) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *BeginReply) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *BeginReply) GetParentRoot() []byte {
+	if x != nil {
+		return x.ParentRoot
+	}
+	return nil
 }
 
 type QueryRequest struct {
@@ -303,12 +330,7 @@ type PutRequest struct {
 	// The length of each sealed chunk.
 	Lengths []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	// The sealed chunks, end to end; MaxBatchBytes at most.
-	Sealed []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	// Asks for the refs at once, with no grant, so that the commit can share the
-	// flush. An upload may do so once, and must commit through the same node.
-	Ahead bool `protobuf:"varint,5,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	// With ahead: no Query came first, so the gateway stores only what it does not find.
-	Unasked       bool `protobuf:"varint,6,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	Sealed        []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,27 +393,11 @@ func (x *PutRequest) GetSealed() []byte {
 	return nil
 }
 
-func (x *PutRequest) GetAhead() bool {
-	if x != nil {
-		return x.Ahead
-	}
-	return false
-}
-
-func (x *PutRequest) GetUnasked() bool {
-	if x != nil {
-		return x.Unasked
-	}
-	return false
-}
-
-// PutReply comes once the chunks are durable at both sites, unless it was asked for ahead.
+// PutReply comes once the chunks are durable at both sites.
 type PutReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Refs  []byte                 `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
-	Grant []byte                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
-	// The places of the unasked chunks that were stored already. The grant is for those.
-	Found         []uint32 `protobuf:"varint,3,rep,packed,name=found,proto3" json:"found,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refs          []byte                 `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	Grant         []byte                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,13 +442,6 @@ func (x *PutReply) GetRefs() []byte {
 func (x *PutReply) GetGrant() []byte {
 	if x != nil {
 		return x.Grant
-	}
-	return nil
-}
-
-func (x *PutReply) GetFound() []uint32 {
-	if x != nil {
-		return x.Found
 	}
 	return nil
 }
@@ -566,10 +565,7 @@ type CommitRequest struct {
 	SealedRoot []byte `protobuf:"bytes,4,opt,name=sealed_root,json=sealedRoot,proto3" json:"sealed_root,omitempty"`
 	Incomplete bool   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Commit although the source has turned empty (R17).
-	AllowEmpty bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
-	// The tree uses refs that came ahead. If they lost a race, or this node does not
-	// know them, the commit fails as Stale.
-	RefsAhead     bool `protobuf:"varint,7,opt,name=refs_ahead,json=refsAhead,proto3" json:"refs_ahead,omitempty"`
+	AllowEmpty    bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,16 +642,14 @@ func (x *CommitRequest) GetAllowEmpty() bool {
 	return false
 }
 
-func (x *CommitRequest) GetRefsAhead() bool {
-	if x != nil {
-		return x.RefsAhead
-	}
-	return false
-}
-
 type CommitReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The rest answers a Save, unless that is a repeat. The root is for the client's cache.
+	SealedRoot []byte `protobuf:"bytes,2,opt,name=sealed_root,json=sealedRoot,proto3" json:"sealed_root,omitempty"`
+	RootKey    []byte `protobuf:"bytes,3,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	// For each chunk, whether the cluster had it already.
+	Known         []bool `protobuf:"varint,4,rep,packed,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,10 +691,137 @@ func (x *CommitReply) GetBackup() *Backup {
 	return nil
 }
 
+func (x *CommitReply) GetSealedRoot() []byte {
+	if x != nil {
+		return x.SealedRoot
+	}
+	return nil
+}
+
+func (x *CommitReply) GetRootKey() []byte {
+	if x != nil {
+		return x.RootKey
+	}
+	return nil
+}
+
+func (x *CommitReply) GetKnown() []bool {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+// SaveRequest makes a small backup in one call, after a Hello, which takes a BeginRequest and opens nothing.
+// It may be repeated at any node of the cell that answered. If it fails as Stale, begin an upload instead.
+type SaveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As sent with the Hello, and as it answered.
+	Begin  *BeginRequest `protobuf:"bytes,1,opt,name=begin,proto3" json:"begin,omitempty"`
+	Since  uint64        `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Parent []byte        `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The chunks that the parent lacks. Their upload is not set.
+	Chunks *PutRequest `protobuf:"bytes,4,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// The plain tree, of one node, in which those have draft refs. Empty if it is the parent's.
+	Tree []byte `protobuf:"bytes,5,opt,name=tree,proto3" json:"tree,omitempty"`
+	// Without a root.
+	Manifest      *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Incomplete    bool      `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	AllowEmpty    bool      `protobuf:"varint,8,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveRequest) Reset() {
+	*x = SaveRequest{}
+	mi := &file_internal_protocol_api_upload_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveRequest) ProtoMessage() {}
+
+func (x *SaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_upload_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveRequest.ProtoReflect.Descriptor instead.
+func (*SaveRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_upload_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SaveRequest) GetBegin() *BeginRequest {
+	if x != nil {
+		return x.Begin
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *SaveRequest) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetChunks() *PutRequest {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetTree() []byte {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetManifest() *Manifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+func (x *SaveRequest) GetAllowEmpty() bool {
+	if x != nil {
+		return x.AllowEmpty
+	}
+	return false
+}
+
 type AbortRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Upload []byte                 `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
-	// In place of upload: a Begin that got no answer. It opens nothing at this site afterwards.
+	// In place of upload: a Begin or a Save that got no answer. It opens or commits nothing at this site afterwards.
 	Unanswered    *BeginRequest `protobuf:"bytes,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -708,7 +829,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_internal_protocol_api_upload_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +841,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_upload_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +854,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_upload_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbortRequest) GetUpload() []byte {
@@ -758,7 +879,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_api_upload_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +891,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_upload_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,21 +904,22 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_upload_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_upload_proto_rawDescGZIP(), []int{12}
 }
 
 var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xc6\x01\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xe3\x01\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
 	"\x04keep\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04keep\x12'\n" +
-	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x14\n" +
+	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x1b\n" +
+	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xcc\x01\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\x83\x02\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -806,26 +928,26 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\vrenew_every\x18\x04 \x01(\x03R\n" +
 	"renewEvery\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
-	"mapVersionJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
+	"mapVersion\x12\x14\n" +
+	"\x05since\x18\a \x01(\x04R\x05since\x12\x1f\n" +
+	"\vparent_root\x18\b \x01(\fR\n" +
+	"parentRootJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +
 	"\n" +
 	"QueryReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"\x9a\x01\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"v\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x16\n" +
-	"\x06sealed\x18\x04 \x01(\fR\x06sealed\x12\x14\n" +
-	"\x05ahead\x18\x05 \x01(\bR\x05ahead\x12\x18\n" +
-	"\aunasked\x18\x06 \x01(\bR\aunasked\"J\n" +
+	"\x06sealed\x18\x04 \x01(\fR\x06sealedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
 	"\bPutReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\x12\x14\n" +
-	"\x05found\x18\x03 \x03(\rR\x05found\"^\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grantJ\x04\b\x03\x10\x04\"^\n" +
 	"\fRenewRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x1e\n" +
 	"\n" +
@@ -834,7 +956,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\"9\n" +
 	"\n" +
 	"RenewReply\x12+\n" +
-	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xf5\x01\n" +
+	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xdc\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants\x123\n" +
@@ -845,11 +967,25 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1f\n" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
-	"allowEmpty\x12\x1d\n" +
-	"\n" +
-	"refs_ahead\x18\a \x01(\bR\trefsAhead\"<\n" +
+	"allowEmptyJ\x04\b\a\x10\b\"\x8e\x01\n" +
 	"\vCommitReply\x12-\n" +
-	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\"c\n" +
+	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1f\n" +
+	"\vsealed_root\x18\x02 \x01(\fR\n" +
+	"sealedRoot\x12\x19\n" +
+	"\broot_key\x18\x03 \x01(\fR\arootKey\x12\x14\n" +
+	"\x05known\x18\x04 \x03(\bR\x05known\"\xab\x02\n" +
+	"\vSaveRequest\x121\n" +
+	"\x05begin\x18\x01 \x01(\v2\x1b.lockvault.api.BeginRequestR\x05begin\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\fR\x06parent\x121\n" +
+	"\x06chunks\x18\x04 \x01(\v2\x19.lockvault.api.PutRequestR\x06chunks\x12\x12\n" +
+	"\x04tree\x18\x05 \x01(\fR\x04tree\x123\n" +
+	"\bmanifest\x18\x06 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\a \x01(\bR\n" +
+	"incomplete\x12\x1f\n" +
+	"\vallow_empty\x18\b \x01(\bR\n" +
+	"allowEmpty\"c\n" +
 	"\fAbortRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12;\n" +
 	"\n" +
@@ -869,7 +1005,7 @@ func file_internal_protocol_api_upload_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_upload_proto_rawDescData
 }
 
-var file_internal_protocol_api_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_api_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_api_upload_proto_goTypes = []any{
 	(*BeginRequest)(nil),  // 0: lockvault.api.BeginRequest
 	(*BeginReply)(nil),    // 1: lockvault.api.BeginReply
@@ -881,24 +1017,28 @@ var file_internal_protocol_api_upload_proto_goTypes = []any{
 	(*RenewReply)(nil),    // 7: lockvault.api.RenewReply
 	(*CommitRequest)(nil), // 8: lockvault.api.CommitRequest
 	(*CommitReply)(nil),   // 9: lockvault.api.CommitReply
-	(*AbortRequest)(nil),  // 10: lockvault.api.AbortRequest
-	(*Empty)(nil),         // 11: lockvault.api.Empty
-	(*Span)(nil),          // 12: lockvault.api.Span
-	(*Manifest)(nil),      // 13: lockvault.api.Manifest
-	(*Backup)(nil),        // 14: lockvault.api.Backup
+	(*SaveRequest)(nil),   // 10: lockvault.api.SaveRequest
+	(*AbortRequest)(nil),  // 11: lockvault.api.AbortRequest
+	(*Empty)(nil),         // 12: lockvault.api.Empty
+	(*Span)(nil),          // 13: lockvault.api.Span
+	(*Manifest)(nil),      // 14: lockvault.api.Manifest
+	(*Backup)(nil),        // 15: lockvault.api.Backup
 }
 var file_internal_protocol_api_upload_proto_depIdxs = []int32{
-	12, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
-	12, // 1: lockvault.api.BeginRequest.lock:type_name -> lockvault.api.Span
-	13, // 2: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
-	13, // 3: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
-	14, // 4: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
-	0,  // 5: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
+	13, // 1: lockvault.api.BeginRequest.lock:type_name -> lockvault.api.Span
+	14, // 2: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
+	14, // 3: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
+	15, // 4: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
+	0,  // 5: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
+	4,  // 6: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
+	14, // 7: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
+	0,  // 8: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_upload_proto_init() }
@@ -913,7 +1053,7 @@ func file_internal_protocol_api_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_upload_proto_rawDesc), len(file_internal_protocol_api_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -182,7 +182,7 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 }
 
 func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h header, body body) {
-	reply, err := c.server.invoke(body.mark(ctx), route, c.from, body.bytes)
+	reply, err := c.server.invoke(ctx, route, c.from, body.bytes)
 	c.server.noteDenial(c.from, route.Name, err)
 	charged := h.size
 	if err == nil && shared == &c.server.reads {

@@ -65,19 +65,7 @@ func newBody(size int, borrowed bool) body {
 }
 
 func (r *Route) newBody(size int) body {
-	return newBody(size, r.BorrowsFrom > 0 && size >= r.BorrowsFrom)
-}
-
-type borrowedKey struct{}
-
-// Borrowed tells a handler whether its request's memory is used again once it has succeeded.
-func Borrowed(ctx context.Context) bool { return ctx.Value(borrowedKey{}) != nil }
-
-func (b body) mark(ctx context.Context) context.Context {
-	if b.pooled == nil {
-		return ctx
-	}
-	return context.WithValue(ctx, borrowedKey{}, true)
+	return newBody(size, r.Borrows && size >= borrowBytes)
 }
 
 // served follows a handler's success, once its reply is encoded.

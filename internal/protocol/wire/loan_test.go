@@ -2,13 +2,11 @@ package wire_test
 
 import (
 	"bytes"
-	"context"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -35,22 +33,5 @@ func TestAReplyOnLoanKeepsItsBytesUntilItIsReturned(t *testing.T) {
 			})
 		}
 		callers.Wait()
-	})
-}
-
-func TestAHandlerKnowsWhetherItMayKeepItsRequest(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
-		const limit = 64 << 10
-		method := wire.NewMethod[blob, blob]("keep", echo.Roles)
-		method.BorrowFrom(limit, a, func(ctx context.Context, _ *vault.Identity, request *blob) (*blob, error) {
-			assert.Equal(t, len(request.bytes) >= limit, wire.Borrowed(ctx))
-			return &blob{}, nil
-		})
-		for _, to := range []wire.Caller{c.pool(source).At("a", 1), a.Local(&source)} {
-			for _, size := range []int{limit - 1, limit} {
-				_, err := method.Call(t.Context(), to, &blob{make([]byte, size)})
-				assert.NoError(t, err)
-			}
-		}
 	})
 }

@@ -36,11 +36,11 @@ type Caller interface {
 
 // Route is one method as a server sees it.
 type Route struct {
-	Name        string
-	Roles       vault.Roles // the caller needs one of these
-	BorrowsFrom int         // the least size of a request that Serve only borrows, or 0; see Method.Borrow
-	NewRequest  func() Message
-	Serve       func(ctx context.Context, from *vault.Identity, request Message) (Message, error)
+	Name       string
+	Roles      vault.Roles // the caller needs one of these
+	Borrows    bool        // see Method.Borrow
+	NewRequest func() Message
+	Serve      func(ctx context.Context, from *vault.Identity, request Message) (Message, error)
 }
 
 // Registrar takes routes. A server is one.
@@ -73,7 +73,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, to Caller, request *Re
 func (m Method[Request, Reply]) Handle(
 	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
 ) {
-	on.Register(m.route(serve, 0))
+	on.Register(m.route(serve, false))
 }
 
 // Borrow is Handle for a serve that, once it has succeeded, keeps none of the request's
@@ -81,22 +81,15 @@ func (m Method[Request, Reply]) Handle(
 func (m Method[Request, Reply]) Borrow(
 	on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
 ) {
-	m.BorrowFrom(borrowBytes, on, serve)
+	on.Register(m.route(serve, true))
 }
 
-// BorrowFrom is Borrow for a serve that may keep the bytes of requests below a size.
-func (m Method[Request, Reply]) BorrowFrom(
-	size int, on Registrar, serve func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error),
-) {
-	on.Register(m.route(serve, size))
-}
-
-func (m Method[Request, Reply]) route(serve func(context.Context, *vault.Identity, *Request) (*Reply, error), borrowsFrom int) Route {
+func (m Method[Request, Reply]) route(serve func(context.Context, *vault.Identity, *Request) (*Reply, error), borrows bool) Route {
 	return Route{
-		BorrowsFrom: borrowsFrom,
-		Name:        m.Name,
-		Roles:       m.Roles,
-		NewRequest:  func() Message { return any(new(Request)).(Message) },
+		Borrows:    borrows,
+		Name:       m.Name,
+		Roles:      m.Roles,
+		NewRequest: func() Message { return any(new(Request)).(Message) },
 		Serve: func(ctx context.Context, from *vault.Identity, request Message) (Message, error) {
 			reply, err := serve(ctx, from, any(request).(*Request))
 			return any(reply).(Message), err

@@ -225,7 +225,7 @@ func (l local) Call(ctx context.Context, method string, request, reply Message) 
 	if err := marshal(request, body.bytes); err != nil {
 		return err
 	}
-	answer, err := l.server.invoke(body.mark(ctx), route, l.from, body.bytes)
+	answer, err := l.server.invoke(ctx, route, l.from, body.bytes)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -61,13 +62,12 @@ type Service struct {
 	slots   *slotFile
 	clients *yield.Meter
 
-	diskWrites  *batch.Batcher[[]Slot, struct{}]
-	diskWipes   *batch.Batcher[wipe, struct{}]
-	writes      *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
-	earlyWrites *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
-	rewrites    *batch.Batcher[namedKey, *catalog.Wrap]
-	reads       *batch.Batcher[wrapOf, Shards]
-	destroys    *batch.Batcher[wrapOf, error]
+	diskWrites *batch.Batcher[[]Slot, struct{}]
+	diskWipes  *batch.Batcher[wipe, struct{}]
+	writes     *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap]
+	rewrites   *batch.Batcher[namedKey, *catalog.Wrap]
+	reads      *batch.Batcher[wrapOf, Shards]
+	destroys   *batch.Batcher[wrapOf, error]
 
 	noticed    *idSet // their slots may not match the log
 	lacking    *idSet // this node has lost its shard
@@ -96,22 +96,14 @@ func New(config Config) (*Service, error) {
 	s := &Service{Config: config, slots: slots, clients: cmp.Or(config.Clients, yield.NewMeter()), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
 	s.diskWipes = batch.New(wipeLimits, s.wipeSlots)
-	s.writes = s.newWriter(wrapCall)
-	s.earlyWrites = s.newWriter(wrapEarlyCall)
+	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))
 	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))
 	s.reads = batch.New(readLimits, bounded(s.collect))
 	s.destroys = batch.New(destroyLimits, bounded(s.destroyEverywhere))
 	s.register()
-	wrapEarlyCall.Handle(s.Server, s.serveWrapEarly)
 	s.Log.Watch(rsm.Catalog, s.notice)
 	s.Log.Lead(s.watchMembers)
 	return s, nil
-}
-
-func (s *Service) newWriter(atTwin wire.Method[Blob, WrapReply]) *batch.Batcher[namedKey, [vault.Sites]*catalog.Wrap] {
-	return batch.New(writeLimits, bounded(func(ctx context.Context, keys []namedKey) ([][vault.Sites]*catalog.Wrap, error) {
-		return s.wrapAtBothSites(ctx, atTwin, keys)
-	}))
 }
 
 func bounded[In, Out any](run func(context.Context, []In) ([]Out, error)) func([]In) ([]Out, error) {
@@ -133,6 +125,16 @@ type Writing = batch.Ticket[namedKey, [vault.Sites]*catalog.Wrap]
 func (s *Service) Write(id vault.BackupID, key *vault.BackupKey) Writing {
 	s.clients.Served()
 	return s.writes.Add(namedKey{id: id, key: *key}, 1)
+}
+
+// WrapGroup wraps the keys of a group's members at this site, whose log must have opened the group.
+func (s *Service) WrapGroup(ctx context.Context, group vault.BackupID, members []vault.BackupID, keys []vault.BackupKey) ([]*catalog.Wrap, error) {
+	// A repeat draws other shards, so it needs another name.
+	secret, named := uint64(catalog.SecretPrefix(group))<<32|newSecretName()&math.MaxUint32, make([]namedKey, len(keys))
+	for i := range named {
+		named[i] = namedKey{members[i], keys[i], secret}
+	}
+	return s.wrapHere(ctx, named)
 }
 
 // Reading is a backup's key on its way from this site's shards.

@@ -17,7 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-func (s *Service) wrapAtBothSites(ctx context.Context, atTwin wire.Method[Blob, WrapReply], keys []namedKey) ([][vault.Sites]*catalog.Wrap, error) {
+func (s *Service) wrapAtBothSites(ctx context.Context, keys []namedKey) ([][vault.Sites]*catalog.Wrap, error) {
 	request := &Blob{Items: make([]byte, 0, len(keys)*namedKeySize)}
 	for i := range keys {
 		request.Items = append(append(request.Items, keys[i].id[:]...), keys[i].key[:]...)
@@ -25,7 +25,7 @@ func (s *Service) wrapAtBothSites(ctx context.Context, atTwin wire.Method[Blob, 
 	var there *WrapReply
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		if there, err = atTwin.Call(ctx, site.Twin(s.Peers), request); err == nil && len(there.Wraps) != len(keys) {
+		if there, err = wrapCall.Call(ctx, site.Twin(s.Peers), request); err == nil && len(there.Wraps) != len(keys) {
 			err = errors.New("the twin's answer is short")
 		}
 		return err

@@ -99,19 +99,9 @@ func (g *sharing) hurry() {
 // Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
 // It gives Busy while too much is under way.
 func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) {
-	s.clients.Served()
-	total := 0
-	for i := range chunks {
-		if len(chunks[i].Sealed) > pack.MaxChunkBytes {
-			return nil, vault.Errorf(vault.Invalid, "a chunk of %d bytes is too large to store", len(chunks[i].Sealed))
-		}
-		total += len(chunks[i].Sealed)
-	}
-	if weight(total, len(chunks)) > maxFlushBytes {
-		return nil, vault.Errorf(vault.Invalid, "cannot store %d bytes at once", total)
-	}
-	if !s.sending.TryAcquire(weight(total, len(chunks))) {
-		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
+	total, err := s.admit(chunks)
+	if err != nil {
+		return nil, err
 	}
 	pending := &Pending{Refs: make([]vault.Ref, 0, len(chunks))}
 	switch {
@@ -121,6 +111,24 @@ func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) {
 		s.appendShared(chunks, pending)
 	}
 	return pending, nil
+}
+
+// admit takes room for the chunks until their pack is finished, and returns their size.
+func (s *Service) admit(chunks []pack.Chunk) (total int, _ error) {
+	s.clients.Served()
+	for i := range chunks {
+		if len(chunks[i].Sealed) > pack.MaxChunkBytes {
+			return 0, vault.Errorf(vault.Invalid, "a chunk of %d bytes is too large to store", len(chunks[i].Sealed))
+		}
+		total += len(chunks[i].Sealed)
+	}
+	if weight(total, len(chunks)) > maxFlushBytes {
+		return 0, vault.Errorf(vault.Invalid, "cannot store %d bytes at once", total)
+	}
+	if !s.sending.TryAcquire(weight(total, len(chunks))) {
+		return 0, vault.Errorf(vault.Busy, "the node is storing all that it can")
+	}
+	return total, nil
 }
 
 // appendOwn cuts the chunks into packs of even size.

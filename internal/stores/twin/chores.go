@@ -57,6 +57,9 @@ func (l *leader) pursueIntents(ctx context.Context) (time.Duration, error) {
 	seen := make(map[pending]time.Time, len(outstanding))
 	var overdue []catalog.Outstanding
 	for _, o := range outstanding {
+		if len(o.Intent.Group) > 0 {
+			continue // decided with its group
+		}
 		name := pending{o.ID, o.Intent.Sequence}
 		if seen[name] = l.firstSeen[name]; seen[name].IsZero() {
 			seen[name] = time.Now()
@@ -87,7 +90,7 @@ func grace(action catalog.Action) time.Duration {
 	switch action {
 	case catalog.Action_ABORT:
 		return 0
-	case catalog.Action_COMMIT:
+	case catalog.Action_COMMIT, catalog.Action_COMMIT_GROUP:
 		return commitGrace
 	default:
 		return changeGrace

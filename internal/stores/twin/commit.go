@@ -35,6 +35,12 @@ func (c *Commit) record(u *catalog.Upload, date int64) *catalog.Backup {
 	return b
 }
 
+// Record returns what the log is to hold of a backup, but for its refset, unless the source has turned empty.
+func (s *Service) Record(ctx context.Context, u *catalog.Upload, date int64, c *Commit) (*catalog.Commit, error) {
+	b := c.record(u, date)
+	return &catalog.Commit{Backup: b, Checkpoints: u.Checkpoints, AllowEmpty: c.AllowEmpty}, s.Judge(ctx, b, c.Stream, c.AllowEmpty)
+}
+
 // Commit turns an upload into a backup at both sites. It fails as Busy if u.Checkpoints is stale.
 func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api.Backup, error) {
 	id := u.ID()
@@ -42,17 +48,16 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 	if err != nil {
 		return nil, err
 	}
-	b := c.record(u, date)
-	if err := s.Judge(ctx, b, c.Stream, c.AllowEmpty); err != nil {
+	commit, err := s.Record(ctx, u, date, &c)
+	if err != nil {
 		return nil, err
 	}
 	ahead, refs := catalog.Staged(id, rand.Uint64(), c.Refs.EncodeParts(catalog.PartBytes))
 	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
 		return nil, unavailable(err)
 	}
-	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{
-		Backup: b, Refs: refs, Checkpoints: u.Checkpoints, AllowEmpty: c.AllowEmpty,
-	}}})
+	commit.Refs = refs
+	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: commit}})
 	if vault.KindOf(err) == vault.Unknown {
 		return nil, unknownCommit(id, err)
 	}
@@ -75,15 +80,27 @@ func (s *Service) Committed(ctx context.Context, id vault.BackupID) (*api.Backup
 	if !b.Unconfirmed {
 		return b.Listing(), nil
 	}
-	err = retry.For(ctx, patience, func() error {
-		_, err := s.decide(ctx, id, catalog.FirstSequence, false)
-		return err
-	})
-	if err != nil {
+	if err := s.RollForward(ctx, id); err != nil {
 		return nil, unknownCommit(id, err)
 	}
 	b.Unconfirmed = false
 	return b.Listing(), nil
+}
+
+// RollForward has the twin log the commit of a backup or a group, if that is outstanding, and logs the outcome.
+// The members of a group, which all come at once after their node's death, share one try.
+func (s *Service) RollForward(ctx context.Context, id vault.BackupID) error {
+	id = view(s, func(r kv.Reader) vault.BackupID { return catalog.DecidedAs(r, id) })
+	return retry.For(ctx, patience, func() error {
+		select {
+		case <-ctx.Done():
+			return vault.Errorf(vault.Unknown, "gave up waiting: %w", context.Cause(ctx))
+		case shared := <-s.rolling.DoChan(string(id[:]), func() (any, error) {
+			return s.decide(context.WithoutCancel(ctx), id, catalog.FirstSequence, false)
+		}):
+			return shared.Err
+		}
+	})
 }
 
 func unknownCommit(id vault.BackupID, err error) error {

@@ -29,9 +29,10 @@ type leader struct {
 	ticker ticker
 	chores []*chore
 
-	firstSeen map[pending]time.Time // the intents chore's
-	planned   planned               // the policy chore's
-	mirrored  *uint64               // the audit chore's: how many entries the twin holds, if known
+	firstSeen  map[pending]time.Time        // the intents chore's
+	groupsSeen map[vault.BackupID]time.Time // the groups chore's
+	planned    planned                      // the policy chore's
+	mirrored   *uint64                      // the audit chore's: how many entries the twin holds, if known
 }
 
 // chore is something that the leader does when woken, or when the chore last asked to run again.
@@ -54,6 +55,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		{name: "advance the run time", wakesOn: startsTimer, gap: every(tickGap), run: l.startCountdowns},
 		{name: "time uploads out", wakesOn: catalog.WakesLeader, gap: l.timeoutGap, run: l.timeOutUploads},
 		{name: "finish changes", wakesOn: catalog.WakesLeader, gap: every(pursuitGap), run: l.pursueIntents},
+		{name: "end orphaned groups", wakesOn: catalog.WakesLeader, gap: every(pursuitGap), run: l.endOrphans},
 		{name: "expire backups", wakesOn: startsTimer, gap: every(tickGap), run: l.expire},
 		{name: "activate policies", wakesOn: catalog.WakesLeader, gap: l.policyGap, run: l.activatePolicies},
 		{name: "follow policies", wakesOn: catalog.WakesLeader, gap: l.policyGap, run: l.followPolicies},

@@ -26,6 +26,9 @@ func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalo
 
 // BeginCopy opens the upload of a redacted copy, at the original's home. The original is its parent.
 func (s *Service) BeginCopy(ctx context.Context, original *catalog.Backup) (*catalog.Upload, error) {
+	if err := s.expectTwin(ctx); err != nil {
+		return nil, err
+	}
 	return s.begin(ctx, s.uploadID(new(api.BeginRequest)), &catalog.Begin{
 		Upload: &catalog.Upload{Source: original.Source, Replaces: &catalog.Replaces{Original: original.Id}},
 	})

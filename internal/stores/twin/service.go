@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/retry"
@@ -81,6 +83,7 @@ type Service struct {
 	behind      *batch.Batcher[[]byte, bool]
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
+	rolling     singleflight.Group
 	calendar    calendar
 	denials     denials
 	leading     atomic.Pointer[leader]

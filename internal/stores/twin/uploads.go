@@ -22,27 +22,44 @@ const touchesPerTimeout = 4
 
 var behindLimits = batch.Limits{InFlight: 4, BatchWeight: 8192, QueueWeight: 1 << 20, Gap: 10 * time.Millisecond}
 
-// Begin opens an upload at this site, and pins its parent (R3).
-func (s *Service) Begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*catalog.Upload, error) {
-	if err := catalog.CheckName("source", request.Source); err != nil {
-		return nil, err
+// Admit checks what a client asks of a new backup, and returns the ID that it is to have. It logs nothing.
+func (s *Service) Admit(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (id vault.BackupID, _ error) {
+	if err := catalog.CheckName("source", request.GetSource()); err != nil {
+		return id, err
 	}
 	if err := s.checkBegin(from, request); err != nil {
-		return nil, err
+		return id, err
 	}
-	return s.begin(ctx, s.uploadID(request), &catalog.Begin{
-		Upload: &catalog.Upload{Source: request.Source, Keep: request.Keep, Lock: request.Lock, By: from.Name}, NoParent: request.NoParent,
-	})
+	return s.uploadID(request), s.expectTwin(ctx)
 }
 
-func (s *Service) begin(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
-	// A twin that is starting answers no probe, and would end an upload that it finds here as one that it has forgotten.
+// expectTwin fails if the twin is away. One that is starting answers no probe, and would end an upload
+// that it finds here as one that it has forgotten.
+func (s *Service) expectTwin(ctx context.Context) error {
 	if s.calendar.last.Load() == nil || s.calendar.failing.Load() || wire.Down(s.twin()) {
 		if _, err := s.calendar.refreshes.Do(ctx, struct{}{}, 1); err != nil {
-			return nil, unavailable(err)
+			return unavailable(err)
 		}
 	}
 	s.renewCalendar()
+	return nil
+}
+
+// UploadFor returns what a client has asked of a backup, as its upload's record.
+func UploadFor(from *vault.Identity, id vault.BackupID, request *api.BeginRequest) *catalog.Upload {
+	return &catalog.Upload{Id: id[:], Source: request.Source, Keep: request.Keep, Lock: request.Lock, By: from.Name}
+}
+
+// Begin opens an upload at this site, and pins its parent (R3).
+func (s *Service) Begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*catalog.Upload, error) {
+	id, err := s.Admit(ctx, from, request)
+	if err != nil {
+		return nil, err
+	}
+	return s.begin(ctx, id, &catalog.Begin{Upload: UploadFor(from, id, request), NoParent: request.NoParent})
+}
+
+func (s *Service) begin(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
 	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: begin}})
 	if err != nil {
 		return nil, unavailable(err)

@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// conclude sends a Commit or a Save. After an error that is not vault.Unknown, no backup was made and none will be.
+func conclude[Request any](
+	interrupt context.Context, u *upload, method wire.Method[Request, api.CommitReply], request *Request,
+) (reply *api.CommitReply, err error) {
+	// The heartbeat's failures no longer count: a commit that succeeds ends the upload too.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupt))
+	defer cancel()
+	defer context.AfterFunc(interrupt, func() { time.AfterFunc(farewell, cancel) })()
+	unknown := false
+	err = u.do(ctx, u.patient(), func(_ vault.Site, node wire.Caller) (err error) {
+		reply, err = method.Call(ctx, node, request)
+		unknown = unknown || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
+		return err
+	})
+	switch {
+	case err == nil || vault.KindOf(err) == vault.NotFound:
+	case !unknown:
+		u.abort(ctx)
+	case u.ended(ctx):
+		// An earlier try may be on its way still. With the upload ended, asking about it settles the matter.
+		made, again := call(ctx, u, u.route, api.Commit, &api.CommitRequest{Upload: u.id[:]})
+		if again == nil {
+			return made, nil
+		}
+		unknown = vault.KindOf(again) != vault.NotFound
+	}
+	switch kind := vault.KindOf(err); {
+	case err == nil:
+		return reply, nil
+	case kind == vault.NotFound:
+		return nil, u.lost(err)
+	case unknown:
+		return nil, vault.Errorf(vault.Unknown, "backup %s may or may not be committed: look for it with lockvault list (%v)", u.id, err)
+	case kind == vault.Unknown:
+		return nil, vault.Rekind(vault.Unavailable, err)
+	}
+	return nil, err
+}
+
+// abort ends an open upload if that takes only a moment. One that it cannot reach times out.
+func (u *upload) abort(ctx context.Context) {
+	if u.unopened == nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+		defer cancel()
+		u.ended(ctx)
+	}
+}
+
+// ended ends the upload, and reports whether it has. An abort is refused as Failed if a commit ended it first.
+func (u *upload) ended(ctx context.Context) bool {
+	_, err := api.Abort.Call(ctx, u.route.Harmless(), &api.AbortRequest{Upload: u.id[:], Unanswered: u.unopened})
+	return err == nil || vault.KindOf(err) == vault.Failed
+}

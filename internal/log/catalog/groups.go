@@ -1,0 +1,183 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// A group is one upload for many small backups, its members. It holds one epoch, pins each member's
+// parent and opens each member's secrets. Its commit makes all the backups, under one intent, and
+// leaves a tombstone under the group's own ID. A member leaves no record unless it is committed.
+
+// SecretPrefix is the upper half of the name of each secret that a group opens.
+func SecretPrefix(group vault.BackupID) uint32 { return binary.BigEndian.Uint32(group[idSize-4:]) }
+
+func groupKey(r kv.Reader, secretPrefix uint32) key { return keyFor(r, groupTable).u32(secretPrefix) }
+
+// Groups yields the IDs of the open groups of both homes.
+func Groups(r kv.Reader) iter.Seq[vault.BackupID] {
+	return func(yield func(vault.BackupID) bool) {
+		for _, id := range kv.ScanPrefix(r, groupTable.key()) {
+			if !yield(vault.BackupID(id)) {
+				return
+			}
+		}
+	}
+}
+
+// LastCutOff returns the log index of the last CutOff. No log knows of a small backup until its group opens,
+// so whoever must see all that began before some moment turns away those that it cannot wait for.
+func LastCutOff(r kv.Reader) uint64 { return numberIn(r.Get(cutOffTable.key())) }
+
+// Parent returns the backup that the group pins for a member, or the zero ID.
+func (g *Group) Parent(member int) vault.BackupID { return vault.BackupID(g.Parents[member*idSize:]) }
+
+// IDs yields those of the members.
+func (g *Group) IDs() iter.Seq[vault.BackupID] { return idsIn(g.GetMembers()) }
+
+func idsIn(raw []byte) iter.Seq[vault.BackupID] {
+	return func(yield func(vault.BackupID) bool) {
+		for id := range slices.Chunk(raw, idSize) {
+			if !yield(vault.BackupID(id)) {
+				return
+			}
+		}
+	}
+}
+
+// openGroup is Begin at the home and Join at the twin, for each member (R3).
+func (m *machine) openGroup(id vault.BackupID, c *OpenGroup) ([]byte, error) {
+	if raw, err := m.opened(id); raw != nil || err != nil {
+		return raw, err
+	}
+	if m.Get(groupKey(m, SecretPrefix(id))) != nil {
+		return nil, vault.Errorf(vault.Busy, "another group has the secrets of group %s", id)
+	}
+	size := len(c.GetMembers()) * idSize
+	g := &Group{Node: c.GetNode(), Members: make([]byte, 0, size), Parents: make([]byte, size)}
+	for i, member := range c.GetMembers() {
+		if len(member.Id) != idSize {
+			return nil, malformed("group")
+		}
+		u := Upload{Source: member.Source}
+		if m.used = 0; id.Home() == m.at.Site {
+			m.chooseParent(&u, member.NoParent)
+		} else {
+			m.pinParent(&u, member.Parent)
+		}
+		g.Members = append(g.Members, member.Id...)
+		copy(g.Parents[i*idSize:], u.Parent)
+	}
+	m.Set(groupKey(m, SecretPrefix(id)), id[:])
+	m.at.Emit(workEvent)
+	return m.putUpload(&Upload{Id: id[:], Epoch: m.meta.epoch, Heard: m.meta.now(), Began: m.at.Index, Group: g}), nil
+}
+
+// closeGroup closes the secrets of the members that have not become backups.
+func (m *machine) closeGroup(u *Upload) {
+	m.Delete(groupKey(m, SecretPrefix(u.ID())))
+	for member := range u.Group.IDs() {
+		if m.used = 0; !Ended(m, member) {
+			m.at.Emit(member[:])
+		}
+	}
+}
+
+// commitGroup commits each member that it can. Its result says why any other was refused.
+func (m *machine) commitGroup(id vault.BackupID, c *CommitGroup) ([]byte, error) {
+	u := GetUpload(m, id)
+	if u.GetGroup() == nil {
+		return nil, NoSuchUpload(id)
+	}
+	var refused Refusals
+	intent := &Intent{Action: Action_COMMIT_GROUP, Sequence: FirstSequence}
+	ofMember := encode(&Intent{Action: Action_COMMIT, Sequence: FirstSequence, Group: id[:]})
+	for _, member := range c.GetMembers() {
+		m.used = 0
+		memberID, err := m.commitMember(u.Group, member)
+		if err != nil {
+			refused.Members = append(refused.Members, member.Place)
+			refused.Refusals = append(refused.Refusals, Refused(vault.KindOf(err), "%v", err))
+			continue
+		}
+		m.Set(m.key(intentTable).id(memberID), ofMember)
+		intent.Members = append(intent.Members, memberID[:]...)
+	}
+	m.endGroup(id, u, len(intent.Members) == len(u.Group.Members))
+	m.putIntent(id, intent)
+	return encode(&refused), nil
+}
+
+func (m *machine) commitMember(g *Group, member *GroupCommit) (id vault.BackupID, _ error) {
+	if int(member.Place) >= len(g.Members)/idSize || member.Commit.GetBackup() == nil {
+		return id, malformed("commit")
+	}
+	if id = vault.BackupID(g.Members[int(member.Place)*idSize:]); id.Home() != m.at.Site || Known(m, id) {
+		return id, vault.Errorf(vault.Stale, "backup %s has begun or ended elsewhere", id)
+	}
+	parts, err := m.admit(id, &Upload{Source: member.Commit.Backup.Source}, member.Commit)
+	if err == nil {
+		m.add(id, member.Commit.Backup, parts)
+	}
+	return id, err
+}
+
+// endGroup is bury, but a group whose members have all become backups leaves cleanup nothing to do. u may be nil.
+func (m *machine) endGroup(id vault.BackupID, u *Upload, whole bool) {
+	if !whole {
+		m.bury(id, u)
+		return
+	}
+	m.Delete(groupKey(m, SecretPrefix(id)))
+	m.Delete(m.key(uploadTable).id(id))
+	m.putBackup(id, &Backup{Sequence: FirstSequence, Gone: &Tombstone{}})
+}
+
+// membersToDecide returns what the twin needs to commit a group's members.
+func membersToDecide(r kv.Reader, in *Intent) (members []*GroupDecide) {
+	for id := range idsIn(in.Members) {
+		if b := liveBackup(r, id); b != nil {
+			members = append(members, &GroupDecide{Id: b.Id, Backup: b.shared(), Refs: b.EncodedRefs(r)})
+		}
+	}
+	return members
+}
+
+// acceptGroup commits the members at the twin, which refuses none (R5). It may have adopted some already.
+func (m *machine) acceptGroup(id vault.BackupID, c *Decide) error {
+	for _, member := range c.Members {
+		if len(member.Id) != idSize || len(member.Backup.GetWraps()) != vault.Sites {
+			return malformed("commit")
+		}
+	}
+	for _, member := range c.Members {
+		if m.used = 0; !Ended(m, vault.BackupID(member.Id)) {
+			m.add(vault.BackupID(member.Id), member.Backup, member.Refs)
+		}
+	}
+	u := GetUpload(m, id)
+	m.endGroup(id, u, u != nil && len(c.Members)*idSize == len(u.Group.GetMembers()))
+	return nil
+}
+
+// settleMembers ends the members' intents with their group's.
+func (m *machine) settleMembers(in *Intent) {
+	for id := range idsIn(in.Members) {
+		if m.used = 0; GetIntent(m, id).GetAction() == Action_COMMIT {
+			m.Delete(m.key(intentTable).id(id))
+		}
+	}
+}
+
+// DecidedAs returns the ID under which the twin decides a backup's outstanding intent: its group's, or its own.
+// A member alone could reach the twin after its group had ended there, when nothing holds its chunks.
+func DecidedAs(r kv.Reader, id vault.BackupID) vault.BackupID {
+	if group := GetIntent(r, id).GetGroup(); len(group) == idSize {
+		return vault.BackupID(group)
+	}
+	return id
+}

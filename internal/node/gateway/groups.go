@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/group"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/twin"
+)
+
+// A group leaves when the one ahead is prepared, or when it has enough members to share its forty or so syncs.
+var groupLimits = batch.Limits{InFlight: 16, BatchWeight: 4 << 20, QueueWeight: 512 << 20, Enough: 96}
+
+const (
+	// groupClaimTimeout is how long a whole group waits for the cell of a chunk that one member could store again.
+	groupClaimTimeout = time.Second
+	// membersPerWorker is how many members' trees or records one goroutine works out.
+	membersPerWorker = 24
+)
+
+// groupWeight is a member's share of whichever fills first: the pack's slots, its bytes, or half a log command.
+func groupWeight(chunks, bytes int, inherited refset.Set, manifestBytes int) int {
+	const recordBytes, packBytes, slotBytes = 1 << 10, 24, 4 // the most that each adds to a record
+	record := recordBytes + manifestBytes + (len(inherited)+chunks)*packBytes + (inherited.Len()+chunks)*slotBytes
+	full := groupLimits.BatchWeight
+	return max((chunks+1)*(full/vault.MaxSlots), bytes, record*(2*full/rsm.MaxCommandBytes))
+}
+
+var joinGroupCall = wire.NewMethod[JoinGroup, JoinedGroup]("gateway.joinGroup", vault.RoleNode)
+
+// groups gathers small backups, and is the group.Cluster in which they are committed.
+type groups struct {
+	*Gateway
+	queue     *batch.Batcher[waiter, struct{}]
+	twinEpoch atomic.Uint64 // as of the last group
+}
+
+type waiter struct {
+	member *group.Member
+	done   chan struct{}
+}
+
+func newGroups(g *Gateway) *groups {
+	s := &groups{Gateway: g}
+	s.queue = batch.New(groupLimits, s.run)
+	joinGroupCall.Handle(g.Server, s.serveJoin)
+	return s
+}
+
+// join returns once the member's group is through. After an error the group may still be using the member.
+func (s *groups) join(ctx context.Context, member *group.Member, weight int) error {
+	w := waiter{member, make(chan struct{})}
+	if err := s.queue.Add(w, weight).Refusal(); err != nil {
+		return err
+	}
+	select {
+	case <-w.done:
+		return nil
+	case <-ctx.Done():
+		return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: %w", member.ID, context.Cause(ctx))
+	}
+}
+
+// run returns when the group is prepared, so that the next one's chunks are stored while this one is logged.
+func (s *groups) run(waiters []waiter) ([]struct{}, error) {
+	members := make([]*group.Member, len(waiters))
+	for i, w := range waiters {
+		members[i] = w.member
+	}
+	self := s.Peers.Self()
+	id := vault.NewBackupID(self.CellID(), self.SiteID(), s.Twin.OwnDate(), rand.Uint64())
+	g := group.New(s, self.NodeID(), id, members)
+	ctx, cancel := context.WithTimeout(context.Background(), twin.GroupLife)
+	g.Prepare(ctx)
+	go func() {
+		defer cancel()
+		g.Commit(ctx)
+		for _, w := range waiters {
+			close(w.done)
+		}
+	}()
+	return make([]struct{}, len(waiters)), nil
+}
+
+func (*groups) Together(steps ...func()) {
+	var others sync.WaitGroup
+	for _, step := range steps[:len(steps)-1] {
+		others.Go(step)
+	}
+	steps[len(steps)-1]()
+	others.Wait()
+}
+
+func (s *groups) Each(count int, do func(int)) {
+	var next atomic.Int64
+	s.Together(slices.Repeat([]func(){func() {
+		for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
+			do(i)
+		}
+	}}, 1+count/membersPerWorker)...)
+}
+
+func (s *groups) Today(ctx context.Context) (int64, error) { return s.Twin.Today(ctx) }
+
+func (s *groups) View(read func(kv.Reader)) { s.Log.View(read) }
+
+func (s *groups) Propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
+	return s.Log.Propose(ctx, rsm.Catalog, command.Encode())
+}
+
+func (s *groups) Decide(ctx context.Context, id vault.BackupID) error {
+	return s.Twin.RollForward(ctx, id)
+}
+
+func (s *groups) Abandon(id vault.BackupID) {
+	go func() { _, _ = s.Propose(context.Background(), catalog.ToAbandon(id)) }() // if not, the leader ends it
+}
+
+func (s *groups) Wrap(ctx context.Context, id vault.BackupID, members []vault.BackupID, keys []vault.BackupKey) ([]*catalog.Wrap, error) {
+	return s.Keys.WrapGroup(ctx, id, members, keys)
+}
+
+func (s *groups) Join(ctx context.Context, open *catalog.Command, keys []vault.BackupKey) (*catalog.Upload, []*catalog.Wrap, error) {
+	request := &JoinGroup{Open: open, Keys: make([][]byte, len(keys))}
+	for i := range keys {
+		request.Keys[i] = keys[i][:]
+	}
+	reply, err := joinGroupCall.Call(ctx, site.Twin(s.Peers), request)
+	if err != nil {
+		return nil, nil, vault.Errorf(vault.KindOf(err), "the other site does not take the backup: %v", err.Error())
+	}
+	s.twinEpoch.Store(reply.Group.GetEpoch())
+	return reply.Group, reply.Wraps, nil
+}
+
+// serveJoin writes no shard until the log has opened the group: one whose secret looked closed could be destroyed (R14).
+func (s *groups) serveJoin(ctx context.Context, _ *vault.Identity, request *JoinGroup) (*JoinedGroup, error) {
+	raw, err := s.Propose(ctx, request.Open)
+	if err != nil {
+		return nil, err
+	}
+	reply := &JoinedGroup{Group: new(catalog.Upload)}
+	if err := reply.Group.UnmarshalVTUnsafe(raw); err != nil {
+		return nil, err
+	}
+	members, keys := slices.Collect(reply.Group.Group.IDs()), make([]vault.BackupKey, len(request.Keys))
+	if len(members) != len(keys) {
+		return nil, vault.Errorf(vault.Invalid, "a group of %d came with %d keys", len(members), len(keys))
+	}
+	for i := range keys {
+		copy(keys[i][:], request.Keys[i])
+	}
+	reply.Wraps, err = s.Wrap(ctx, reply.Group.ID(), members, keys)
+	return reply, err
+}
+
+func (s *groups) NewPack() vault.PackID { return s.Packs.NewGroupPack() }
+
+func (s *groups) Store(_ context.Context, id vault.PackID, chunks []pack.Chunk) (vault.Cycles, error) {
+	return s.Packs.Store(id, chunks)
+}
+
+func (s *groups) Claim(ctx context.Context, refs refset.Set, epochs vault.Cycles) refset.Set {
+	ctx, cancel := context.WithTimeout(ctx, groupClaimTimeout)
+	defer cancel()
+	return s.tryClaim(ctx, refs, epochs, 0)
+}
+
+func (s *groups) Epochs() (epochs vault.Cycles) {
+	here := s.Peers.Self().SiteID()
+	s.Log.View(func(state kv.Reader) { epochs[here] = catalog.Epoch(state) })
+	epochs[here.Other()] = vault.Cycle(s.twinEpoch.Load())
+	return epochs
+}
+
+func (s *groups) Lookup(ctx context.Context, ids []vault.ChunkID) []vault.Ref {
+	return s.Index.Lookup(ctx, ids)
+}
+
+func (s *groups) Publish(ctx context.Context, ids []vault.ChunkID, refs, stale []vault.Ref) []vault.Ref {
+	if slices.ContainsFunc(stale, func(ref vault.Ref) bool { return !ref.IsZero() }) {
+		return s.Index.Replace(ctx, ids, stale, refs)
+	}
+	return s.Index.Publish(ctx, ids, refs)
+}
+
+func (s *groups) Drop(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) {
+	_ = s.Index.Drop(ctx, ids, refs) // the index purges them by itself too, later
+}

@@ -1,0 +1,75 @@
+package group
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// Commit logs the prepared members at both sites (R5), and gives each its outcome.
+func (g *Group) Commit(ctx context.Context) {
+	if len(g.going) == 0 {
+		return
+	}
+	g.cluster.Each(len(g.going), func(i int) { g.going[i].record(ctx, g.date) })
+	g.keep(func(p *place) bool { return p.Err == nil })
+	members := make([]catalog.GroupCommit, len(g.going))
+	commit := &catalog.CommitGroup{Members: make([]*catalog.GroupCommit, len(g.going))}
+	for i, p := range g.going {
+		members[i].Place, members[i].Commit = uint32(p.at), p.commit
+		commit.Members[i] = &members[i]
+	}
+	raw, err := g.cluster.Propose(ctx, &catalog.Command{Id: g.id[:], Op: &catalog.Command_CommitGroup{CommitGroup: commit}})
+	// NotFound says that the group had ended: by a timeout, or by an earlier copy of this very command.
+	if err != nil && vault.KindOf(err) != vault.NotFound {
+		g.cluster.Abandon(g.id)
+		g.fail(err)
+		return
+	}
+	var refused catalog.Refusals
+	if err := refused.UnmarshalVTUnsafe(raw); err != nil {
+		g.fail(vault.Errorf(vault.Unknown, "read the commit of group %s: %w", g.id, err))
+		return
+	}
+	for i, at := range refused.Members {
+		g.all[at].Err = refused.Refusals[i].Err()
+	}
+	g.keep(func(p *place) bool { return p.Err == nil })
+	g.conclude(g.cluster.Decide(ctx, g.id))
+}
+
+// record works out what the log is to hold of the member. Its refset is exactly what its tree reaches (R2).
+func (p *place) record(ctx context.Context, date int64) {
+	refs := p.Inherited.Clone()
+	for _, ref := range p.refs {
+		refs.Add(ref)
+	}
+	if !p.root.IsZero() {
+		refs.Add(p.root)
+	}
+	commit, err := p.Content.Commit(ctx, p.root, refs, &p.key, date)
+	if err != nil {
+		p.Err = harmless(err)
+		return
+	}
+	commit.Backup.Source, commit.Backup.Wraps, commit.Refs = p.Source, p.wraps[:], &catalog.Parts{Last: refs.Encode()}
+	p.commit = commit
+}
+
+// conclude reads each member's outcome from this node's log, which has applied the group's end.
+func (g *Group) conclude(decideErr error) {
+	g.cluster.View(func(r kv.Reader) {
+		for _, p := range g.going {
+			switch b := catalog.GetBackup(r, p.ID); {
+			case b != nil && !b.Unconfirmed:
+				p.Backup = b
+			case !catalog.Ended(r, p.ID):
+				p.Err = vault.Errorf(vault.Unavailable, "the group of backup %s ended before its commit", p.ID)
+			default:
+				p.Err = vault.Errorf(vault.Unknown, "backup %s may or may not be committed: %v", p.ID, decideErr)
+			}
+		}
+	})
+}

@@ -1,0 +1,180 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+)
+
+// Prepare brings about all that the members' records rely on. It crosses the link once, unless
+// cleanup has moved on or a parent is not pinned at the twin. Nothing that a client can see changes.
+func (g *Group) Prepare(ctx context.Context) {
+	places := make([]place, len(g.all))
+	for i, m := range g.all {
+		places[i] = place{Member: m, at: i}
+		g.going = append(g.going, &places[i])
+	}
+	var err error
+	if g.date, err = g.cluster.Today(ctx); err != nil {
+		g.fail(harmless(err))
+		return
+	}
+	g.cluster.Together(func() { g.lookUp(ctx, places) }, func() { err = g.open(ctx) })
+	if err == nil && len(g.going) > 0 {
+		err = g.store(ctx)
+	}
+	if err != nil {
+		g.fail(harmless(err))
+	}
+	if len(g.going) == 0 {
+		g.cluster.Abandon(g.id)
+	}
+}
+
+// harmless is for steps that cannot make a backup. A group that has been ended fails no member for good.
+func harmless(err error) error {
+	if kind := vault.KindOf(err); kind == vault.Unknown || kind == vault.NotFound {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return err
+}
+
+// lookUp asks the index about the chunks of the members that are in their first group.
+func (g *Group) lookUp(ctx context.Context, places []place) {
+	var ids []vault.ChunkID
+	for i := range places {
+		for j := 0; places[i].groups == 1 && j < len(places[i].Chunks); j++ {
+			ids = append(ids, places[i].Chunks[j].ID)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	found := g.cluster.Lookup(ctx, ids)
+	for i := range places {
+		if p := &places[i]; p.groups == 1 {
+			found = found[copy(p.refs, found):]
+			for j, ref := range p.refs {
+				p.Known[j] = !ref.IsZero()
+			}
+		}
+	}
+}
+
+// opening returns the command that opens the group, for the members that are going.
+func (g *Group) opening() *catalog.Command {
+	members := make([]catalog.GroupMember, len(g.going))
+	open := &catalog.OpenGroup{Node: uint32(g.node), Members: make([]*catalog.GroupMember, len(g.going))}
+	for i, p := range g.going {
+		member := &members[i]
+		member.Id, member.Source, member.NoParent = p.ID[:], p.Source, p.NoParent
+		if p.Parent != (vault.BackupID{}) {
+			member.Parent = p.Parent[:]
+		}
+		open.Members[i] = member
+	}
+	return &catalog.Command{Id: g.id[:], Op: &catalog.Command_OpenGroup{OpenGroup: open}}
+}
+
+// open logs the group at its home. A member goes on only with the parent that the log has chosen (R3).
+func (g *Group) open(ctx context.Context) error {
+	raw, err := g.cluster.Propose(ctx, g.opening())
+	if err != nil {
+		return err
+	}
+	var opened catalog.Upload
+	if err := opened.UnmarshalVTUnsafe(raw); err != nil {
+		return vault.Errorf(vault.Failed, "read group %s: %w", g.id, err)
+	}
+	g.epochs[g.id.Home()] = vault.Cycle(opened.Epoch)
+	var cutOff uint64
+	g.cluster.View(func(r kv.Reader) { cutOff = catalog.LastCutOff(r) })
+	g.keep(func(p *place) bool {
+		if opened.Group.Parent(p.at) != p.Parent {
+			p.Err = vault.Errorf(vault.Stale, "backup %s does not build on the last backup of %q", p.ID, p.Source)
+		} else if p.Since < cutOff {
+			p.Err = vault.Errorf(vault.Stale, "backup %s began before an erasure case was reviewed", p.ID)
+		}
+		return p.Err == nil
+	})
+	return nil
+}
+
+// store makes the chunks and the keys durable at both sites, and drops the members that must try again.
+func (g *Group) store(ctx context.Context) error {
+	l := g.layOut()
+	ids, keys := make([]vault.BackupID, len(g.going)), make([]vault.BackupKey, len(g.going))
+	for i, p := range g.going {
+		rand.Read(keys[i][:])
+		ids[i], p.key = p.ID, keys[i]
+	}
+	home, guess := g.id.Home(), g.cluster.Epochs()
+	guess[home] = g.epochs[home]
+	var (
+		joined                     *catalog.Upload
+		wraps                      [vault.Sites][]*catalog.Wrap
+		liveAfter                  vault.Cycles
+		missed                     refset.Set
+		joinErr, wrapErr, storeErr error
+	)
+	g.cluster.Together(
+		func() { joined, wraps[home.Other()], joinErr = g.cluster.Join(ctx, g.opening(), keys) },
+		func() { wraps[home], wrapErr = g.cluster.Wrap(ctx, g.id, ids, keys) },
+		func() { missed = g.claim(ctx, l.found, guess) },
+		func() { liveAfter, storeErr = l.store(ctx, g.cluster) },
+	)
+	if err := cmp.Or(storeErr, joinErr, wrapErr); err != nil {
+		return err
+	}
+	g.epochs[home.Other()] = vault.Cycle(joined.Epoch)
+	var whole bool
+	g.cluster.View(func(r kv.Reader) { whole = packdir.SiteWhole(r) })
+
+	// What is not known to be live under the group's epochs, and is not pinned, is claimed now (R4).
+	unheld := refset.Set{}
+	if !guess.AtLeast(g.epochs) {
+		unheld.Merge(l.found)
+	}
+	if len(l.chunks) > 0 && !liveAfter.AtLeast(g.epochs) {
+		unheld[l.id] = refset.Slots(nil).WithRange(0, len(l.chunks))
+	}
+	for i, p := range g.going {
+		p.wraps = [vault.Sites]*catalog.Wrap{wraps[0][i], wraps[1][i]}
+		if p.pinned = whole && joined.Group.Parent(i) == p.Parent; !p.pinned {
+			unheld.Merge(p.Inherited)
+		}
+	}
+	missed.Merge(g.claim(ctx, unheld, g.epochs))
+	g.keep(func(p *place) bool { return p.holds(l, missed) })
+	return nil
+}
+
+func (g *Group) claim(ctx context.Context, refs refset.Set, epochs vault.Cycles) refset.Set {
+	if len(refs) == 0 {
+		return refset.Set{}
+	}
+	return g.cluster.Claim(ctx, refs, epochs)
+}
+
+// holds reports whether the member's tree may be committed as it was written. If not, the member has
+// an error, or the refs with which to try again.
+func (p *place) holds(l *layout, missed refset.Set) bool {
+	if !p.pinned && p.Inherited.Without(missed).Len() < p.Inherited.Len() {
+		p.Err = vault.Errorf(vault.Stale, "backup %s inherits chunks that could not be claimed", p.ID)
+		return false
+	}
+	holds := !missed.Has(p.root) && !slices.ContainsFunc(p.refs, missed.Has)
+	for i, ref := range p.refs {
+		if ref.Pack == l.id && l.winners[ref.Slot] != ref {
+			p.refs[i], holds = l.winners[ref.Slot], false // its own copy is garbage
+		}
+	}
+	return holds
+}
