@@ -74,3 +74,23 @@ the alert and the client's last message each waited for the other.
 A short token would need a listener that accepts callers with no certificate. Here the token is itself a certificate and key, with a role
 that can only enrol, so nothing is ever served without mutual TLS. It is 2.7 KB, and 52,000 of them make a file of 143 MB.
 The first site's log picks the one key that a token yields. The machine saves that key before it asks, so a lost reply costs nothing.
+
+## Revoking what the cluster never issued
+
+`revoke NAME` looked names up in the registry, so it missed credentials made from the secrets file, and exited 0 if another had the same name.
+
+| Option | Why not |
+| --- | --- |
+| Record every credential at its first call | A look-up for each of 52,000 machines, and one that is never used before the revocation still escapes. |
+| Ban the name for all but what the cluster issues later | Needs no clock, but `init --secrets` would make a dead `admin` on the day of a disaster. |
+| **Revoke the name up to a time; certificates say when they were first made** | Chosen. Certificates without that time count as old. |
+
+The time is the latest of the node's clock, the caller's and every recorded credential's, and the cluster dates a new credential after it. So a clock
+matters only for a credential that the cluster has never met, made on a third machine that runs ahead. One entry now covers all of a name's serials.
+
+## A credential while a site is down
+
+Revocations and the date are in the map, which needs both sites. A second, one-site map would have to be merged at the heal. A signed end cannot work,
+since the date stands still and clocks are not trusted. So the issuing site's record is the only authority: its leader counts the time down in the log,
+and every node reads it under a three-second lease. Revoking waits that out. The other site asks the same record across the link, so there is nothing to merge.
+The price is that such a credential needs that site's cell 0, and dies with that site. A call's screen may not wait, so the first call at each node is answered "busy", and repeated.

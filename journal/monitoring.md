@@ -47,3 +47,15 @@ coordinator now reports when a cycle is held up, the rule needs both, and its te
 | The erasure example's date was in the future, and refused. | A past date. |
 | The example plan was only in the source, and `policy-delay` was not in the plan's table. | Both are there. |
 | `backup` said "11 B, of which 218 B is new". | It says that metadata counts. |
+
+## A set window, and alerts on what the report finds
+
+"The last 24 hours" counted a daytime backup as the night's, so a four-hour night read as sixteen and a miss could hide. The dashboard now judges the
+last set hours to have ended. A source that backs up afterwards stays missed, marked as caught up, and raises no alert: laptops do that every day.
+`report` keeps 24 hours by default, since scripts rely on it.
+
+Nodes cannot count missed sources: a source's backups may be in several cells, and its credentials in another. The dashboard already makes that
+report, so it exports the counts, and one alert fires when it does not.
+
+A failed node's disk could go in the map, but older maps lack it, and `node config --disk` would leave it wrong, which is worse than unknown. Each node
+tells its cellmates at its start instead.

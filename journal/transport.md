@@ -49,6 +49,8 @@ So Lockvault uses Ed25519, P-256 and resumption. P-256 is at best a tenth cheape
 
 In profiles of a fifth of a night, the nodes' side of the handshake went from 4.9 to 3.1 core-seconds.
 
+The next two paragraphs are of release 0.3.0; [resumption.md](resumption.md) has what replaced that.
+
 A client keeps its ticket in its cache, sealed under its private key. All nodes share one ticket key, derived from the master secret, so that the client may come back to any of them. That lets a node forge a client, which it could already, since it issues certificates. It could also forge a node, so nodes may not resume. The ticket carries the certificate, whose expiry and revocation are checked on each call.
 
 The ML-KEM hybrid, which is Go's default, costs 0.2 to 0.5 ms more, on resumed connections too. Without it, recorded traffic is open to a future quantum computer, and that traffic includes chunk keys. For clients this is a real loss, accepted for speed; `pki.baseTLS` is the one place to change it. Nodes keep their connections, and the link between the sites is the easiest to record, so between nodes the hybrid is used. For clients, a hybrid first handshake would protect the sessions resumed from it too, at a cost to the first night alone. That is not built.

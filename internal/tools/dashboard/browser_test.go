@@ -130,18 +130,21 @@ func TestEverythingCanBeFoundAndFitsTheScreen(t *testing.T) {
 	b := browse(t, open(t, &hospital{cases: 120}).handler(), "/erasures?page=2#found")
 	b.holds(`location.pathname + location.search + location.hash == '/erasures?page=2#found'`)
 	require.Contains(t, b.text("table"), "DSR-1004")
+	require.Contains(t, b.text("table"), "retained until 4 May 2034")
 
 	b.leave(chromedp.SendKeys(css("#find"), "  LAB-00007 \r"))
 	require.Equal(t, "1", b.text("#found"))
 	b.follow("td a")
 	require.Equal(t, "7 backups", b.text("#found"))
 	require.Contains(t, b.text("table"), "4 May 2038")
+	require.Contains(t, b.text("table"), "shrunk")
 	b.follow(`header [href="/backups/held"]`)
 	require.Contains(t, b.text("table"), "lab-00007")
 	b.follow(`header [href="/backups/locked"]`)
 	require.Equal(t, "52,000", b.text("#found"))
 	b.follow(".brand")
 	require.Regexp(t, `(?s)3 May 2031 20:00 to 4 May 2031 06:00, 10 h.* in 6 h, from Sat 22:00`, b.text("#window"))
+	require.Contains(t, b.text("#shrunk"), "lab-00007")
 	require.Contains(t, b.text("#rehearsal"), "would be met")
 
 	for name, page := range map[string]string{"dashboard": "/", "sources": "/sources?q=lab-001", "source": "/source?name=lab-00007", "held": "/backups/held"} {

@@ -146,7 +146,10 @@ func TestSearchIgnoresCaseSpacesAndTheFormOfAccents(t *testing.T) {
 
 func TestMetricsCountMissesAndDeadlinesAndNameNothing(t *testing.T) {
 	page := (&visitor{Handler: open(t, new(hospital)).metricsHandler()}).get("/metrics").Body.String()
-	for _, line := range []string{`silent_sources 260`, `sources{kind="missed"} 260`, `erasure_requests{state="near"} 1`, `erasure_requests{state="overdue"} 0`} {
+	for _, line := range []string{
+		`silent_sources 260`, `sources{kind="missed"} 260`, `sources{kind="shrunk"} 1`,
+		`erasure_requests{state="near"} 1`, `erasure_requests{state="overdue"} 0`, `erasure_requests{state="retained"} 1`,
+	} {
 		require.Contains(t, page, "\nlockvault_report_"+line+"\n")
 	}
 	require.NotRegexp(t, "ward|DSR", page)

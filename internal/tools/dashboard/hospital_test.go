@@ -64,6 +64,7 @@ func (h *hospital) Cases(context.Context) iter.Seq2[*client.Case, error] {
 				return
 			}
 		}
+		yield(&client.Case{Reference: "DSR-412", Deadline: now.Add(-90 * day), Left: -90 * day, RetainedUntil: now.AddDate(3, 0, 0)}, nil)
 	}
 }
 
@@ -84,6 +85,9 @@ func (h *hospital) List(_ context.Context, source string) iter.Seq2[*client.List
 				l := &client.Listing{
 					Source: name, LogicalBytes: size + uint64(night)*growth, Incomplete: i%3001 == 1,
 					Created: start.Add(time.Duration(random.Float64() * random.Float64() * float64(6*time.Hour))),
+				}
+				if night == 6 && i == 7 {
+					l.ShrunkFrom, l.LogicalBytes = l.LogicalBytes, l.LogicalBytes/10
 				}
 				if night == 3 {
 					l.LockedUntil = now.AddDate(7, 0, 0)

@@ -131,7 +131,7 @@ func flaws(l *client.Listing) (all []string) {
 	for _, flaw := range []struct {
 		name string
 		is   bool
-	}{{"damaged", l.Damaged}, {"incomplete", l.Incomplete}, {"unconfirmed", l.Unconfirmed}} {
+	}{{"damaged", l.Damaged}, {"incomplete", l.Incomplete}, {"shrunk", l.ShrunkFrom > 0}, {"unconfirmed", l.Unconfirmed}} {
 		if flaw.is {
 			all = append(all, flaw.name)
 		}
@@ -144,6 +144,8 @@ func (d *Dashboard) standing(e report.Erasure) string {
 	switch {
 	case e.State == "overdue":
 		return e.State
+	case e.State == "retained":
+		return "retained until " + e.RetainedUntil.In(d.config.Zone).Format("2 Jan 2006")
 	case e.Left < day:
 		return "under a day left"
 	}

@@ -3,6 +3,7 @@
 package report
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -46,6 +47,8 @@ type Report struct {
 	Incomplete []Source `json:"incomplete"`
 	Damaged    []Source `json:"damaged"`
 	Retired    []Source `json:"retired"`
+	// Shrunk are the sources whose newest backup is under half the size of the last that had not shrunk.
+	Shrunk []Source `json:"shrunk"`
 	// Growers are the sources that grew most in the window.
 	Growers  []Source  `json:"growers"`
 	Days     []Day     `json:"days"`
@@ -113,14 +116,16 @@ type Locks struct {
 type Erasure struct {
 	Reference string    `json:"reference"`
 	Deadline  time.Time `json:"deadline"`
-	// State is "open", "near" or "overdue".
+	// State is one of ErasureStates.
 	State string `json:"state"`
+	// RetainedUntil is set while only locks hold the case up. It is then neither near nor overdue.
+	RetainedUntil time.Time `json:"retained_until,omitzero"`
 	// Left is the time until the deadline.
 	Left time.Duration `json:"-"`
 }
 
 // ErasureStates are those that an Erasure can have.
-var ErasureStates = []string{"open", "near", "overdue"}
+var ErasureStates = []string{"open", "near", "overdue", "retained"}
 
 // ErasuresIn counts the erasure requests in a state.
 func (r *Report) ErasuresIn(state string) (count int) {
@@ -188,18 +193,17 @@ func erasures(ctx context.Context, cluster Cluster) ([]Erasure, error) {
 		if err != nil {
 			return nil, err
 		}
-		state := "open"
-		switch {
-		case !found.Closed.IsZero():
+		state := found.State()
+		if state == "closed" {
 			continue
-		case found.Left < 0:
-			state = "overdue"
-		case found.Left <= Near:
+		} else if state == "open" && found.Left <= Near {
 			state = "near"
 		}
-		open = append(open, Erasure{Reference: found.Reference, Deadline: found.Deadline, State: state, Left: found.Left})
+		open = append(open, Erasure{Reference: found.Reference, Deadline: found.Deadline, State: state, RetainedUntil: found.RetainedUntil, Left: found.Left})
 	}
-	slices.SortStableFunc(open, func(a, b Erasure) int { return a.Deadline.Compare(b.Deadline) })
+	slices.SortStableFunc(open, func(a, b Erasure) int {
+		return cmp.Or(a.RetainedUntil.Compare(b.RetainedUntil), a.Deadline.Compare(b.Deadline))
+	})
 	return open, nil
 }
 
@@ -215,6 +219,7 @@ func (r *Report) Findings() []Finding {
 		{"damaged", "Damaged backups", r.Damaged},
 		{"missed", "Missed sources", r.Missed},
 		{"incomplete", "Incomplete backups", r.Incomplete},
+		{"shrunk", "Shrunk backups", r.Shrunk},
 		{"grew", "Grew the most", r.Growers},
 		{"retired", "Retired sources", r.Retired},
 	}

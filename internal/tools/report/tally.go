@@ -165,6 +165,7 @@ func describe(name string, l *client.Listing) Source {
 func (t *tally) finish() *Report {
 	r := t.Report
 	r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Growers = []Source{}, []Source{}, []Source{}, []Source{}, []Source{}
+	r.Shrunk = []Source{}
 	for name, h := range t.sources {
 		s := describe(name, h.newest)
 		if h.damaged != nil {
@@ -177,6 +178,13 @@ func (t *tally) finish() *Report {
 			r.Growers = append(r.Growers, s)
 		}
 		state := t.judge(&r, h, &s)
+		if state != "retired" && h.newest != nil && h.newest.ShrunkFrom > 0 {
+			shrunk := s
+			shrunk.GrowthBytes = int64(s.LogicalBytes - h.newest.ShrunkFrom)
+			if r.Shrunk = append(r.Shrunk, shrunk); state == "ok" || state == "new" {
+				state = "shrunk"
+			}
+		}
 		if h.damaged != nil {
 			state = "damaged"
 		}
@@ -188,7 +196,7 @@ func (t *tally) finish() *Report {
 		r.Catalogue.finish()
 	}
 	// The longest without a backup comes first.
-	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired} {
+	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Shrunk} {
 		slices.SortFunc(list, func(a, b Source) int { return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.Name, b.Name)) })
 	}
 	slices.SortFunc(r.Growers, func(a, b Source) int {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"io"
@@ -30,7 +31,11 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 	})
 	var rows [][]string
 	for _, e := range r.Erasures {
-		rows = append(rows, []string{e.Reference, show.Time(e.Deadline), e.State})
+		state := e.State
+		if !e.RetainedUntil.IsZero() {
+			state += " until " + show.Time(e.RetainedUntil)
+		}
+		rows = append(rows, []string{e.Reference, show.Time(e.Deadline), state})
 	}
 	section(w, "Open erasure requests", []string{"CASE", "DEADLINE", "STATE"}, rows)
 	for _, finding := range r.Findings() {
@@ -116,7 +121,7 @@ func (r *Report) WriteCSV(w io.Writer) error {
 		rows = append(rows, []string{kind, cell(last.Plan), stamp(last.Finished), "", fmt.Sprint(last.Sources), fmt.Sprint(last.Bytes), ""})
 	}
 	for _, e := range r.Erasures {
-		rows = append(rows, []string{"erasure-" + e.State, cell(e.Reference), stamp(e.Deadline), "", "", "", ""})
+		rows = append(rows, []string{"erasure-" + e.State, cell(e.Reference), stamp(cmp.Or(e.RetainedUntil, e.Deadline)), "", "", "", ""})
 	}
 	for _, finding := range r.Findings() {
 		for _, s := range finding.Sources {
