@@ -9,6 +9,7 @@ func (a *app) commands() []commandGroup {
 			a.backupCommand(),
 			a.listCommand(),
 			a.restoreCommand(),
+			a.recoverCommand(),
 		}},
 		{"Looking inside backups:", []*cobra.Command{
 			a.catCommand(),

@@ -132,15 +132,11 @@ func checkReceiptPath(path string) error {
 // saveReceipt writes to path, or with none to the user's state folder, and returns where.
 func saveReceipt(path string, r *client.Receipt) (string, error) {
 	if path == "" {
-		state := os.Getenv("XDG_STATE_HOME")
-		if !filepath.IsAbs(state) {
-			home, err := os.UserHomeDir()
-			if err != nil {
-				return "", err
-			}
-			state = filepath.Join(home, ".local", "state")
+		state, err := stateFolder()
+		if err != nil {
+			return "", err
 		}
-		path = filepath.Join(state, "lockvault", "receipts", r.Backup.String()+".json")
+		path = filepath.Join(state, "receipts", r.Backup.String()+".json")
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return "", err
 		}

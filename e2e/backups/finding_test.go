@@ -20,6 +20,14 @@ type described struct {
 	Labels     map[string]string
 }
 
+func listOf(u *e2e.User, flags ...string) (ids []string, all []described) {
+	u.JSON(&all, append([]string{"list"}, flags...)...)
+	for _, b := range all {
+		ids = append(ids, b.ID)
+	}
+	return ids, all
+}
+
 func TestTheRightBackupIsFound(t *testing.T) {
 	t.Parallel()
 	c, top := e2e.StartCluster(t), t.TempDir()
@@ -29,14 +37,7 @@ func TestTheRightBackupIsFound(t *testing.T) {
 	e2e.WriteFile(t, file, []byte("tuesday"))
 	second, alone := c.Backup(top, "web1").ID, c.Backup(file, "web/2", "--label", "ticket=882").ID
 	odd := c.Backup(top, "web[1]").ID
-	list := func(u *e2e.User, flags ...string) (ids []string, all []described) {
-		u.JSON(&all, append([]string{"list"}, flags...)...)
-		for _, b := range all {
-			ids = append(ids, b.ID)
-		}
-		return ids, all
-	}
-	_, all := list(c.User)
+	_, all := listOf(c.User)
 	require.Equal(t, described{first, "web1", all[0].Created, &top, map[string]string{"ticket": "881"}}, all[0])
 	require.Contains(t, c.OK("list"), top+"  ticket=881")
 	monday, tuesday := all[0].Created.Format(time.RFC3339Nano), all[1].Created.Format(time.RFC3339Nano)
@@ -50,15 +51,15 @@ func TestTheRightBackupIsFound(t *testing.T) {
 		{[]string{"--label", "ticket"}, []string{first, alone}},
 		{[]string{"--label", "ticket=882"}, []string{alone}},
 	} {
-		ids, _ := list(c.User, filter.flags...)
+		ids, _ := listOf(c.User, filter.flags...)
 		require.Equal(t, filter.want, ids, filter.flags)
 	}
 
 	auditor := c.As(vault.Identity{Name: "auditor", Roles: vault.RoleAuditor})
-	_, all = list(auditor)
+	_, all = listOf(auditor)
 	require.True(t, len(all) == 4 && all[0].Top == nil && all[0].Labels == nil, "%v", all)
 	auditor.Fails(8, "list", "--label", "ticket")
-	own, all := list(c.As(vault.Identity{Name: "web1", Roles: vault.RoleSource, Source: "web1"}), "--source", "web*")
+	own, all := listOf(c.As(vault.Identity{Name: "web1", Roles: vault.RoleSource, Source: "web1"}), "--source", "web*")
 	require.Equal(t, []string{first, second}, own)
 	require.Equal(t, "881", all[0].Labels["ticket"])
 
@@ -74,7 +75,7 @@ func TestTheRightBackupIsFound(t *testing.T) {
 	for _, name := range []string{"one", "two", "one", "three"} {
 		require.Zero(t, c.Pipe([]byte(c.OK("list", "--source", "wal", "--brief", "--json")), "backup", "--stdin-name", name, "--source", "wal").Code)
 	}
-	wal, _ := list(c.User, "--source", "wal")
+	wal, _ := listOf(c.User, "--source", "wal")
 	for range 2 {
 		require.Equal(t, c.OK("cat", wal[2], "one"), c.OK("cat", "latest", "one", "--by-name", "--source", "wal"))
 		c.Fails(4, "cat", "latest", "four", "--by-name", "--source", "wal")

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-var errNotEmpty = errors.New("the destination is not empty: use --overwrite to restore over what is there")
+// ErrNotEmpty refuses a destination that holds somebody's files.
+var ErrNotEmpty = errors.New("the destination is not empty: use --overwrite to restore over what is there")
 
 const lostAndFound = "lost+found"
 

@@ -109,7 +109,7 @@ func (d *destination) inspect(overwrite bool) error {
 		}
 	}
 	if d.merging && !overwrite {
-		return errNotEmpty
+		return ErrNotEmpty
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func (j *job) previewMirror() (*mirror, error) {
 		return nil, err
 	}
 	if j.merging = true; !j.Overwrite && !isBlank(j.root, j.before, names) {
-		return nil, errNotEmpty
+		return nil, ErrNotEmpty
 	}
 	if err := j.survey(); err != nil || !j.Delete {
 		return newMirror(j.root, j.before), err

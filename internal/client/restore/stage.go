@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,16 +18,9 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
-// Each worker holds one batch, so their number bounds memory. About half of them
-// wait for the network, and even one core needs several to keep that busy.
-const (
-	minWorkers = 2 * snapshot.GroupBatches
-	maxWorkers = 6 * snapshot.GroupBatches
-)
-
 // maxSiblings is how many files a worker creates in a turn that it had to wait for.
 // They stay open, so all the workers' together may take half of the limit on open files.
-var maxSiblings = min(32, max(1, fileLimit()/2/maxWorkers))
+var maxSiblings = min(32, max(1, fileLimit()/2/snapshot.MaxWorkers))
 
 // stager builds the backup in the staging. One goroutine walks the tree; workers
 // make the entries, and whoever finishes a folder's last one finishes the folder.
@@ -109,7 +101,7 @@ func (n *node) failed() error {
 
 func (j *job) stage() error {
 	workers, ctx := errgroup.WithContext(j.snapshot.Context())
-	workers.SetLimit(1 + min(max(minWorkers, 2*runtime.GOMAXPROCS(0)), maxWorkers))
+	workers.SetLimit(1 + snapshot.Workers())
 	s := &stager{job: j, ctx: ctx, inodes: map[inodeKey]*inode{}, directBuffers: sync.OnceValue(newDirectBuffers)}
 	root := newNode(impliedFolder(""), nil, "")
 	if s.newVolume(root, j.staging); j.merging {

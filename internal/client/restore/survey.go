@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -80,7 +80,7 @@ func (j *job) survey() error {
 		return nil
 	}
 	s := &surveyor{job: j}
-	s.tasks.SetLimit(min(2*runtime.GOMAXPROCS(0), maxWorkers))
+	s.tasks.SetLimit(snapshot.Workers())
 	present, staged := newMirror(j.root, j.before), newMirror(j.staging, j.owner)
 	err := j.walk(present, func(e *tree.Entry, t twin) error {
 		if j.merging && e.Kind == tree.File && t.err == nil && t.kind == tree.File {

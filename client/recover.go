@@ -1,0 +1,295 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/recovery"
+	"github.com/lockvault/lockvault/internal/client/restore"
+)
+
+const (
+	defaultDeadline = time.Hour
+	defaultParallel = 8
+	// A source is tried this often while the cluster is unavailable. Each try resumes the last.
+	recoveryTries, recoveryPause = 3, time.Second
+	progressEvery                = time.Second
+)
+
+type (
+	// RecoveryPlan says what to bring back, and where.
+	RecoveryPlan = recovery.Plan
+	// RecoveryStep is some sources that are restored alike.
+	RecoveryStep = recovery.Step
+)
+
+// ReadRecoveryPlan reads a plan's YAML file.
+func ReadRecoveryPlan(file string) (*RecoveryPlan, error) { return recovery.Read(file) }
+
+// RecoveryState is how far one source has come.
+type RecoveryState string
+
+// The states. A source that an interruption has stopped is Waiting again.
+const (
+	Waiting      RecoveryState = "waiting"
+	Running      RecoveryState = "running"
+	Recovered    RecoveryState = "done"
+	NotRecovered RecoveryState = "failed"
+)
+
+// RecoveredSource is one source's part in a recovery.
+type RecoveredSource struct {
+	Source, Dest string
+	Critical     bool
+	Backup       *Listing // nil if there is none
+	State        RecoveryState
+	Err          error // with NotRecovered
+	// Earlier means that an earlier try has recovered it.
+	Earlier bool
+	// Done and Total count bytes. Total is 0 until the end if only some paths are restored.
+	Done, Total uint64
+	Took        time.Duration
+	Restored    Restored
+}
+
+// Recovery is the state of a recovery or a rehearsal.
+type Recovery struct {
+	// Sources are in the order in which they start.
+	Sources []RecoveredSource
+	// Took is the time so far, and DueTook that until the sources which the deadline covers had ended.
+	Took, DueTook, Deadline time.Duration
+	// Left is the time that the rest would take at the rate so far, or 0 if that is not known.
+	Left time.Duration
+	// Unremembered says why the journal could not be kept.
+	Unremembered error
+}
+
+// RecoverOptions adjust Recover and Rehearse. The functions are never called at the same time.
+type RecoverOptions struct {
+	// Only, if set, names the sources whose part of the plan is run. A source's own credential runs only its own.
+	Only []string
+	// Journal is the file through which the same call carries on after an interruption. It goes when all is back.
+	Journal string
+	// Confirm is as in RestoreOptions, for a step with Delete.
+	Confirm func(RecoveredSource) error
+	// Progress is called once the backups are chosen, and then every second.
+	Progress func(*Recovery)
+	// Ended gets each source once it is back, or has failed.
+	Ended func(RecoveredSource)
+	// Missed gets each path that could not be restored.
+	Missed func(source, path string, why error)
+}
+
+// recoverer runs one recovery's tasks.
+type recoverer struct {
+	RecoverOptions
+	plan    *RecoveryPlan
+	tasks   []*task
+	journal *recovery.Journal
+	began   time.Time
+
+	mu      sync.Mutex // guards the tasks and the functions of RecoverOptions
+	dueTook time.Duration
+}
+
+// Recover restores all that a plan names, the critical sources first. One source's failure
+// stops no other. Unless the plan itself is refused, it returns the state of each, and an error
+// if any is not back: of the failures' kind if they share one.
+func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options RecoverOptions) (*Recovery, error) {
+	r, err := c.newRecoverer(ctx, plan, options)
+	if err == nil {
+		err = checkApart(r.tasks)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.journal = recovery.OpenJournal(options.Journal)
+	c.chooseBackups(ctx, r.tasks, r.journal)
+	for _, t := range r.tasks {
+		if t.State == Waiting && t.earlier == recovery.Done {
+			if inside, err := os.ReadDir(t.Dest); len(inside) > 0 || errors.Is(err, os.ErrPermission) {
+				t.State, t.Earlier, t.Done = Recovered, true, t.Total
+			}
+		}
+	}
+	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restore(ctx, c, t) })
+	result.Unremembered = r.journal.Close(err == nil)
+	return result, err
+}
+
+func (c *Client) newRecoverer(ctx context.Context, plan *RecoveryPlan, options RecoverOptions) (r *recoverer, err error) {
+	if plan.Parallel < 0 || plan.Parallel > recovery.MaxParallel || plan.Deadline < 0 {
+		return nil, vault.Errorf(Invalid, "a plan runs up to %d restores at once, and its deadline is not negative", recovery.MaxParallel)
+	}
+	if len(options.Only) == 0 {
+		options.Only = nil
+		if self, err := c.config.Identity(); err == nil && !self.Has(vault.RoleRestore) && c.OwnSource() != "" {
+			options.Only = []string{c.OwnSource()}
+		}
+	}
+	r = &recoverer{RecoverOptions: options, plan: plan, began: time.Now()}
+	r.tasks, err = c.tasksOf(ctx, plan, options.Only)
+	return r, err
+}
+
+// run starts no other source until the critical ones have ended: they would share this machine's disks and link.
+func (r *recoverer) run(ctx context.Context, work func(*task) (Restored, error)) (*Recovery, error) {
+	ended := make(chan struct{})
+	var watching sync.WaitGroup
+	r.report()
+	watching.Go(func() {
+		for ticks := time.Tick(progressEvery); ; r.report() {
+			select {
+			case <-ticks:
+			case <-ended:
+				return
+			}
+		}
+	})
+	due := slices.IndexFunc(r.tasks, func(t *task) bool { return t.Critical != r.tasks[0].Critical })
+	if due < 0 {
+		due = len(r.tasks)
+	}
+	r.runAll(ctx, r.tasks[:due], work)
+	r.locked(func() { r.dueTook = time.Since(r.began) })
+	r.runAll(ctx, r.tasks[due:], work)
+	close(ended)
+	watching.Wait()
+	return r.state(), r.verdict(ctx)
+}
+
+func (r *recoverer) locked(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+}
+
+func (r *recoverer) report() {
+	if r.Progress != nil {
+		r.locked(func() { r.Progress(r.state()) })
+	}
+}
+
+func (r *recoverer) runAll(ctx context.Context, tasks []*task, work func(*task) (Restored, error)) {
+	var running errgroup.Group
+	running.SetLimit(cmp.Or(r.plan.Parallel, defaultParallel))
+	for _, t := range tasks {
+		if t.State == Waiting && ctx.Err() == nil {
+			running.Go(func() error { r.runOne(ctx, t, work); return nil })
+		}
+	}
+	_ = running.Wait()
+}
+
+func (r *recoverer) runOne(ctx context.Context, t *task, work func(*task) (Restored, error)) {
+	began := time.Now()
+	r.locked(func() { t.State = Running })
+	restored, err := work(t)
+	for try := 1; try < recoveryTries && vault.Transient(err) && retry.Sleep(ctx, recoveryPause); try++ {
+		restored, err = work(t)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch t.Took, t.Restored = time.Since(began), restored; {
+	case err == nil:
+		t.State, t.Done, t.Total = Recovered, restored.Bytes, restored.Bytes
+	case ctx.Err() != nil:
+		t.State = Waiting
+		return
+	default:
+		t.fail(err)
+	}
+	if r.Ended != nil {
+		r.Ended(t.RecoveredSource)
+	}
+}
+
+func (r *recoverer) readOptions(t *task) ReadOptions {
+	return ReadOptions{Paths: t.step.Paths, Critical: t.Critical}
+}
+
+func (r *recoverer) progressOf(t *task) func(done, total uint64) {
+	return func(done, _ uint64) { r.locked(func() { t.Done = done }) }
+}
+
+func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
+	note := func(stage recovery.Stage) {
+		t.earlier = stage
+		r.journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: stage})
+	}
+	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, NumericOwners: t.step.NumericOwners}
+	options.Progress = func(done, total uint64) {
+		if r.progressOf(t)(done, total); t.earlier != recovery.Begun {
+			note(recovery.Begun)
+		}
+	}
+	if r.Confirm != nil {
+		options.Confirm = func() (err error) { r.locked(func() { err = r.Confirm(t.RecoveredSource) }); return err }
+	}
+	if r.Missed != nil {
+		options.Missed = func(path string, why error) { r.locked(func() { r.Missed(t.Source, path, why) }) }
+	}
+	restored, err := c.Restore(ctx, t.Backup.ID, t.Dest, options)
+	// An earlier try may have placed all of it without noting that, or all but what it could not read.
+	if errors.Is(err, restore.ErrNotEmpty) && t.earlier == recovery.Begun && c.wouldOnlyAdd(ctx, t.Backup.ID, t.Dest, options) {
+		options.Overwrite = true
+		restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
+	}
+	if err == nil {
+		note(recovery.Done)
+	}
+	return restored, err
+}
+
+// wouldOnlyAdd reports whether restoring over dest would replace the content of nothing there.
+func (c *Client) wouldOnlyAdd(ctx context.Context, id BackupID, dest string, options RestoreOptions) bool {
+	replaces := false
+	_, err := c.Restore(ctx, id, dest, RestoreOptions{
+		ReadOptions: options.ReadOptions, Overwrite: true, DryRun: true,
+		Changed: func(action Action, _ string) { replaces = replaces || action == Replaced },
+	})
+	return err == nil && !replaces
+}
+
+func (r *recoverer) state() *Recovery {
+	s := &Recovery{Took: time.Since(r.began), DueTook: r.dueTook, Deadline: cmp.Or(r.plan.Deadline, defaultDeadline)}
+	var done, left uint64
+	for _, t := range r.tasks {
+		if s.Sources = append(s.Sources, t.RecoveredSource); !t.Earlier {
+			done += t.Done
+		}
+		if t.State == Waiting || t.State == Running {
+			left += max(t.Total, t.Done) - t.Done
+		}
+	}
+	if done > 0 {
+		s.Left = time.Duration(min(float64(s.Took)*float64(left)/float64(done), 1<<62))
+	}
+	return s
+}
+
+func (r *recoverer) verdict(ctx context.Context) error {
+	lacking := slices.DeleteFunc(slices.Clone(r.tasks), func(t *task) bool { return t.State == Recovered })
+	if len(lacking) == 0 {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w with %d of %d sources to go", context.Cause(ctx), len(lacking), len(r.tasks))
+	}
+	first := lacking[0]
+	kind := KindOf(first.Err)
+	if slices.ContainsFunc(lacking, func(t *task) bool { return KindOf(t.Err) != kind }) {
+		kind = Failed
+	}
+	return vault.Errorf(kind, "%d of %d sources failed, such as %q: %v", len(lacking), len(r.tasks), first.Source, first.Err.Error())
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/recovery"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// lookupsAtOnce bounds the calls that choose a recovery's backups.
+const lookupsAtOnce = 32
+
+// task is one source's part in a recovery.
+type task struct {
+	RecoveredSource
+	step    *RecoveryStep
+	order   int // of its step
+	key     string
+	earlier recovery.Stage // by the journal
+}
+
+func (t *task) fail(err error) { t.State, t.Err = NotRecovered, err }
+
+// tasksOf finds the plan's sources. One that is named goes by the steps that name it. Any
+// other goes by the first critical step whose pattern matches, or else by the first of any.
+func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string) (tasks []*task, err error) {
+	taken := map[string]bool{}
+	add := func(i int, source string) *task {
+		step := &plan.Steps[i]
+		t := &task{RecoveredSource: RecoveredSource{Source: source, Dest: step.Destination(source), Critical: step.Critical, State: Waiting}, step: step, order: i, key: step.Key(source)}
+		taken[source], tasks = true, append(tasks, t)
+		return t
+	}
+	for i, step := range plan.Steps {
+		if err := step.Check(); err != nil {
+			return nil, vault.Errorf(Invalid, "step %d of the plan: %v", i+1, err)
+		}
+		for _, name := range step.Sources {
+			if !api.IsSourcePattern(name) && (only == nil || slices.Contains(only, name)) {
+				add(i, name)
+			}
+		}
+	}
+	for _, critical := range []bool{true, false} {
+		for i, step := range plan.Steps {
+			for _, pattern := range step.Sources {
+				if step.Critical != critical || !api.IsSourcePattern(pattern) {
+					continue
+				}
+				names, err := c.sourcesLike(ctx, pattern, only)
+				if err != nil {
+					return nil, err
+				}
+				if len(names) == 0 && only == nil {
+					t := add(i, pattern)
+					t.Dest = ""
+					t.fail(vault.Errorf(NotFound, "no source that has a backup matches"))
+				}
+				for _, name := range names {
+					if !taken[name] {
+						add(i, name)
+					}
+				}
+			}
+		}
+	}
+	if at := slices.IndexFunc(only, func(name string) bool { return !taken[name] }); at >= 0 {
+		return nil, vault.Errorf(Invalid, "the plan has no step for source %q", only[at])
+	}
+	if len(tasks) == 0 {
+		return nil, vault.Errorf(Invalid, "the plan has no steps")
+	}
+	return tasks, nil
+}
+
+func (c *Client) sourcesLike(ctx context.Context, pattern string, among []string) ([]string, error) {
+	if among != nil {
+		return slices.DeleteFunc(slices.Clone(among), func(name string) bool { return name != pattern && !api.MatchSource(pattern, name) }), nil
+	}
+	names := map[string]bool{}
+	for l, err := range c.Backups(ctx, ListOptions{Source: pattern}) {
+		if err != nil {
+			return nil, fmt.Errorf("find the sources that match %q: %w", pattern, err)
+		}
+		names[l.Source] = true
+	}
+	return slices.Sorted(maps.Keys(names)), nil
+}
+
+// checkApart refuses two restores into one folder, or into one and another under it.
+func checkApart(tasks []*task) error {
+	folder := func(t *task) string { return strings.Trim(filepath.ToSlash(t.Dest), "/") }
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.Dest == "" })
+	slices.SortStableFunc(tasks, func(a, b *task) int { return tree.Compare(folder(a), folder(b)) })
+	for i := 1; i < len(tasks); i++ {
+		if a, b := tasks[i-1], tasks[i]; tree.Within(folder(b), folder(a)) {
+			return vault.Errorf(Invalid, "sources %q and %q would both write to %s: put %s in \"to\", or run each on its own machine with --only",
+				a.Source, b.Source, b.Dest, recovery.SourceMark)
+		}
+	}
+	return nil
+}
+
+// chooseBackups keeps to the choices of earlier tries, and puts the tasks in the order in which they run.
+func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *recovery.Journal) {
+	var lookups errgroup.Group
+	lookups.SetLimit(lookupsAtOnce)
+	for _, t := range tasks {
+		if t.State == Waiting {
+			lookups.Go(func() error { c.chooseBackup(ctx, t, journal); return nil })
+		}
+	}
+	_ = lookups.Wait()
+	// Within a step the largest go first, so that none of them is left to run alone at the end.
+	slices.SortStableFunc(tasks, func(a, b *task) int {
+		if a.Critical != b.Critical {
+			return map[bool]int{true: -1, false: 1}[a.Critical]
+		}
+		return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(b.Total, a.Total))
+	})
+}
+
+func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
+	var err error
+	record, known := journal.Get(t.key)
+	if t.earlier = record.Stage; !known {
+		if t.Backup, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: t.step.At}); err == nil {
+			journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
+		}
+	} else if t.Backup, err = c.Describe(ctx, record.Backup); KindOf(err) == NotFound && record.Stage == recovery.Done {
+		t.Backup, err = &Listing{ID: record.Backup, Source: t.Source}, nil
+	} else if KindOf(err) == NotFound {
+		journal.Note(t.key, recovery.Record{Backup: record.Backup, Stage: recovery.Dropped})
+		err = fmt.Errorf("%w; the next try chooses another", cmp.Or(c.DiscardErased(ctx, t.Dest), err))
+	}
+	if err != nil {
+		t.fail(err)
+	} else if len(t.step.Paths) == 0 {
+		t.Total = t.Backup.LogicalBytes
+	}
+}

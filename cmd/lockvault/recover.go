@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/units"
+)
+
+func (a *app) recoverCommand() *cobra.Command {
+	var options client.RecoverOptions
+	var rehearse, restart bool
+	var at string
+	command := &cobra.Command{
+		Use:   "recover PLAN",
+		Short: "Bring back many sources by a plan, or rehearse that",
+		Long: `Restores all that PLAN names, the critical sources first, and ends with a table of what
+came back. If it is interrupted, the same command carries on. A plan is a YAML file:
+
+  at: 2027-01-04 18:00        # the newest backups up to then (default: the newest)
+  deadline: 1h                # for the critical sources
+  restore:
+    - sources: [records-db, 'pacs-*']
+      to: /srv/recovered/{source}
+      critical: true
+    - sources: 'web*'
+      to: /srv/recovered/{source}
+
+A step may also have at, paths, overwrite, delete and numeric-owner, as "restore" does.`,
+		Example: `  lockvault recover outage.yaml --rehearse --site west
+  lockvault recover outage.yaml
+  lockvault recover outage.yaml --only web17`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	flags.BoolVar(&rehearse, "rehearse", false, "read and verify everything from one site, write nothing, and say whether the deadline would be met")
+	flags.StringArrayVar(&options.Only, "only", nil, "run only the part of the source with this `NAME`; may be repeated")
+	flags.StringVar(&at, "at", "", "take the newest backups up to this `TIME`, whatever the plan says")
+	flags.BoolVar(&restart, "restart", false, "forget earlier tries, and choose the backups anew")
+	yes := flags.Bool("yes", false, `let "delete" go by backups that have no record of what they left out`)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		plan, err := client.ReadRecoveryPlan(args[0])
+		if err != nil {
+			return err
+		}
+		if flags.Changed("at") {
+			var moment units.Moment
+			if err := moment.Set(at); err != nil {
+				return vault.Errorf(vault.Invalid, "--at: %v", err)
+			}
+			plan.SetTime(at, moment.Last)
+		}
+		c, err := a.connect()
+		if err != nil {
+			return err
+		}
+		if rehearse {
+			return a.rehearse(command.Context(), c, plan, options)
+		}
+		options.Confirm = func(s client.RecoveredSource) error {
+			if *yes {
+				return nil
+			}
+			return vault.Errorf(vault.Failed, "backup %s has no record of what it left out: see \"restore --delete --dry-run\", then give --yes", s.Backup.ID)
+		}
+		if options.Journal, err = journalOf(args[0], options.Only, restart); err != nil {
+			a.note("warning: this recovery cannot be carried on if it is interrupted: %v", err)
+		}
+		return a.recover(command.Context(), c, plan, options)
+	}
+	return command
+}
+
+// journalOf returns where a recovery by this plan is remembered.
+func journalOf(plan string, only []string, restart bool) (string, error) {
+	plan, err := filepath.Abs(plan)
+	if err != nil {
+		return "", err
+	}
+	state, err := stateFolder()
+	if err != nil {
+		return "", err
+	}
+	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", plan, slices.Sorted(slices.Values(only))))
+	path := filepath.Join(state, "recoveries", fmt.Sprintf("%x", name[:16]))
+	if restart {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+	}
+	return path, nil
+}
+
+func (a *app) recover(ctx context.Context, c *client.Client, plan *client.RecoveryPlan, options client.RecoverOptions) error {
+	stop := a.watchRecovery(&options, "Restoring")
+	result, err := c.Recover(ctx, plan, options)
+	if stop(); result == nil {
+		return err
+	}
+	if result.Unremembered != nil {
+		a.note("warning: the journal of this recovery could not be kept: %v", result.Unremembered)
+	}
+	out := recoveryAsJSON(result)
+	a.printDone(out, func(w io.Writer) {
+		printRecovery(w, result, "restored", true)
+		show.Printf(w, "\n%d of %s came back, with %s, in %v.\n", out.Recovered, show.Count(len(out.Sources), "source"), show.Bytes(out.Bytes), rounded(result.Took))
+		if result.Sources[0].Critical && ctx.Err() == nil {
+			show.Printf(w, "The critical ones had ended after %v, of the %v allowed.\n", rounded(result.DueTook), result.Deadline)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("%w; run the same command again to carry on", err)
+	}
+	return nil
+}
+
+func (a *app) rehearse(ctx context.Context, c *client.Client, plan *client.RecoveryPlan, options client.RecoverOptions) error {
+	stop := a.watchRecovery(&options, "Reading")
+	result, err := c.Rehearse(ctx, plan, options)
+	if stop(); result == nil {
+		return err
+	}
+	if result.Unrecorded != nil {
+		a.note("the cluster's status does not show this rehearsal: %v", result.Unrecorded)
+	}
+	out, r := recoveryAsJSON(result.Recovery), result.Result
+	out.Rehearsal = r
+	return cmp.Or(err, a.print(out, func(w io.Writer) {
+		printRecovery(w, result.Recovery, "verified", false)
+		show.Printf(w, "\nRead and verified %s from %s in %v, and wrote nothing.\n%s.\nThe limit was %s.\n",
+			show.Bytes(r.Bytes), show.Name(r.Site), rounded(result.Took), r.Verdict(), show.Line(r.Limit))
+	}))
+}
+
+func rounded(d time.Duration) time.Duration { return d.Round(time.Second / 10) }

@@ -1,0 +1,237 @@
+// Package recovery reads the plan of a recovery, and remembers how far one has come.
+// It accepts only a plan that says one thing, and names each mistake by its line.
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/planfile"
+	"github.com/lockvault/lockvault/internal/protocol/units"
+)
+
+const (
+	// SourceMark stands for the source's name in a destination.
+	SourceMark = "{source}"
+	// MaxParallel bounds the restores that run at once.
+	MaxParallel = 256
+	// maxNames bounds a plan's sources and paths, which YAML's aliases can multiply.
+	maxNames = 100_000
+)
+
+// Plan says what to bring back, and where.
+type Plan struct {
+	// Name is what reports call it.
+	Name string
+	// Deadline is the time within which the critical sources must be back, or all if none is. 0 means an hour.
+	Deadline time.Duration
+	// Parallel is how many restores run at once. 0 means 8.
+	Parallel int
+	Steps    []Step
+}
+
+// Step is some sources that are restored alike.
+type Step struct {
+	// Sources are names, or globs with *, ?, [a-z] and {a,b}.
+	Sources []string
+	// To is an absolute path, in which {source} stands for the source's name.
+	To string
+	// At, if set, leaves out the backups made after it.
+	At time.Time
+	// Critical sources come back before all others.
+	Critical bool
+	// The rest are as for one restore.
+	Paths                            []string
+	Overwrite, Delete, NumericOwners bool
+
+	// at is At as it was written, which for "36h ago" stays the same from try to try.
+	at string
+}
+
+// Destination returns a source's folder. Whatever the name is, it makes one part of the path.
+func (s *Step) Destination(source string) string {
+	var name strings.Builder
+	for i, b := range []byte(source) {
+		if strings.IndexByte(`%/\:`, b) >= 0 || i == 0 && b == '.' {
+			fmt.Fprintf(&name, "%%%02X", b)
+		} else {
+			name.WriteByte(b)
+		}
+	}
+	return filepath.Clean(strings.ReplaceAll(s.To, SourceMark, name.String()))
+}
+
+// Read reads a plan's file.
+func Read(file string) (*Plan, error) {
+	plan, err := planfile.Read(file, func(raw []byte) (*Plan, error) { return parse(raw, time.Now()) })
+	if err == nil {
+		plan.Name = filepath.Base(file)
+	}
+	return plan, err
+}
+
+type readers = map[string]func(*yaml.Node) error
+
+type parser struct {
+	now   time.Time
+	names int
+}
+
+func parse(raw []byte, now time.Time) (*Plan, error) {
+	top, err := planfile.Parse(raw)
+	if err != nil {
+		return nil, err
+	}
+	p, plan := &parser{now: now}, new(Plan)
+	var steps *yaml.Node
+	var usual Step
+	err = planfile.Fields(top, readers{
+		"restore": func(n *yaml.Node) error { steps = n; return nil },
+		"at":      p.readTime(&usual),
+		"deadline": readText(func(text string) error {
+			if err := (*units.Duration)(&plan.Deadline).Set(text); err != nil || plan.Deadline > 0 {
+				return err
+			}
+			return errors.New("the deadline cannot be zero")
+		}),
+		"parallel": readText(func(text string) (err error) {
+			if plan.Parallel, err = strconv.Atoi(text); err != nil || plan.Parallel < 1 || plan.Parallel > MaxParallel {
+				return fmt.Errorf("give a number from 1 to %d", MaxParallel)
+			}
+			return nil
+		}),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if steps == nil || steps.Kind != yaml.SequenceNode || len(steps.Content) == 0 {
+		return nil, planfile.Wrong(top, `the plan needs "restore", a list of steps, each with "sources" and "to"`)
+	}
+	for _, entry := range steps.Content {
+		step, err := p.readStep(planfile.Resolve(entry), usual)
+		if err != nil {
+			return nil, err
+		}
+		plan.Steps = append(plan.Steps, step)
+	}
+	return plan, nil
+}
+
+func (p *parser) readStep(entry *yaml.Node, s Step) (Step, error) {
+	err := planfile.Fields(entry, readers{
+		"sources": p.readList(&s.Sources, checkSource), "paths": p.readList(&s.Paths, func(string) error { return nil }),
+		"to":       readText(func(text string) error { s.To = text; return checkDestination(text) }),
+		"at":       p.readTime(&s),
+		"critical": readSwitch(&s.Critical), "overwrite": readSwitch(&s.Overwrite), "delete": readSwitch(&s.Delete),
+		"numeric-owner": readSwitch(&s.NumericOwners),
+	})
+	if err == nil {
+		if err = s.Check(); err != nil {
+			err = planfile.Wrong(entry, "%v", err)
+		}
+	}
+	return s, err
+}
+
+// Check refuses a step that cannot be run.
+func (s *Step) Check() error {
+	if len(s.Sources) == 0 || s.To == "" {
+		return errors.New(`a step needs "sources" and "to"`)
+	}
+	for _, source := range s.Sources {
+		if err := checkSource(source); err != nil {
+			return fmt.Errorf("%q: %w", source, err)
+		}
+	}
+	return checkDestination(s.To)
+}
+
+func checkSource(text string) error {
+	switch {
+	case text == "":
+		return errors.New("a source's name is empty")
+	case strings.Contains(text, ", ") || strings.Contains(text, "; ") || strings.Contains(text, " - "):
+		return errors.New("several sources go in a list, such as [web1, web2]")
+	case api.IsSourcePattern(text):
+		return api.CheckSourcePattern(text)
+	}
+	return nil
+}
+
+func checkDestination(text string) error {
+	if !filepath.IsAbs(text) || strings.ContainsAny(strings.ReplaceAll(text, SourceMark, ""), "{}$*") || strings.Contains(text, "$"+SourceMark) {
+		return fmt.Errorf(`"to" is an absolute path, in which only %s is filled in`, SourceMark)
+	}
+	return nil
+}
+
+// readText gives read one value, without the spaces around it.
+func readText(read func(text string) error) func(*yaml.Node) error {
+	return func(n *yaml.Node) error {
+		text := strings.TrimSpace(n.Value)
+		switch {
+		case n.Kind != yaml.ScalarNode || text == "" || n.Tag == "!!null":
+			return planfile.Wrong(n, "one value belongs here")
+		case strings.ContainsFunc(text, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Cf) }):
+			return planfile.Wrong(n, "%+q has an invisible character: type it again", text)
+		case strings.ContainsAny(string([]rune(text)[:1]), "“”‘’„«`"):
+			return planfile.Wrong(n, "%s is in typographic quotes: use plain ones", text)
+		}
+		if err := read(text); err != nil {
+			return planfile.Wrong(n, "%q: %v", text, err)
+		}
+		return nil
+	}
+}
+
+func (p *parser) readList(into *[]string, check func(string) error) func(*yaml.Node) error {
+	return func(n *yaml.Node) error {
+		items := n.Content
+		if n.Kind != yaml.SequenceNode || len(items) == 0 {
+			items = []*yaml.Node{n}
+		}
+		if p.names += len(items); p.names > maxNames {
+			return planfile.Wrong(n, "a plan has at most %d sources and paths", maxNames)
+		}
+		for _, item := range items {
+			if err := readText(func(text string) error { *into = append(*into, text); return check(text) })(planfile.Resolve(item)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (p *parser) readTime(into *Step) func(*yaml.Node) error {
+	return readText(func(text string) error {
+		moment, err := units.ParseMoment(text, p.now)
+		into.At, into.at = moment.Last, text
+		return err
+	})
+}
+
+func readSwitch(into *bool) func(*yaml.Node) error {
+	return readText(func(text string) error {
+		at := slices.Index([]string{"false", "true", "no", "yes", "off", "on"}, strings.ToLower(text))
+		if *into = at%2 == 1; at < 0 {
+			return errors.New("give true or false")
+		}
+		return nil
+	})
+}
+
+// SetTime gives every step the same point in time, as it was written and as that was read.
+func (p *Plan) SetTime(written string, at time.Time) {
+	for i := range p.Steps {
+		p.Steps[i].At, p.Steps[i].at = at, written
+	}
+}
