@@ -53,8 +53,5 @@ func (s *Shard) Patched(patch *Shard) []byte {
 			entries, pieces = append(entries, e...), append(pieces, piece...)
 		}
 	}
-	d := newDraft(nil, s.Pack, s.Index, s.Slots, len(pieces))
-	copy(d.entries, entries)
-	copy(d.pieces, pieces)
-	return d.finish()
+	return (&Shard{Pack: s.Pack, Index: s.Index, Slots: s.Slots, entries: entries, pieces: pieces}).Bytes()
 }

@@ -54,9 +54,6 @@ type Shard struct {
 	raw, entries, pieces []byte
 }
 
-// Bytes returns what the shard was parsed from.
-func (s *Shard) Bytes() []byte { return s.raw }
-
 // entry is one slot's line in a table.
 type entry []byte
 

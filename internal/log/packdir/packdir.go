@@ -27,6 +27,7 @@ const (
 	totalsTable    = 't' // Totals
 	packTable      = 'p' // pack ID: Pack
 	deadTable      = 'd' // pack ID: it has reclaimed slots that are not trimmed
+	memberTable    = 'm' // a merged pack's ID, and a member's first slot in it: the member's ID
 	fenceTable     = 'f' // the fence
 	waitTable      = 'w' // the first cycle whose packs may wait
 	lackTable      = 'l' // the cells of this site that lack packs, two bytes each
@@ -90,6 +91,8 @@ func (d *directory) run(c *Command) error {
 	switch {
 	case c.Register != nil:
 		return d.register(c.Register.Pack)
+	case c.Merge != nil:
+		return d.merge(c.Merge)
 	case c.Rescue != nil:
 		return d.rescue(c.Rescue)
 	case c.Sweep != nil:
@@ -185,7 +188,12 @@ func get(r kv.Reader, id []byte) *Pack {
 	return p
 }
 
-// All yields every record in the order of their IDs. The caller may keep them.
+// Stored yields the records of the packs that have shards, in the order of their IDs. The caller may keep them.
+func Stored(r kv.Reader) iter.Seq[*Pack] {
+	return records(r, nil, nil, func(p *Pack) bool { return p.Place == nil })
+}
+
+// All yields the records of the packs that refs name, in the order of their IDs. The caller may keep them.
 func All(r kv.Reader) iter.Seq[*Pack] { return Between(r, nil, nil) }
 
 func scan(r kv.Reader, from, to []byte) iter.Seq2[[]byte, []byte] {
@@ -207,11 +215,15 @@ func After(r kv.Reader, from []byte, count int) []byte {
 
 // Between is All for the IDs from one and before another. Nil is no bound.
 func Between(r kv.Reader, from, to []byte) iter.Seq[*Pack] {
+	return records(r, from, to, func(p *Pack) bool { return !p.Merged })
+}
+
+func records(r kv.Reader, from, to []byte, wanted func(*Pack) bool) iter.Seq[*Pack] {
 	return func(yield func(*Pack) bool) {
 		for _, raw := range scan(r, from, to) {
 			p := new(Pack)
 			mustRead(p.UnmarshalVT(raw))
-			if !yield(p) {
+			if wanted(p) && !yield(p) {
 				return
 			}
 		}

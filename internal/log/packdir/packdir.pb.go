@@ -120,7 +120,11 @@ type Pack struct {
 	// one reached stay. Their bytes may wait on the disks until a rewrite pays; all others are due.
 	MayWait []byte `protobuf:"bytes,17,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
 	// How many slots were trimmed since the last one that was due. A shard may hold so many dead ones.
-	Waiting       uint32 `protobuf:"varint,18,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting uint32 `protobuf:"varint,18,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// A pack that was merged into another has this in place of a stripe.
+	Place *Place `protobuf:"bytes,19,opt,name=place,proto3" json:"place,omitempty"`
+	// It stores other packs' chunks. Its slots are reclaimed and trimmed at once, when theirs are trimmed.
+	Merged        bool `protobuf:"varint,20,opt,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,11 +257,88 @@ func (x *Pack) GetWaiting() uint32 {
 	return 0
 }
 
+func (x *Pack) GetPlace() *Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *Pack) GetMerged() bool {
+	if x != nil {
+		return x.Merged
+	}
+	return false
+}
+
+// Place says where a member of a merged pack is.
+type Place struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// The member's slots lie in the merged pack in order, from its slot first on.
+	First         uint32 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Slots         []byte `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Place) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *Place) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Place) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
 // Totals sums up a directory.
 type Totals struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Packs     uint64                 `protobuf:"varint,1,opt,name=packs,proto3" json:"packs,omitempty"`
-	LostPacks uint64                 `protobuf:"varint,2,opt,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that have shards: not the members of merged ones.
+	Packs     uint64 `protobuf:"varint,1,opt,name=packs,proto3" json:"packs,omitempty"`
+	LostPacks uint64 `protobuf:"varint,2,opt,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
 	// Not reclaimed. Until a pack is trimmed its bytes are shared evenly among its slots.
 	Chunks          uint64 `protobuf:"varint,3,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	ChunkBytes      uint64 `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
@@ -272,7 +353,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[2]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +365,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[2]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +378,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{2}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Totals) GetPacks() uint64 {
@@ -368,6 +449,7 @@ type Command struct {
 	Fence         *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	MarkSpoilt    *MarkSpoilt            `protobuf:"bytes,8,opt,name=mark_spoilt,json=markSpoilt,proto3" json:"mark_spoilt,omitempty"`
 	Losses        *Losses                `protobuf:"bytes,9,opt,name=losses,proto3" json:"losses,omitempty"`
+	Merge         *Merge                 `protobuf:"bytes,10,opt,name=merge,proto3" json:"merge,omitempty"`
 	Lack          *Lack                  `protobuf:"bytes,20,opt,name=lack,proto3" json:"lack,omitempty"`
 	Resume        *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -376,7 +458,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[3]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +470,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[3]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +483,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{3}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Command) GetRegister() *Register {
@@ -467,6 +549,13 @@ func (x *Command) GetLosses() *Losses {
 	return nil
 }
 
+func (x *Command) GetMerge() *Merge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
 func (x *Command) GetLack() *Lack {
 	if x != nil {
 		return x.Lack
@@ -494,7 +583,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[4]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +595,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[4]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +608,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{4}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Result) GetCycle() uint64 {
@@ -548,7 +637,7 @@ type Register struct {
 
 func (x *Register) Reset() {
 	*x = Register{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[5]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +649,7 @@ func (x *Register) String() string {
 func (*Register) ProtoMessage() {}
 
 func (x *Register) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[5]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,12 +662,119 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{5}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Register) GetPack() *Pack {
 	if x != nil {
 		return x.Pack
+	}
+	return nil
+}
+
+// Merge adds a merged pack whose shards are durable, and moves its members into it. A member stays
+// where it was if it is damaged, or has a slot that is neither brought along nor trimmed.
+type Merge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// In the order of the merged pack's slots.
+	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Merge) GetPack() *Pack {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *Merge) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type Member struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Slots         []byte                 `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Member) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *Member) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
 	}
 	return nil
 }
@@ -594,7 +790,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[6]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +802,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[6]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +815,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{6}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rescue) GetRefs() []byte {
@@ -644,7 +840,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[7]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +852,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[7]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +865,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{7}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sweep) GetCycle() uint64 {
@@ -714,7 +910,7 @@ type Unmarked struct {
 
 func (x *Unmarked) Reset() {
 	*x = Unmarked{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[8]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +922,7 @@ func (x *Unmarked) String() string {
 func (*Unmarked) ProtoMessage() {}
 
 func (x *Unmarked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[8]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +935,7 @@ func (x *Unmarked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unmarked.ProtoReflect.Descriptor instead.
 func (*Unmarked) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{8}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unmarked) GetPack() []byte {
@@ -776,7 +972,7 @@ type Relocate struct {
 
 func (x *Relocate) Reset() {
 	*x = Relocate{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[9]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +984,7 @@ func (x *Relocate) String() string {
 func (*Relocate) ProtoMessage() {}
 
 func (x *Relocate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[9]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +997,7 @@ func (x *Relocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocate.ProtoReflect.Descriptor instead.
 func (*Relocate) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{9}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Relocate) GetTo() uint32 {
@@ -838,7 +1034,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[10]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1046,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[10]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1059,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{10}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetPack() []byte {
@@ -898,7 +1094,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[11]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1106,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[11]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1119,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trim) GetPacks() []*Trimmed {
@@ -946,7 +1142,7 @@ type Trimmed struct {
 
 func (x *Trimmed) Reset() {
 	*x = Trimmed{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[12]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1154,7 @@ func (x *Trimmed) String() string {
 func (*Trimmed) ProtoMessage() {}
 
 func (x *Trimmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[12]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1167,7 @@ func (x *Trimmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trimmed.ProtoReflect.Descriptor instead.
 func (*Trimmed) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Trimmed) GetPack() []byte {
@@ -1006,7 +1202,7 @@ type MarkLost struct {
 
 func (x *MarkLost) Reset() {
 	*x = MarkLost{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[13]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1214,7 @@ func (x *MarkLost) String() string {
 func (*MarkLost) ProtoMessage() {}
 
 func (x *MarkLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[13]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1227,7 @@ func (x *MarkLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkLost.ProtoReflect.Descriptor instead.
 func (*MarkLost) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MarkLost) GetPack() []byte {
@@ -1060,7 +1256,7 @@ type MarkSpoilt struct {
 
 func (x *MarkSpoilt) Reset() {
 	*x = MarkSpoilt{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[14]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1268,7 @@ func (x *MarkSpoilt) String() string {
 func (*MarkSpoilt) ProtoMessage() {}
 
 func (x *MarkSpoilt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[14]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1281,7 @@ func (x *MarkSpoilt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSpoilt.ProtoReflect.Descriptor instead.
 func (*MarkSpoilt) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkSpoilt) GetPack() []byte {
@@ -1123,7 +1319,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1331,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[15]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1344,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Losses) GetFrom() []byte {
@@ -1183,7 +1379,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1391,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1404,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fence) GetBefore() uint64 {
@@ -1229,7 +1425,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1437,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1450,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lack) GetCell() uint32 {
@@ -1284,7 +1480,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1492,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1505,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resume) GetCycle() uint64 {
@@ -1336,7 +1532,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\vdata_shards\x18\x03 \x01(\rR\n" +
 	"dataShards\x12#\n" +
 	"\rparity_shards\x18\x04 \x01(\rR\fparityShards\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\x81\x03\n" +
+	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xc9\x03\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
@@ -1354,7 +1550,13 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"dead_since\x18\x0f \x01(\x03R\tdeadSince\x12\x16\n" +
 	"\x06spoilt\x18\x10 \x01(\fR\x06spoilt\x12\x19\n" +
 	"\bmay_wait\x18\x11 \x01(\fR\amayWait\x12\x18\n" +
-	"\awaiting\x18\x12 \x01(\rR\awaiting\"\x9e\x02\n" +
+	"\awaiting\x18\x12 \x01(\rR\awaiting\x12.\n" +
+	"\x05place\x18\x13 \x01(\v2\x18.lockvault.packdir.PlaceR\x05place\x12\x16\n" +
+	"\x06merged\x18\x14 \x01(\bR\x06merged\"G\n" +
+	"\x05Place\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
+	"\x05slots\x18\x03 \x01(\fR\x05slots\"\x9e\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1d\n" +
 	"\n" +
@@ -1365,7 +1567,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xc8\x04\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xf8\x04\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1376,14 +1578,22 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\x12>\n" +
 	"\vmark_spoilt\x18\b \x01(\v2\x1d.lockvault.packdir.MarkSpoiltR\n" +
 	"markSpoilt\x121\n" +
-	"\x06losses\x18\t \x01(\v2\x19.lockvault.packdir.LossesR\x06losses\x12+\n" +
+	"\x06losses\x18\t \x01(\v2\x19.lockvault.packdir.LossesR\x06losses\x12.\n" +
+	"\x05merge\x18\n" +
+	" \x01(\v2\x18.lockvault.packdir.MergeR\x05merge\x12+\n" +
 	"\x04lack\x18\x14 \x01(\v2\x17.lockvault.packdir.LackR\x04lack\x121\n" +
 	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\fR\x06missed\"7\n" +
 	"\bRegister\x12+\n" +
-	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\"\x1c\n" +
+	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\"i\n" +
+	"\x05Merge\x12+\n" +
+	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x123\n" +
+	"\amembers\x18\x02 \x03(\v2\x19.lockvault.packdir.MemberR\amembers\"2\n" +
+	"\x06Member\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\"\x1c\n" +
 	"\x06Rescue\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\"\x83\x01\n" +
 	"\x05Sweep\x12\x14\n" +
@@ -1443,50 +1653,57 @@ func file_internal_log_packdir_packdir_proto_rawDescGZIP() []byte {
 	return file_internal_log_packdir_packdir_proto_rawDescData
 }
 
-var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_log_packdir_packdir_proto_goTypes = []any{
 	(*Stripe)(nil),     // 0: lockvault.packdir.Stripe
 	(*Pack)(nil),       // 1: lockvault.packdir.Pack
-	(*Totals)(nil),     // 2: lockvault.packdir.Totals
-	(*Command)(nil),    // 3: lockvault.packdir.Command
-	(*Result)(nil),     // 4: lockvault.packdir.Result
-	(*Register)(nil),   // 5: lockvault.packdir.Register
-	(*Rescue)(nil),     // 6: lockvault.packdir.Rescue
-	(*Sweep)(nil),      // 7: lockvault.packdir.Sweep
-	(*Unmarked)(nil),   // 8: lockvault.packdir.Unmarked
-	(*Relocate)(nil),   // 9: lockvault.packdir.Relocate
-	(*Move)(nil),       // 10: lockvault.packdir.Move
-	(*Trim)(nil),       // 11: lockvault.packdir.Trim
-	(*Trimmed)(nil),    // 12: lockvault.packdir.Trimmed
-	(*MarkLost)(nil),   // 13: lockvault.packdir.MarkLost
-	(*MarkSpoilt)(nil), // 14: lockvault.packdir.MarkSpoilt
-	(*Losses)(nil),     // 15: lockvault.packdir.Losses
-	(*Fence)(nil),      // 16: lockvault.packdir.Fence
-	(*Lack)(nil),       // 17: lockvault.packdir.Lack
-	(*Resume)(nil),     // 18: lockvault.packdir.Resume
+	(*Place)(nil),      // 2: lockvault.packdir.Place
+	(*Totals)(nil),     // 3: lockvault.packdir.Totals
+	(*Command)(nil),    // 4: lockvault.packdir.Command
+	(*Result)(nil),     // 5: lockvault.packdir.Result
+	(*Register)(nil),   // 6: lockvault.packdir.Register
+	(*Merge)(nil),      // 7: lockvault.packdir.Merge
+	(*Member)(nil),     // 8: lockvault.packdir.Member
+	(*Rescue)(nil),     // 9: lockvault.packdir.Rescue
+	(*Sweep)(nil),      // 10: lockvault.packdir.Sweep
+	(*Unmarked)(nil),   // 11: lockvault.packdir.Unmarked
+	(*Relocate)(nil),   // 12: lockvault.packdir.Relocate
+	(*Move)(nil),       // 13: lockvault.packdir.Move
+	(*Trim)(nil),       // 14: lockvault.packdir.Trim
+	(*Trimmed)(nil),    // 15: lockvault.packdir.Trimmed
+	(*MarkLost)(nil),   // 16: lockvault.packdir.MarkLost
+	(*MarkSpoilt)(nil), // 17: lockvault.packdir.MarkSpoilt
+	(*Losses)(nil),     // 18: lockvault.packdir.Losses
+	(*Fence)(nil),      // 19: lockvault.packdir.Fence
+	(*Lack)(nil),       // 20: lockvault.packdir.Lack
+	(*Resume)(nil),     // 21: lockvault.packdir.Resume
 }
 var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
 	0,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
-	5,  // 1: lockvault.packdir.Command.register:type_name -> lockvault.packdir.Register
-	6,  // 2: lockvault.packdir.Command.rescue:type_name -> lockvault.packdir.Rescue
-	7,  // 3: lockvault.packdir.Command.sweep:type_name -> lockvault.packdir.Sweep
-	9,  // 4: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
-	11, // 5: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
-	13, // 6: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
-	16, // 7: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
-	14, // 8: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
-	15, // 9: lockvault.packdir.Command.losses:type_name -> lockvault.packdir.Losses
-	17, // 10: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
-	18, // 11: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
-	1,  // 12: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
-	8,  // 13: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	10, // 14: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	12, // 15: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 1: lockvault.packdir.Pack.place:type_name -> lockvault.packdir.Place
+	6,  // 2: lockvault.packdir.Command.register:type_name -> lockvault.packdir.Register
+	9,  // 3: lockvault.packdir.Command.rescue:type_name -> lockvault.packdir.Rescue
+	10, // 4: lockvault.packdir.Command.sweep:type_name -> lockvault.packdir.Sweep
+	12, // 5: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
+	14, // 6: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
+	16, // 7: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
+	19, // 8: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
+	17, // 9: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
+	18, // 10: lockvault.packdir.Command.losses:type_name -> lockvault.packdir.Losses
+	7,  // 11: lockvault.packdir.Command.merge:type_name -> lockvault.packdir.Merge
+	20, // 12: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
+	21, // 13: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
+	1,  // 14: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
+	1,  // 15: lockvault.packdir.Merge.pack:type_name -> lockvault.packdir.Pack
+	8,  // 16: lockvault.packdir.Merge.members:type_name -> lockvault.packdir.Member
+	11, // 17: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
+	13, // 18: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	15, // 19: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_packdir_packdir_proto_init() }
@@ -1500,7 +1717,7 @@ func file_internal_log_packdir_packdir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_packdir_packdir_proto_rawDesc), len(file_internal_log_packdir_packdir_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,7 +68,7 @@ func (d *directory) resume(c *Resume) {
 func IDs(r kv.Reader, after []byte, limit int) (ids []vault.PackID) {
 	for _, raw := range r.Scan(append(key(packTable, after), 0), kv.PrefixEnd(key(packTable, nil))) {
 		p := new(Pack)
-		if mustRead(p.UnmarshalVTUnsafe(raw)); p.KeptSlots().Empty() {
+		if mustRead(p.UnmarshalVTUnsafe(raw)); p.Merged || p.KeptSlots().Empty() {
 			continue
 		}
 		if ids = append(ids, p.PackID()); len(ids) == limit {

@@ -75,6 +75,14 @@ func (p *Pack) share() share {
 			s.lost = 1
 		}
 	}
+	if p.Merged {
+		s.chunks, s.bytes = 0, 0
+	} else if p.Place != nil {
+		// Its merged pack counts for it.
+		if s.packs = 0; p.Lost {
+			s.lost = 0
+		}
+	}
 	return s
 }
 
@@ -86,6 +94,18 @@ func (d *directory) update(p *Pack, change func()) {
 	d.account(p, before, p.share())
 }
 
+func (d *directory) insert(p *Pack) {
+	d.store.Set(key(packTable, p.Id), encode(p))
+	d.account(p, share{}, p.share())
+	d.emitPlaced(p)
+}
+
+func (d *directory) remove(p *Pack) {
+	d.store.Delete(key(packTable, p.Id))
+	d.account(p, p.share(), share{})
+	d.leave(p)
+}
+
 func (d *directory) account(p *Pack, before, after share) {
 	d.changed = true
 	d.totals.Packs += after.packs - before.packs
@@ -93,7 +113,7 @@ func (d *directory) account(p *Pack, before, after share) {
 	d.totals.Chunks += after.chunks - before.chunks
 	d.totals.ChunkBytes += after.bytes - before.bytes
 	d.totals.CondemnedChunks += after.condemned - before.condemned
-	if before.lost+after.lost > 0 {
+	if before.lost+after.lost > 0 || p.Lost {
 		d.at.Emit([]byte{LossChanged})
 	}
 	switch {

@@ -29,12 +29,20 @@ func (d *directory) checkFence(begun uint64) error {
 	return nil
 }
 
-func (d *directory) register(given *Pack) error {
+func checkRecord(given *Pack) error {
 	stripe := given.GetStripe()
 	if stripe == nil || len(given.Id) != idSize || given.Slots == 0 || given.Slots > vault.MaxSlots ||
 		stripe.DataShards == 0 || uint64(len(stripe.Nodes)) != uint64(stripe.DataShards)+uint64(stripe.ParityShards) {
 		return vault.Errorf(vault.Invalid, "register pack %x: malformed record", given.GetId())
 	}
+	return nil
+}
+
+func (d *directory) register(given *Pack) error {
+	if err := checkRecord(given); err != nil {
+		return err
+	}
+	stripe := given.Stripe
 	absent, err := parseSlots(given.Trimmed)
 	if absent = absent.And(given.AllSlots()); err != nil || absent.Len() == int(given.Slots) {
 		return vault.Errorf(vault.Invalid, "register pack %x: malformed slots", given.Id)
@@ -53,10 +61,8 @@ func (d *directory) register(given *Pack) error {
 	stripe.Begun = d.at.Index
 	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle, MayWait: given.MayWait}
 	p.Reclaimed, p.Trimmed = EncodeSlots(absent), EncodeSlots(absent)
-	d.store.Set(key(packTable, p.Id), encode(p))
-	d.account(p, share{}, p.share())
+	d.insert(p)
 	d.totals.RegisteredPacks++
-	d.emitPlaced(p)
 	return nil
 }
 
@@ -107,19 +113,14 @@ func (d *directory) trim(c *Trim) (err error) {
 		if p == nil || !slices.Clone(slots).AndNot(p.ReclaimedSlots()).Empty() || !p.TrimmedSlots().AndNot(slots).Empty() {
 			continue // wrong, or overtaken
 		}
-		if slots.Len() == int(p.Slots) {
-			d.store.Delete(key(packTable, p.Id))
-			d.account(p, p.share(), share{})
-			// A repeated Register must not bring back a pack whose shards are gone.
-			d.raiseFence(p.Stripe.Begun)
+		fresh := slices.Clone(slots).AndNot(p.TrimmedSlots())
+		mayWait := d.mayWait(p, fresh)
+		if d.vacate(p, fresh, p.Bytes-min(t.Bytes, p.Bytes), mayWait); slots.Len() == int(p.Slots) {
+			d.remove(p)
 			continue
 		}
 		d.update(p, func() {
-			if fresh := slices.Clone(slots).AndNot(p.TrimmedSlots()); d.mayWait(p, fresh) {
-				p.Waiting += uint32(fresh.Len())
-			} else {
-				p.Waiting = 0
-			}
+			p.countWaiting(fresh.Len(), mayWait)
 			p.Trimmed, p.Bytes = EncodeSlots(slots), t.Bytes
 			if slots.Len() == p.ReclaimedSlots().Len() {
 				p.DeadSince = 0
@@ -130,12 +131,23 @@ func (d *directory) trim(c *Trim) (err error) {
 	return nil
 }
 
+func (p *Pack) countWaiting(trimmed int, mayWait bool) {
+	if p.Waiting += uint32(trimmed); !mayWait {
+		p.Waiting = 0
+	}
+}
+
 func (d *directory) mayWait(p *Pack, slots refset.Slots) bool {
 	return slices.Clone(slots).AndNot(storedSlots(p.MayWait)).Empty() && p.Registered >= number(d.store, key(waitTable, nil))
 }
 
+// markLost marks a merged pack and its members alike.
 func (d *directory) markLost(c *MarkLost) {
-	if p := get(d.store, c.Pack); p != nil {
+	stored := Locate(d.store, get(d.store, c.Pack))
+	if stored == nil {
+		return
+	}
+	for _, p := range append(Members(d.store, stored), stored) {
 		d.update(p, func() { p.Lost = !c.Found })
 	}
 }

@@ -19,7 +19,7 @@ const (
 // Classify sorts out the slots that an upload wants from a pack (R10): those it
 // cannot have, and those that need a rescue. The rest are live. A nil or lost pack has none.
 func (p *Pack) Classify(wanted refset.Slots) (missed, condemned refset.Slots) {
-	if p == nil || p.Lost {
+	if p == nil || p.Lost || p.Merged {
 		return slices.Clone(wanted), nil
 	}
 	missed = slices.Clone(wanted).AndNot(p.KeptSlots().AndNot(p.SpoiltSlots()))
@@ -62,7 +62,7 @@ func (d *directory) sweep(c *Sweep) (err error) {
 	}
 	for i, u := range c.Packs {
 		// R11: a second touch would reclaim what the first condemned.
-		if p := get(d.store, u.Pack); p != nil && p.Swept < c.Cycle {
+		if p := get(d.store, u.Pack); p != nil && !p.Merged && p.Swept < c.Cycle {
 			d.update(p, func() { d.sweepPack(p, unmarked[i], due[i], c) })
 		}
 	}

@@ -199,7 +199,7 @@ func (s *Service) shardsOnLeavers() map[uint32]int {
 	}
 	state, release := s.Log.Snapshot()
 	defer release()
-	for p := range packdir.All(state) {
+	for p := range packdir.Stored(state) {
 		if !p.KeptSlots().Empty() {
 			count(p.Stripe.Nodes)
 		}

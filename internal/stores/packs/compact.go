@@ -130,7 +130,7 @@ func (s *Service) confirm(ctx context.Context, cuts shard.Cuts) (shard.Cuts, err
 }
 
 func (s *Service) addCut(cuts shard.Cuts, p *packdir.Pack, h shard.Held) {
-	if len(p.GetTrimmed()) == 0 {
+	if len(p.GetTrimmed()) == 0 || p.Place != nil {
 		return
 	}
 	if slots := p.AllSlots().AndNot(p.TrimmedSlots()); slots.Len() < h.Slots {
@@ -186,7 +186,7 @@ func (s *Service) findDead(held []shard.Held) deadShards {
 // the other shards with a nil pack.
 func pair(state kv.Reader, held []shard.Held) iter.Seq2[*packdir.Pack, []shard.Held] {
 	return func(yield func(*packdir.Pack, []shard.Held) bool) {
-		for p := range packdir.All(state) {
+		for p := range packdir.Stored(state) {
 			id, from := p.PackID(), 0
 			for from < len(held) && held[from].Pack.Compare(id) < 0 {
 				from++

@@ -76,7 +76,7 @@ func (w *waivers) prune(state kv.Reader, self uint32) {
 	defer w.mu.Unlock()
 	maps.DeleteFunc(w.packs, func(id vault.PackID, one waiver) bool {
 		p := packdir.Get(state, id)
-		return p == nil || p.Lost || p.KeptSlots().And(one.slots).Empty() || one.due() && !slices.Contains(p.Stripe.Nodes, self)
+		return p == nil || p.Lost || p.KeptSlots().And(one.slots).Empty() || one.due() && !slices.Contains(p.GetStripe().GetNodes(), self)
 	})
 }
 
@@ -98,25 +98,31 @@ func (s *Service) judge(ctx context.Context, p *packdir.Pack, missing refset.Slo
 	if p.Lost {
 		return true, nil
 	}
-	kept, has, err := s.twinKeeps(ctx, p.PackID())
-	if err != nil {
-		return false, err
+	kept, hasAll := refset.Set{}, true
+	for id, slots := range refset.Of(s.refsOf(p.PackID(), missing)...) {
+		theirs, has, err := s.twinKeeps(ctx, id)
+		if err != nil {
+			return false, err
+		}
+		if hasAll = hasAll && has; !theirs.And(slots).Empty() {
+			kept[id] = theirs
+		}
 	}
-	if kept = kept.And(missing); kept.Empty() {
-		s.waived.grant(p.PackID(), missing, has)
+	if len(kept) == 0 {
+		s.waived.grant(p.PackID(), missing, hasAll)
 		return false, nil
 	}
 	// The pack may have got there after the read.
-	arrived, err := s.twinReads(ctx, p.PackID(), kept)
+	arrived, err := s.twinReads(ctx, kept)
 	if arrived {
 		err = vault.Errorf(vault.Unavailable, "repairing pack %s: it has only just reached the other site", p.PackID())
 	}
 	return true, err
 }
 
-// twinReads reports whether the twin can read any of the slots.
-func (s *Service) twinReads(ctx context.Context, id vault.PackID, slots refset.Slots) (bool, error) {
-	chunks, err := s.readCell(ctx, s.self.SiteID().Other(), s.self.CellID(), slices.Collect(refset.Set{id: slots}.All()), Background)
+// twinReads reports whether the twin can read any of the refs.
+func (s *Service) twinReads(ctx context.Context, refs refset.Set) (bool, error) {
+	chunks, err := s.readCell(ctx, s.self.SiteID().Other(), s.self.CellID(), slices.Collect(refs.All()), Background)
 	return slices.ContainsFunc(chunks, func(c pack.Chunk) bool { return c.Sealed != nil }), err
 }
 

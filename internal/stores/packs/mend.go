@@ -7,6 +7,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -121,17 +122,22 @@ func (s *Service) patch(ctx context.Context, id vault.PackID, slots refset.Slots
 	if err != nil || len(chunks) != slots.Len() {
 		return vault.Errorf(vault.Invalid, "mending pack %s: malformed request", id)
 	}
-	patches := pack.Split(nil, id, slots, chunks)
-	if pack.Sum(0, chunks) != request.Sum {
-		return vault.Errorf(vault.Failed, "mending pack %s: the chunks changed in memory after they were checked", id)
-	}
 	// An entry that changes nothing makes the patched shards begin after the wrong ones, so a restart prefers them.
 	if _, err := (&packdir.Command{MarkSpoilt: &packdir.MarkSpoilt{Pack: id[:]}}).Propose(ctx, s.config.Log); err != nil {
 		return err
 	}
-	begun, p := s.config.Log.Applied(), s.record(id)
-	if p == nil {
-		return vault.Errorf(vault.NotFound, "pack %s is not at this site", id)
+	var p, stored *packdir.Pack
+	begun := s.config.Log.Applied()
+	s.config.Log.View(func(r kv.Reader) { p = packdir.Get(r, id); stored = packdir.Locate(r, p) })
+	if p.GetPlace() != nil {
+		slots = p.Place.Inward(slots)
 	}
-	return s.cell.Patch(ctx, p.Stripe.Nodes, patches, begun)
+	if p == nil || slots.Len() != len(chunks) {
+		return vault.Errorf(vault.NotFound, "pack %s is not at this site, or not all of it", id)
+	}
+	patches := pack.Split(nil, stored.PackID(), slots, chunks)
+	if pack.Sum(0, chunks) != request.Sum {
+		return vault.Errorf(vault.Failed, "mending pack %s: the chunks changed in memory after they were checked", id)
+	}
+	return s.cell.Patch(ctx, stored.Stripe.Nodes, patches, begun)
 }

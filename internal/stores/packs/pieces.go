@@ -16,9 +16,9 @@ import (
 var piecesMethod = wire.NewMethod[PiecesRequest, PiecesReply]("packs.pieces", vault.RoleNode)
 
 // poolPieces is the last resort for a chunk that neither site can read: both code alike, so
-// four different pieces between them are enough. It leaves Sealed nil if there are fewer.
-func (s *Service) poolPieces(ctx context.Context, w *shard.Want, ref vault.Ref) (chunk pack.Chunk, err error) {
-	if w.Shards.Holding(ref.Slot) == 0 {
+// four different pieces between them are enough. It leaves Sealed nil if there are fewer. The ref names the want's slot.
+func (s *Service) poolPieces(ctx context.Context, w *shard.Want, slot uint16, ref vault.Ref) (chunk pack.Chunk, err error) {
+	if w.Shards.Holding(slot) == 0 {
 		return chunk, nil
 	}
 	reply, err := piecesMethod.Call(ctx, site.Twin(s.config.Peers), &PiecesRequest{Ref: ref.Append(nil)})
@@ -26,10 +26,15 @@ func (s *Service) poolPieces(ctx context.Context, w *shard.Want, ref vault.Ref) 
 		return chunk, err
 	}
 	var pooled pack.Shards
-	for _, raw := range append(reply.Shards, bytesOf(&w.Shards)...) {
+	for _, raw := range reply.Shards {
 		part, _, _ := pack.Select(nil, io.NewSectionReader(bytes.NewReader(raw), 0, int64(len(raw))), refset.Slots(nil).With(ref.Slot), false)
 		if piece, err := pack.Parse(part); err == nil && piece.Pack == ref.Pack && piece.Slots.Has(ref.Slot) {
 			pooled[piece.Index] = piece
+		}
+	}
+	for index, own := range w.Shards {
+		if own != nil && own.Slots.Has(slot) {
+			pooled[index] = own.Part(slot, ref.Pack, refset.Slots(nil).With(ref.Slot))
 		}
 	}
 	pooled.Join(func(_ uint16, joined pack.Chunk) { chunk = joined })

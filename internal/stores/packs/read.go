@@ -275,7 +275,10 @@ func (s *Service) fetchOnce(ctx context.Context, wants []*shard.Want, asked map[
 					if depth == shard.IDsOnly {
 						gone = p.TrimmedSlots()
 					}
-					w.Nodes, w.Slots = p.Stripe.Nodes, p.AllSlots().AndNot(gone).And(w.Slots)
+					w.Nodes, w.Slots = packdir.Locate(r, p).Stripe.Nodes, p.AllSlots().AndNot(gone).And(w.Slots)
+					if p.Place != nil {
+						w.In = p.Place
+					}
 				}
 			}
 		})
@@ -299,6 +302,9 @@ func (s *Service) beyondHope(w *shard.Want) bool {
 		}
 	}
 	// Shards that moved during the read may have left their old nodes since.
-	p := s.record(w.Pack)
-	return p == nil || slices.Equal(p.Stripe.Nodes, w.Nodes)
+	p, read := s.located(w.Pack), w.Pack
+	if w.In != nil {
+		read = w.In.PackID()
+	}
+	return p == nil || p.PackID() == read && slices.Equal(p.Stripe.Nodes, w.Nodes)
 }

@@ -84,8 +84,8 @@ func (s *Service) repairBatch(ctx context.Context, packs []*packdir.Pack, indexe
 
 // rebuild stores one shard with every slot that either site can give, and reports whether it did.
 func (s *Service) rebuild(ctx context.Context, p *packdir.Pack, w *shard.Want, index int, begun uint64) (bool, error) {
-	if w.Nodes == nil || w.Slots.Empty() {
-		return false, nil // it was reclaimed meanwhile
+	if w.Nodes == nil || w.Slots.Empty() || w.In != nil {
+		return false, nil // it was reclaimed or merged meanwhile
 	}
 	slots, chunks, err := s.recoverChunks(ctx, w)
 	if err != nil {
@@ -129,23 +129,24 @@ func (s *Service) rebuild(ctx context.Context, p *packdir.Pack, w *shard.Want, i
 func (s *Service) recoverChunks(ctx context.Context, w *shard.Want) (slots refset.Slots, chunks []pack.Chunk, err error) {
 	found := make(map[uint16]pack.Chunk, w.Slots.Len())
 	w.Shards.Join(func(slot uint16, chunk pack.Chunk) { found[slot] = chunk })
-	var lacking []vault.Ref
+	var absent refset.Slots
 	for slot := range w.Slots.All() {
 		if found[slot].Sealed == nil {
-			lacking = append(lacking, vault.Ref{Pack: w.Pack, Slot: slot})
+			absent = absent.With(slot)
 		}
 	}
+	lacking, at := s.refsOf(w.Pack, absent), slices.Collect(absent.All())
 	fromTwin, err := s.readCell(ctx, s.self.SiteID().Other(), s.self.CellID(), lacking, Background)
 	if err != nil {
 		return nil, nil, err
 	}
 	for i, chunk := range fromTwin {
 		if chunk.Sealed == nil {
-			if chunk, err = s.poolPieces(ctx, w, lacking[i]); err != nil {
+			if chunk, err = s.poolPieces(ctx, w, at[i], lacking[i]); err != nil {
 				return nil, nil, err
 			}
 		}
-		found[lacking[i].Slot] = chunk
+		found[at[i]] = chunk
 	}
 	for slot := range w.Slots.All() {
 		if found[slot].Sealed != nil {
@@ -188,7 +189,7 @@ func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (
 		}
 	}
 	if p.Lost {
-		return s.twinReads(ctx, w.Pack, lacking)
+		return s.twinReads(ctx, refset.Set{w.Pack: lacking})
 	}
 	kept, _, err := s.twinKeeps(ctx, w.Pack)
 	return !kept.And(lacking).Empty(), err

@@ -156,7 +156,7 @@ func (s *Service) reportShards(cell *api.CellReport) {
 	if !settled || len(replies) < len(s.config.Peers.Members()) {
 		state, release := s.config.Log.Snapshot()
 		defer release()
-		for p := range packdir.All(state) {
+		for p := range packdir.Stored(state) {
 			for _, node := range p.Stripe.Nodes {
 				if replies[node] == nil && !p.KeptSlots().Empty() {
 					lacking[p.PackID()]++

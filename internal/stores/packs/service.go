@@ -75,7 +75,7 @@ type Service struct {
 	cache              cache
 
 	doubted, swept, trimmed wake.Bell
-	lossChanged             wake.Bell
+	lossChanged, thinned    wake.Bell
 	placed                  atomic.Bool // a pack was registered or moved since the last audit
 	shrunk                  atomic.Bool // or trimmed
 	health                  health
@@ -91,7 +91,7 @@ func New(config Config) (*Service, error) {
 		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: cmp.Or(config.Clients, yield.NewMeter()),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		pulling: semaphore.NewWeighted(maxPullBytes),
-		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(), lossChanged: wake.NewBell(),
+		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(), lossChanged: wake.NewBell(), thinned: wake.NewBell(),
 	}
 	s.notices.Interval, s.waived.packs = noticeGap, map[vault.PackID]waiver{}
 	s.doubtDisk()
@@ -120,6 +120,7 @@ func New(config Config) (*Service, error) {
 	config.Log.Watch(rsm.Packdir, s.see)
 	config.Log.Lead(s.keepTrimmed)
 	config.Log.Lead(s.keepLossesKnown)
+	config.Log.Lead(s.keepMerged)
 	return s, nil
 }
 
@@ -142,10 +143,12 @@ func (s *Service) see(event []byte) {
 		s.trimmed.Ring()
 	case event[0] == packdir.CycleApplied:
 		s.swept.Ring()
+		s.thinned.Ring()
 	case event[0] == packdir.LossChanged:
 		s.lossChanged.Ring()
 	case event[0] == packdir.SlotsTrimmed:
 		s.shrunk.Store(true)
+		s.thinned.Ring()
 		s.trimmed.Ring()
 	case event[0] == packdir.SlotsMended:
 		s.cache.empty()

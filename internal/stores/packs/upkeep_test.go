@@ -22,7 +22,7 @@ import (
 
 // holders returns the nodes with the shards of the first pack, at the site of node via.
 func (c *cluster) holders(via int, s stored) (nodes []int) {
-	for _, id := range c.nodes[via].record(s.refs[0].Pack).Stripe.Nodes {
+	for _, id := range c.nodes[via].located(s.refs[0].Pack).Stripe.Nodes {
 		nodes = append(nodes, int(id)-1)
 	}
 	return nodes

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/base/retry"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -24,11 +22,8 @@ const (
 	verifyPartBytes = 64 << 10
 	verifyParts     = 8 // at once
 
-	// A node reads all of its shards when it starts and after each scrubRest, at scrubRate bytes a second.
+	// A node reads all of its shards when it starts, and again after each scrubRest.
 	scrubRest = 7 * 24 * time.Hour
-	scrubRate = 32 << 20
-	// scrubSeek is what a shard costs beside its bytes.
-	scrubSeek = 4 << 10
 )
 
 var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("packs.verify", vault.RoleNode)
@@ -134,32 +129,13 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 	return &VerifyReply{Lost: lost.Encode(), Doubted: doubted.Encode()}, err
 }
 
-// keepScrubbed starts each pass at a random place, so that a node that restarts often still covers its disk.
 func (s *Service) keepScrubbed(ctx context.Context) {
-	pace := rate.NewLimiter(scrubRate, scrubRate)
 	for live := true; live; live = retry.Sleep(ctx, scrubRest) {
-		held := s.store.List()
-		first := rand.N(len(held) + 1)
-		for i := range held {
-			h := held[(first+i)%len(held)]
-			if pace.WaitN(ctx, min(h.Bytes+scrubSeek, scrubRate)) != nil {
-				return
+		s.warn(ctx, "scrubbing failed", s.store.Scrub(ctx, func(id vault.PackID) (needed refset.Slots) {
+			if p := s.record(id); p.GetStripe() != nil {
+				needed, _ = s.waived.needed(p)
 			}
-			s.warn(ctx, "scrubbing failed", s.scrub(h.Key))
-			// Nodes start again after a disaster, which is when restores need the disks.
-			s.clients.Rest(ctx, time.Duration(h.Bytes+scrubSeek)*time.Second/scrubRate)
-		}
-	}
-}
-
-func (s *Service) scrub(key shard.Key) error {
-	reader := s.store.NewReader()
-	defer reader.Close()
-	return reader.Check(key, func() refset.Slots {
-		if p := s.record(key.Pack); p != nil {
-			needed, _ := s.waived.needed(p)
 			return needed
-		}
-		return nil
-	})
+		}))
+	}
 }

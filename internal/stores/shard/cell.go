@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -25,11 +24,14 @@ type Cell struct {
 
 	mu   sync.Mutex
 	free map[vault.NodeID]int64 // as each node last told
+	// dataGiven counts the bytes of data shards that this node has sent to each.
+	dataGiven map[vault.NodeID]int64
+	mostData  int64
 }
 
 // NewCell returns a Cell.
 func NewCell(peers site.Peers) *Cell {
-	return &Cell{peers: peers, free: map[vault.NodeID]int64{}}
+	return &Cell{peers: peers, free: map[vault.NodeID]int64{}, dataGiven: map[vault.NodeID]int64{}}
 }
 
 // Free estimates the bytes that the cell's disks can still take.
@@ -81,8 +83,7 @@ func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, c
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	// The data shards, which reads prefer, must not all go to the emptiest nodes.
-	rand.Shuffle(len(shards), func(i, j int) { w.spares[i], w.spares[j] = w.spares[j], w.spares[i] })
+	c.dataFirst(w.spares[:len(shards)], len(shards[0]))
 	w.outcomes = make(chan putOutcome, len(w.spares))
 	for index := range shards {
 		w.send(ctx, index)

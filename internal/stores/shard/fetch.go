@@ -35,6 +35,8 @@ type Want struct {
 	Pack  vault.PackID
 	Nodes []uint32
 	Slots refset.Slots
+	// In is set if the pack was merged into another, whose Nodes those are.
+	In Place
 
 	Shards pack.Shards
 	// Silent counts the shards whose nodes were asked and gave no answer.
@@ -97,9 +99,8 @@ type fetch struct {
 	doubt   map[vault.NodeID]bool
 }
 
-// Fetch fills in the wants with one request to each node. It turns to parity where a node fails,
-// lags or lacks a piece. It fails only if ctx ends.
-func (c *Cell) Fetch(ctx context.Context, wants []*Want, depth Depth) error {
+// fetchStored is Fetch for wants that name the packs that the nodes know.
+func (c *Cell) fetchStored(ctx context.Context, wants []*Want, depth Depth) error {
 	calls, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	over := make(chan struct{})

@@ -239,7 +239,8 @@ type Held struct {
 	Age     time.Duration
 	Damaged bool
 
-	stored time.Duration
+	stored   time.Duration
+	position uint64 // orders shards as they lie on the disk
 }
 
 // List returns every shard, in the order of their packs.
@@ -248,7 +249,7 @@ func (s *Store) List() []Held {
 	held, open := make([]Held, 0, len(s.shards)), time.Since(s.opened)
 	for key, p := range s.shards {
 		_, damaged := s.damaged[key]
-		held = append(held, Held{key, p.begun, int(p.length), int(p.live), open - p.stored, damaged, p.stored})
+		held = append(held, Held{key, p.begun, int(p.length), int(p.live), open - p.stored, damaged, p.stored, p.segment.number<<32 | uint64(p.offset)})
 	}
 	s.mu.RUnlock()
 	slices.SortFunc(held, func(a, b Held) int { return a.Pack.Compare(b.Pack) })

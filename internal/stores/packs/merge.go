@@ -1,0 +1,175 @@
+package packs
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+const (
+	// A pack is small if it has under a quarter of the bytes and of the slots that it could.
+	smallBytes, smallSlots = packBytes / 4, vault.MaxSlots / 4
+	// leastMerged packs are worth a merge even if the result is still small.
+	leastMerged = 16
+	// maxSmallPacks bounds one round of merging.
+	maxSmallPacks = 64 << 10
+	// headsAtOnce bounds the sources that are listed at a time.
+	headsAtOnce = 1024
+)
+
+// keepMerged is the leader's job. It keeps the number of stored packs in step with the bytes that they hold.
+func (s *Service) keepMerged(ctx context.Context, _ uint64) {
+	for retry.Sleep(ctx, 2*trimPause) && s.life.Err() == nil {
+		start := time.Now()
+		groups := s.planMerges()
+		scan := time.Since(start)
+		s.warn(ctx, "merging small packs failed", s.mergeAll(ctx, groups))
+		retry.Sleep(ctx, restFactor*scan)
+		s.thinned.WaitFor(ctx, compactIdle)
+	}
+}
+
+// planMerges returns the stored packs that are to become one, for each merge.
+func (s *Service) planMerges() (groups [][]*packdir.Pack) {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	var small []*packdir.Pack
+	cycle := uint64(packdir.Cycle(state))
+	for p := range packdir.Stored(state) {
+		// One that no cycle has judged may be garbage.
+		if p.Bytes < smallBytes && p.Registered < cycle && p.KeptSlots().Len() < smallSlots && isSettled(p) {
+			if small = append(small, p); len(small) == maxSmallPacks {
+				break
+			}
+		}
+	}
+	if len(small) < 2 || !packdir.SiteWhole(state) {
+		return nil
+	}
+	var group []*packdir.Pack
+	bytes, slots := uint64(0), 0
+	for _, p := range bySource(state, small) {
+		if bytes >= packBytes || slots+p.KeptSlots().Len() > vault.MaxSlots {
+			groups, group, bytes, slots = append(groups, group), nil, 0, 0
+		}
+		group, bytes, slots = append(group, p), bytes+p.Bytes, slots+p.KeptSlots().Len()
+	}
+	if len(group) >= leastMerged || bytes >= 2*smallBytes || slots >= 2*smallSlots {
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// isSettled reports whether a pack has no slot that is on its way out, or damaged.
+func isSettled(p *packdir.Pack) bool {
+	return len(p.Condemned) == 0 && slices.Equal(p.Reclaimed, p.Trimmed) && p.LostSlots().Empty()
+}
+
+// bySource puts together the packs that one source's newest backup reaches, so that its restore reads them at one go.
+// That is known only of this cell's sources. The rest stay in the order of their age.
+func bySource(state kv.Reader, packs []*packdir.Pack) []*packdir.Pack {
+	stored, source := map[vault.PackID]*packdir.Pack{}, map[*packdir.Pack]int{}
+	for _, p := range packs {
+		for _, member := range packdir.Members(state, p) {
+			stored[member.PackID()] = p
+		}
+	}
+	count := 0
+	for heads := catalog.Heads(state, "", headsAtOnce); len(heads) > 0; heads = catalog.Heads(state, heads[len(heads)-1].Source, headsAtOnce) {
+		for _, head := range heads {
+			count++
+			for _, part := range catalog.Newest(state, head.Source).EncodedRefs(state) {
+				_ = refset.Walk(part, func(id vault.PackID, _ refset.Slots) { // an unreadable one only loses its place in the order
+					if p := stored[id]; p != nil && source[p] == 0 {
+						source[p] = count
+					}
+				})
+			}
+		}
+	}
+	slices.SortStableFunc(packs, func(a, b *packdir.Pack) int { return cmp.Compare(source[a], source[b]) })
+	return packs
+}
+
+func (s *Service) mergeAll(ctx context.Context, groups [][]*packdir.Pack) error {
+	// The old shards stay until a rewrite pays, so merging needs room to spare.
+	roomy := func() bool { space := s.store.Space(); return space.Free > space.Used/8+packBytes }
+	var all errgroup.Group
+	all.SetLimit(batchWorkers)
+	for _, group := range groups {
+		if s.clients.AwaitLull(ctx, 1, roomy); ctx.Err() != nil || !roomy() {
+			break
+		}
+		all.Go(func() error { return s.merge(ctx, group) })
+	}
+	return all.Wait()
+}
+
+// merge stores the chunks of some packs in a new one. It leaves out a member that it cannot read whole.
+func (s *Service) merge(ctx context.Context, group []*packdir.Pack) error {
+	var members []*packdir.Pack
+	state, release := s.config.Log.Snapshot()
+	for _, planned := range group {
+		if p := packdir.Get(state, planned.PackID()); p.GetStripe() != nil {
+			members = append(members, packdir.Members(state, p)...)
+		}
+	}
+	release()
+	wants := wantsOf(members, (*packdir.Pack).KeptSlots)
+	leave, err := s.gate.enter(ctx, Background, mostCost)
+	if err != nil {
+		return err
+	}
+	err = s.gather(ctx, wants, shard.Enough)
+	if leave(); err != nil {
+		return err
+	}
+	command, chunks := &packdir.Merge{}, []pack.Chunk(nil)
+	for _, w := range wants {
+		var own []pack.Chunk
+		if w.Shards.Join(func(_ uint16, chunk pack.Chunk) { own = append(own, chunk) }); len(own) > 0 && len(own) == w.Slots.Len() {
+			chunks = append(chunks, own...)
+			command.Members = append(command.Members, &packdir.Member{Pack: w.Pack[:], Slots: packdir.EncodeSlots(w.Slots)})
+		}
+	}
+	sum := pack.Sum(0, chunks)
+	if shard.Release(wants); len(command.Members) < 2 {
+		return nil
+	}
+	id, begun := vault.NewPackID(s.self.CellID(), s.config.Clock.Now().UnixMilli(), rand.Uint64()), s.config.Log.Applied()
+	command.Pack = &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}
+	nodes, err := s.cell.Write(ctx, id, command.Pack.AllSlots(), chunks, sum, begun)
+	if err != nil {
+		return err
+	}
+	command.Pack.Stripe = &packdir.Stripe{Nodes: nodes, DataShards: vault.DataShards, ParityShards: vault.ParityShards, Begun: begun}
+	_, err = (&packdir.Command{Merge: command}).Propose(ctx, s.config.Log)
+	return err
+}
+
+// located returns this replica's record of the pack that has another's shards, or nil.
+func (s *Service) located(id vault.PackID) (p *packdir.Pack) {
+	s.config.Log.View(func(r kv.Reader) { p = packdir.Locate(r, packdir.Get(r, id)) })
+	return p
+}
+
+// refsOf is packdir.RefsOf on this replica.
+func (s *Service) refsOf(id vault.PackID, slots refset.Slots) (refs []vault.Ref) {
+	if !slots.Empty() {
+		s.config.Log.View(func(r kv.Reader) { refs = packdir.RefsOf(r, id, slots) })
+	}
+	return refs
+}
