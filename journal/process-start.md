@@ -7,16 +7,18 @@ busy 32-core virtual machine, so only figures of one table compare.
 
 | Program | CPU, ms | Page faults |
 | --- | --- | --- |
-| 2c308be | 27.2 | 1,573 |
-| The program of the day | 22.5 | 1,259 |
-| ... with the collector's target raised at the start | 21.8 | 1,248 |
-| ... and on one thread | 20.8 | 1,255 |
-| A program that links only `client`, with no flags | 16.9 | 909 |
-| ... with `GOMAXPROCS=1` in its environment | 14.5 | 641 |
-| An empty Go program | 3.0 | 323 |
+| 2c308be | 23.7 | 1,301 |
+| Afterwards, with the other changes of the time | 21.9 | 1,312 |
+| ... built with `CGO_ENABLED=0`, as the package is | 19.6 | 1,236 |
+| ... or with `GOMAXPROCS=1` in its environment | 18.5 | 954 |
+| A program that links only `client`, with no flags | 14.8 | 826 |
+| ... with `GOMAXPROCS=1` | 12.9 | 564 |
+| An empty Go program | 2.8 | 323 |
 
-The first step was not the work of any change aimed at it, and its cause was not traced. Even a separate client program, which the command line's
-contract rules out, stays above half.
+Even a separate client program, which the command line's contract rules out, stays above half.
+
+Early runs showed a gain of 17%, and a loss from the static build. Both came from how the files had been written: the same 2c308be took 1,569 faults and 25.9 ms
+from one copy, and 1,301 and 23.7 ms from another. For the table, all were copied alike with `dd bs=4M`.
 
 | Share of the CPU | Where |
 | --- | --- |
@@ -33,6 +35,5 @@ contract rules out, stays above half.
 | Raising the collector's target before the config is read | 3%. Kept. |
 | One thread, from an early initializer | 5 to 9%. It needs a second mechanism to give large backups their cores back. Not kept. |
 | Faulting the heap in with one `MADV_POPULATE_WRITE` | 5% worse: it maps more than is used. |
-| A static build | 6% worse, with more faults. |
 
 Not tried: leaving the config's signatures unchecked, which would save about 8% and turn a clear message about a damaged config into a failed handshake.
