@@ -240,10 +240,18 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 		options.Missed = func(path string, why error) { r.locked(func() { r.Missed(t.Source, path, why) }) }
 	}
 	restored, err := c.Restore(ctx, t.Backup.ID, t.Dest, options)
-	// An earlier try may have placed all of it without noting that, or all but what it could not read.
-	if errors.Is(err, restore.ErrNotEmpty) && t.earlier == recovery.Begun && c.wouldOnlyAdd(ctx, t.Backup.ID, t.Dest, options) {
-		options.Overwrite = true
-		restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
+	if errors.Is(err, restore.ErrNotEmpty) {
+		// An earlier try may have placed all of it without noting that, or all but what it could not read.
+		switch found, would := c.preview(ctx, t.Backup.ID, t.Dest, options.ReadOptions); {
+		case !would[Replaced] && t.earlier == recovery.Begun:
+			options.Overwrite = true
+			restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
+		case !would[Replaced] && !would[Added] && found.Files > 0:
+			r.locked(func() { t.Earlier = true })
+			restored, err = found, nil
+		default:
+			err = fmt.Errorf(`%s holds other files: empty it, or give its step "overwrite: true"`, t.Dest)
+		}
 	}
 	if err == nil {
 		note(recovery.Done)
@@ -251,14 +259,14 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	return restored, err
 }
 
-// wouldOnlyAdd reports whether restoring over dest would replace the content of nothing there.
-func (c *Client) wouldOnlyAdd(ctx context.Context, id BackupID, dest string, options RestoreOptions) bool {
-	replaces := false
-	_, err := c.Restore(ctx, id, dest, RestoreOptions{
-		ReadOptions: options.ReadOptions, Overwrite: true, DryRun: true,
-		Changed: func(action Action, _ string) { replaces = replaces || action == Replaced },
+// preview returns what a restore over dest would do. Unless it can tell, that is to replace.
+func (c *Client) preview(ctx context.Context, id BackupID, dest string, options ReadOptions) (Restored, map[Action]bool) {
+	would := map[Action]bool{}
+	found, err := c.Restore(ctx, id, dest, RestoreOptions{
+		ReadOptions: options, Overwrite: true, DryRun: true, Changed: func(action Action, _ string) { would[action] = true },
 	})
-	return err == nil && !replaces
+	would[Replaced] = would[Replaced] || err != nil
+	return found, would
 }
 
 func (r *recoverer) state() *Recovery {

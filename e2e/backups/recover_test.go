@@ -85,12 +85,18 @@ func TestAnOutageIsRehearsedAndRecoveredFrom(t *testing.T) {
 	writePlan("- {sources: [wbe1, 'mail*'], to: '" + out + "/typo/{source}'}\n")
 	failed := c.Run("recover", plan, "--json")
 	require.Equal(t, 4, failed.Code, failed.Stderr)
-	var result struct{ Sources []struct{ Source, State string } }
+	var result struct {
+		Sources []struct{ Source, State string }
+	}
 	require.NoError(t, json.Unmarshal([]byte(failed.Stdout), &result))
 	require.Equal(t, "[{db done} {web1 done} {web2 done} {../web3 done} {wbe1 failed} {mail* failed}]", fmt.Sprint(result.Sources))
 	writePlan("")
 	require.Equal(t, 4, strings.Count(c.OK("recover", plan), "restored earlier"))
 	requireBack("db", "db")
+	require.NoError(t, os.RemoveAll(out+"/web2"))
+	e2e.WriteFile(t, out+"/web2/other", nil)
+	again := c.Run("recover", plan)
+	require.Equal(t, []int{1, 3, 1}, []int{again.Code, strings.Count(again.Stdout, "restored earlier"), strings.Count(again.Stdout, "holds other files")})
 
 	// Each replacement machine has the same path, and runs its own part.
 	out = t.TempDir()

@@ -48,11 +48,17 @@ func Parse(raw []byte) (*yaml.Node, error) {
 	return document.Content[0], nil
 }
 
-// locate mends two of the YAML library's messages: it leaves out the line if that is
-// the first, and blames a later line for a space that was pasted from a web page.
+// locate mends some of the YAML library's messages: it leaves out the line if that is the
+// first, names no character, and blames a later line for a space that was pasted from a web page.
 func locate(err error, raw []byte) error {
 	if at := bytes.Index(raw, []byte(":\u00a0")); at >= 0 {
 		return fmt.Errorf("line %d: the space after the colon is a non-breaking one: type it again", config.LineAt(raw, at))
+	}
+	if at := bytes.Index(raw, []byte("\n\t")); at >= 0 {
+		return fmt.Errorf("line %d: it starts with a tab: indent with spaces", config.LineAt(raw, at+1))
+	}
+	if bytes.HasPrefix(raw, []byte("```")) {
+		return errors.New("line 1: leave out the lines with ```")
 	}
 	if text := strings.TrimPrefix(err.Error(), "yaml: "); strings.HasPrefix(text, "found ") {
 		return errors.New("line 1: " + text)
