@@ -102,6 +102,8 @@ type BackupResult struct {
 	Retries uint64
 	// These are by the servers' clocks, and zero for none.
 	KeepUntil, LockedUntil time.Time
+	// ShrunkFrom is as in a Listing.
+	ShrunkFrom uint64
 }
 
 // Backup makes a backup, and returns once it is durable at both sites.
@@ -130,6 +132,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	}
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
 	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
+	result.ShrunkFrom = made.Listing.GetShrunkFrom()
 	if missed := made.Unreadable + made.Torn; missed > 0 {
 		return result, vault.Errorf(vault.Incomplete, "backup %s is committed but incomplete: %d of its paths could not be read whole", result.ID, missed)
 	}

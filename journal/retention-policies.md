@@ -27,7 +27,7 @@ A backup is compared with the last one that had not shrunk, and a commit cannot 
 Instead a shrunk backup names its baseline, so the newest backup either is the baseline or points to it. Only when the baseline has been removed is the source's list read.
 
 The comparison is made where the record is built, not in the state machine, because after `cell add` the precedent is in another cell. Asking the other cells for every first backup would
-slow a new cluster's first night, so only a cell that was added does that, or any cell for a backup that is empty. A cell that an earlier release added is not known as such, and can miss one mark.
+slow a new cluster's first night, so a source's former cells are asked only in a cell that was added, and all cells only for a backup that is empty. A cell that an earlier release added is not known as such, and can miss one mark.
 
 ## Holds on a source
 The map alone could not carry them: nodes learn it late, so an erasure could pass after the hold had exited 0. Copying the hold to each backup misses future ones, or puts work on the commit.

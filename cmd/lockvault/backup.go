@@ -133,6 +133,7 @@ type backupJSON struct {
 	Files        uint64           `json:"files"`
 	Folders      uint64           `json:"folders"`
 	Incomplete   bool             `json:"incomplete"`
+	Shrunk       bool             `json:"shrunk"`
 	Unreadable   uint64           `json:"unreadable"`
 	Torn         uint64           `json:"torn"`
 	Vanished     uint64           `json:"vanished"`
@@ -198,6 +199,9 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	summary.setCounts(result.Counts)
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
 	summary.KeepUntil, summary.LockedUntil = dateOrNull(result.KeepUntil), dateOrNull(result.LockedUntil)
+	if summary.Shrunk = result.ShrunkFrom > 0; summary.Shrunk {
+		a.note("this backup has shrunk to %s, from %s: check that its source is whole", show.Bytes(result.LogicalBytes), show.Bytes(result.ShrunkFrom))
+	}
 	a.printDone(summary, func(w io.Writer) {
 		show.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
 			result.ID, show.Count(result.Files, "file"), show.Bytes(result.LogicalBytes), show.Bytes(result.NewBytes))

@@ -113,6 +113,7 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 			spared = client.Shortfall{Count: spared.Count + 1, Path: path}
 		}
 	}
+	cases := a.noteCases(ctx, c, id, options.Paths...)
 	result, err := c.Restore(ctx, id, dest, options)
 	if bar().Stop(); err != nil && result.Missed == 0 {
 		return err
@@ -138,7 +139,7 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 		"id": id, "files": result.Files, "logical_bytes": result.Bytes, "reused_bytes": result.ReusedBytes,
 		"owners_not_set": result.Owners.Count, "attributes_not_set": result.Attributes.Count, "torn_files": result.Torn,
 		"incomplete": incomplete, "deleted": result.Deleted, "spared": spared.Count,
-		"owners_renumbered": result.Renumbered.Count, "owners_unknown": result.Strangers.Count,
+		"owners_renumbered": result.Renumbered.Count, "owners_unknown": result.Strangers.Count, "open_cases": cases,
 	}, func(w io.Writer) {
 		show.Printf(w, "Restored %s, %s, to %s\n", show.Count(result.Files, "file"), show.Bytes(result.Bytes), show.Name(dest))
 		if result.ReusedBytes > 0 || options.Delete {
@@ -174,6 +175,7 @@ func (a *app) restoreTar(ctx context.Context, c *client.Client, id client.Backup
 	if show.IsTerminal(a.stdout) {
 		return vault.Errorf(vault.Invalid, "--tar would write an archive to the terminal: redirect it to a file or a pipe")
 	}
+	a.noteCases(ctx, c, id, options.Paths...)
 	bar := show.NewProgress(a.stderr, "Restoring")
 	defer bar.Stop()
 	return c.WriteTar(ctx, a.stdout, id, options, bar.Set)

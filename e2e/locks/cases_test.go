@@ -217,6 +217,13 @@ func redactForManyCases(c *e2e.Cluster) {
 	for _, name := range patients {
 		c.OK("case", "open", name, "--path", name, "--sources", "shared")
 	}
+	require.Contains(c.T, c.Run("cat", "latest", "A", "--source", "shared").Stderr, "erasure request A ")
+	require.Empty(c.T, c.Run("cat", "latest", "stays", "--source", "shared").Stderr)
+	var restored struct {
+		OpenCases []string `json:"open_cases"`
+	}
+	c.JSON(&restored, "restore", "latest", c.T.TempDir(), "--source", "shared")
+	require.Equal(c.T, patients, restored.OpenCases)
 	c.OK("hold", "--source", "shared", "--name", "inquest", "--reason", "the coroner")
 	require.Contains(c.T, c.OK("holds"), "the coroner")
 	c.Fails(3, "case", "redact", "A", "--yes")

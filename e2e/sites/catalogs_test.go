@@ -4,6 +4,7 @@ package sites
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,12 +33,19 @@ func TestR17_ASourceStaysWithItsBackupsWhenACatalogCellIsAdded(t *testing.T) {
 	c.OK("quota", "set", "laptop-*", "1GiB")
 	require.Zero(t, cellOfNext(old))
 
+	c.OK("hold", "--source", "laptop-*", "--name", "inquest", "--reason", "the coroner")
+
 	reshape(c, "cell", "add")
 	require.EqualValues(t, 1, cellOfNext(fresh))
+	e2e.Eventually(t, "the new cell to have the hold", func() bool { return strings.Contains(c.OK("list", "--source", fresh), "inquest") })
+	c.Fails(3, "erase", "latest", "--source", fresh, "--yes")
 	require.Contains(t, c.Fails(1, "backup", t.TempDir(), "--source", old), "--allow-empty")
 	require.Zero(t, cellOfNext(old))
 	require.EqualValues(t, 1, cellOfNext(fresh))
 	var usage struct{ Backups int }
 	c.JSON(&usage, "quota", "show", old)
 	require.Equal(t, 2, usage.Backups)
+	var saved struct{ Shrunk bool }
+	c.JSON(&saved, "backup", t.TempDir(), "--source", old, "--allow-empty")
+	require.True(t, saved.Shrunk)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
 // office is a healthy cluster and a client with every role.
@@ -304,4 +306,88 @@ func TestRacingRedactionsAndErasuresLeaveWhatTheirAnswersSay(t *testing.T) {
 		won["search"] = won["redact"]
 		require.Equal(o, won, o.actions())
 	})
+}
+
+func TestRedactionsAreWholeOrAbsentThroughFaults(t *testing.T) {
+	for name, fault := range map[string]func(c *cluster){
+		"the link fails": func(c *cluster) {
+			split(c.site(0), c.site(1))
+			time.Sleep(20 * time.Second)
+			join(c.site(0), c.site(1))
+		},
+		"a site loses power": func(c *cluster) {
+			c.cutPower(c.site(0), 0, rand.New(rand.NewPCG(1, 1)))
+			c.start(c.site(0))
+		},
+		"a site loses its disks": func(c *cluster) {
+			c.cutPower(c.site(0), 0, rand.New(rand.NewPCG(1, 1)))
+			for _, m := range c.site(0) {
+				m.disk = disktest.New()
+			}
+			c.start(c.site(0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { inOffice(t, func(o office) { redactThrough(o, fault) }) })
+	}
+}
+
+// redactThrough starts many redactions in the time that one takes, so that the fault finds one at each step.
+func redactThrough(o office, fault func(*cluster)) {
+	const backups = 30
+	top, ids, errs := o.folder("a", "b"), make([]client.BackupID, backups), make([]error, backups)
+	sites := []*client.Client{o.cluster.client("east"), o.cluster.client("west")}
+	for i := range ids {
+		saved, err := sites[i%2].Backup(o.ctx, client.Paths(top), client.BackupOptions{Source: fmt.Sprint("s", i)})
+		require.NoError(o, err)
+		ids[i] = saved.ID
+	}
+	time.Sleep(5 * time.Second) // a new leader's erasures wait for earlier leases
+	for _, m := range o.cluster.machines {
+		m.process.ailing.Store(&ailment{sync: time.Millisecond}) // so that each step takes time
+	}
+	began := time.Now()
+	_, _, errs[0] = o.Redact(o.ctx, ids[0], []string{"a"})
+	gap := 8 * time.Since(began) / backups // under this load, each takes several times as long
+	var redacting sync.WaitGroup
+	for i := 1; i < backups; i++ {
+		redacting.Go(func() { _, _, errs[i] = o.Redact(o.ctx, ids[i], []string{"a"}) })
+		time.Sleep(gap)
+	}
+	for _, m := range o.cluster.machines {
+		m.process.ailing.Store(nil)
+	}
+	fault(o.cluster)
+	redacting.Wait()
+	require.NoError(o, o.WaitHealthy(o.ctx, patience))
+	time.Sleep(10 * time.Second)
+
+	swapped, answers := 0, map[vault.Kind]int{}
+	for i, err := range errs {
+		var seen [vault.Sites][]string
+		for s, at := range sites {
+			for listing, err := range at.List(o.ctx, fmt.Sprint("s", i)) {
+				require.NoError(o, err)
+				require.False(o, listing.Unconfirmed)
+				require.NoError(o, at.Read(o.ctx, listing.ID, client.ReadOptions{}, func(e *client.Entry, content io.Reader) (err error) {
+					if e.Kind == client.File {
+						var data []byte
+						data, err = io.ReadAll(content)
+						seen[s] = append(seen[s], string(data))
+					}
+					return err
+				}))
+			}
+		}
+		require.Equal(o, seen[0], seen[1])
+		answers[vault.KindOf(err)]++
+		if kind := vault.KindOf(err); kind == 0 || kind == vault.Unknown && len(seen[0]) == 1 {
+			require.Equal(o, []string{"b"}, seen[0], err)
+			swapped++
+		} else {
+			require.Equal(o, []string{"a", "b"}, seen[0], err)
+			require.True(o, vault.Transient(err), err)
+		}
+	}
+	o.Log("one every", gap, "answers by kind:", answers, "swapped:", swapped)
+	require.Equal(o, swapped, o.actions()["redact"])
 }

@@ -16,13 +16,20 @@ import (
 var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.precedent", vault.RoleNode)
 
 // Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
-// It calls other cells only for a source's first backup in this one, if the cell was added or the backup is empty.
+// It calls other cells only for a source's first backup in this one, if the source has had another cell or the backup is empty.
 func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmpty bool) error {
 	p := view(s, func(r kv.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, b.Source) })
-	if suspect := b.Empty(stream) && !allowEmpty; p == nil && (suspect || s.config.Peers.Map().Cells[s.cell].Opened > 0) {
+	if p == nil {
+		m, suspect := s.config.Peers.Map(), b.Empty(stream) && !allowEmpty
+		var cells []vault.CellID
+		if suspect {
+			cells = m.OpenCells() // the map does not say which cells an earlier release added
+		} else if m.Cells[s.cell].Opened > 0 {
+			cells = m.CellsFor(b.Source)
+		}
 		var err error
 		// A mark is not worth losing a backup for.
-		if p, err = s.precedentElsewhere(ctx, b.Source); err != nil && suspect {
+		if p, err = s.precedentElsewhere(ctx, b.Source, cells); err != nil && suspect {
 			return vault.Errorf(vault.Unavailable, "source %q is empty, and its earlier backups cannot be looked at: %v", b.Source, err.Error())
 		}
 	}
@@ -30,14 +37,17 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmp
 }
 
 // precedentElsewhere returns the newest that it finds, even with an error.
-func (s *Service) precedentElsewhere(ctx context.Context, source string) (newest *catalog.Precedent, err error) {
+func (s *Service) precedentElsewhere(ctx context.Context, source string, cells []vault.CellID) (newest *catalog.Precedent, err error) {
+	if len(cells) == 0 {
+		return nil, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var (
 		asking errgroup.Group
 		mu     sync.Mutex // guards newest
 	)
-	for _, cell := range s.config.Peers.Map().OpenCells() {
+	for _, cell := range cells {
 		if cell == s.cell {
 			continue
 		}
