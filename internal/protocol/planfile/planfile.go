@@ -54,7 +54,7 @@ func locate(err error, raw []byte) error {
 	if at := bytes.Index(raw, []byte(":\u00a0")); at >= 0 {
 		return fmt.Errorf("line %d: the space after the colon is a non-breaking one: type it again", config.LineAt(raw, at))
 	}
-	if at := bytes.Index(raw, []byte("\n\t")); at >= 0 {
+	if at := bytes.Index(raw, []byte("\n\t")); at >= 0 && strings.Contains(err.Error(), "character") {
 		return fmt.Errorf("line %d: it starts with a tab: indent with spaces", config.LineAt(raw, at+1))
 	}
 	if bytes.HasPrefix(raw, []byte("```")) {

@@ -49,7 +49,7 @@ func TestMistakesAreNamedByLine(t *testing.T) {
 		{"east-b.example.org, rack: b, disks: [/srv/lockvault/0, /srv/lockvault/1]", "east-a.example.org, rack: b, disks: [/x, /y]", "line 5: host east-a.example.org is in another rack on line 4"},
 		{"/srv/lockvault/1]", "/dev/sdb]", "line 4: /dev/sdb is a device"},
 		{"/srv/lockvault/1]", "/srv/disk*]", "line 4: \"/srv/disk*\" is taken letter for letter"},
-		{"  west:", "\twest:", "line 8: found character"},
+		{"  west:", "\twest:", "line 8: it starts with a tab"},
 	} {
 		_, err := parsePlan([]byte(strings.Replace(examplePlan(t), c.from, c.to, 1)))
 		require.ErrorContains(t, err, c.want)
@@ -139,7 +139,7 @@ func TestNewHardwareServesMetricsAsTheClusterDoes(t *testing.T) {
 
 func TestPastedTextIsNamedByItsLine(t *testing.T) {
 	_, err := parsePlan([]byte("```yaml\n" + examplePlan(t)))
-	require.ErrorContains(t, err, "line 1: found character")
+	require.ErrorContains(t, err, "line 1: leave out the lines")
 	_, err = parsePlan([]byte("# ours\nport:\u00a07400\n" + examplePlan(t)))
 	require.ErrorContains(t, err, "line 2: the space after the colon")
 }
