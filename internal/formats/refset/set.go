@@ -120,10 +120,12 @@ func (s Set) Encode() []byte {
 }
 
 // EncodeParts splits the set by pack into encoded sets of about partBytes each.
-func (s Set) EncodeParts(partBytes int) (parts [][]byte) {
-	for _, pack := range s.Packs() {
-		if len(parts) == 0 || len(parts[len(parts)-1]) >= partBytes {
-			parts = append(parts, []byte{formatVersion})
+func (s Set) EncodeParts(partBytes int) [][]byte { return s.appendParts(nil, partBytes, formatVersion) }
+
+func (s Set) appendParts(parts [][]byte, partBytes int, header ...byte) [][]byte {
+	for i, pack := range s.Packs() {
+		if i == 0 || len(parts[len(parts)-1]) >= partBytes {
+			parts = append(parts, slices.Clone(header))
 		}
 		last := &parts[len(parts)-1]
 		*last = s[pack].Append(append(*last, pack[:]...))
@@ -147,11 +149,11 @@ func Walk(raw []byte, visit func(pack vault.PackID, slots Slots)) (err error) {
 	if len(raw) == 0 {
 		return nil
 	}
-	if raw[0] != formatVersion {
-		return vault.Errorf(vault.Invalid, "refset format %d is not known to this release", raw[0])
+	if raw, err = packsOf(raw); err != nil {
+		return err
 	}
 	var slots Slots
-	for raw = raw[1:]; len(raw) > 0; {
+	for len(raw) > 0 {
 		if len(raw) <= len(vault.PackID{}) {
 			return vault.Errorf(vault.Invalid, "truncated refset")
 		}
@@ -164,6 +166,17 @@ func Walk(raw []byte, visit func(pack vault.PackID, slots Slots)) (err error) {
 		}
 	}
 	return nil
+}
+
+// packsOf returns what follows an encoded set's header.
+func packsOf(raw []byte) ([]byte, error) {
+	switch {
+	case raw[0] == formatVersion:
+		return raw[1:], nil
+	case raw[0] == repeatsVersion && len(raw) > 1 && raw[1] < repeatsBits:
+		return raw[2:], nil
+	}
+	return nil, vault.Errorf(vault.Invalid, "refset format %d is not known to this release", raw[0])
 }
 
 // ByCell splits the set by the cell of each pack. The parts are views that

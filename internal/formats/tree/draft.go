@@ -88,3 +88,19 @@ func (d *Draft) Complete(refs []vault.Ref) []byte {
 	}
 	return w.finish()
 }
+
+func addRefs(to refset.Set, extents []Extent) {
+	for i := 0; i < len(extents); {
+		if extents[i].IsHole() {
+			i++
+			continue
+		}
+		// Neighbours mostly share a pack, which is then looked up once.
+		pack := extents[i].Ref.Pack
+		slots := to[pack]
+		for ; i < len(extents) && extents[i].Ref.Pack == pack && !extents[i].IsHole(); i++ {
+			slots = slots.With(extents[i].Ref.Slot)
+		}
+		to[pack] = slots
+	}
+}

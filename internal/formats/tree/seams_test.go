@@ -58,6 +58,8 @@ func TestLeavesThatAreGoodAloneMustAlsoFitTogether(t *testing.T) {
 		content := Content{Level: 1, Extents: []Extent{{h.add(&list), length}}}
 		return h.leaf(root, Entry{Path: "long", Kind: File, Content: content})
 	}
+	aboveFirst := h.inner(1, first)
+	earlierTrees := []child{aboveFirst, h.inner(1, first, at("n")), h.inner(2, aboveFirst, h.inner(1, at("o")))}
 	for name, c := range map[string]struct {
 		top  child
 		good bool
@@ -68,7 +70,7 @@ func TestLeavesThatAreGoodAloneMustAlsoFitTogether(t *testing.T) {
 		"through a symlink":   {h.inner(1, first, at("m/passwd")), false},
 		"repeated":            {h.inner(1, first, at("m")), false},
 		"backwards":           {h.inner(1, first, at("a")), false},
-		"backwards, far up":   {h.inner(2, h.inner(1, first), h.inner(1, at("a"))), false},
+		"backwards, far up":   {h.inner(2, aboveFirst, h.inner(1, at("a"))), false},
 		"no parent":           {h.inner(1, first, at("x/y")), false},
 		"not as listed":       {h.inner(1, first, child{"n", at("o").pointer}), false},
 		"a level is left out": {h.inner(2, first), false},
@@ -84,7 +86,15 @@ func TestLeavesThatAreGoodAloneMustAlsoFitTogether(t *testing.T) {
 				}
 			}
 		}
-		for _, err := range []error{surveyErr, readErr} {
+		// An earlier tree that shares the first leaf, or the node above it, excuses no seam.
+		all := []error{surveyErr, readErr}
+		for _, earlier := range earlierTrees {
+			summary, err := Survey(t.Context(), earlier.pointer, h.fetch)
+			require.NoError(t, err)
+			s := &survey{ctx: t.Context(), fetch: h.fetch, summary: summary, allowance: 1 << 20}
+			all = append(all, s.run(c.top.pointer, &earlier.pointer))
+		}
+		for _, err := range all {
 			if c.good {
 				require.NoError(t, err, name)
 			} else {
