@@ -47,6 +47,7 @@ type services struct {
 	index    *index.Service
 	packs    *packs.Service
 	twin     *twin.Service
+	cleaner  *cleanup.Service
 	enrol    *enrol.Service
 	status   *status.Service
 }
@@ -169,14 +170,14 @@ func (n *node) openCatalog() (err error) {
 	n.server.OnDenied(n.twin.AuditDenial)
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
+		SpaceIsLow: n.packs.SpaceIsLow,
 	})
 	if err != nil {
 		return err
 	}
 	// Old disks hold packs that the twin has reclaimed, and perhaps too few shards of them ever to be healthy.
-	n.rebuild.AfterCatchingUp(func(ctx context.Context) error {
-		return cleaner.Cycles(ctx, n.peers.Self().SiteID(), cleanup.CyclesToReclaim)
-	})
+	n.rebuild.AfterCatchingUp(cleaner.Reclaim)
+	n.cleaner = cleaner
 	shaper := reshape.New(reshape.Config{
 		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger,
 		Settings: n.settings, Rebuild: n.rebuild, Enlist: cleaner.Enlist, Audit: n.twin.Audit,
@@ -216,7 +217,7 @@ func (n *node) openGateway() error {
 	door, err := gateway.New(gateway.Config{
 		Peers: n.gated, Server: wary{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
-		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning),
+		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning), Clock: &n.clock, Cleanup: n.cleaner,
 	})
 	if err != nil {
 		return err
@@ -224,7 +225,7 @@ func (n *node) openGateway() error {
 	n.gateway.Store(door)
 	cases.Register(cases.Config{
 		Peers: n.gated, Server: wary{n}, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
-		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths),
+		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
 	})
 	details.Register(details.Config{Server: wary{n}, Log: n.cell, Keys: n.keys, MapVersion: func() uint64 { return n.peers.Map().Version }})
 	check.Register(check.Config{

@@ -64,10 +64,12 @@ type process struct {
 
 // shape is how a cluster differs from the smallest.
 type shape struct {
-	spareNodes    int // at each site
-	clientBytes   int64
-	uploadTimeout time.Duration
-	mount         func(vfs.FS) vfs.FS
+	spareNodes      int // at each site
+	clientBytes     int64
+	uploadTimeout   time.Duration
+	cleanupInterval time.Duration
+	capacity        uint64 // of each node
+	mount           func(vfs.FS) vfs.FS
 }
 
 func newCluster(t *testing.T) *cluster { return newClusterOf(t, shape{}) }
@@ -76,7 +78,7 @@ func newClusterOf(t *testing.T, shape shape) *cluster {
 	if shape.mount == nil {
 		shape.mount = func(disk vfs.FS) vfs.FS { return disk }
 	}
-	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: cmp.Or(shape.uploadTimeout, 10*time.Second)}
+	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: cmp.Or(shape.uploadTimeout, 10*time.Second), CleanupInterval: shape.cleanupInterval}
 	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
 	for s, name := range siteNames {
 		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})
@@ -91,7 +93,7 @@ func newClusterOf(t *testing.T, shape shape) *cluster {
 	for _, n := range m.Nodes {
 		cfg, err := secrets.Node(n.NodeID(), "/data")
 		require.NoError(t, err)
-		cfg.StateDir = stateDir
+		cfg.StateDir, cfg.Capacity = stateDir, shape.capacity
 		c.machines = append(c.machines, &machine{config: cfg, disk: disktest.New()})
 	}
 	c.start(c.machines)
@@ -106,9 +108,13 @@ func (c *cluster) site(s int) []*machine {
 func (c *cluster) client(siteName string) *client.Client { return c.clientOn(siteName, &c.network) }
 
 func (c *cluster) clientOn(siteName string, network wire.Network) *client.Client {
+	return c.clientWith(client.Options{Site: siteName, Cache: client.NoCache{}, Network: network})
+}
+
+func (c *cluster) clientWith(options client.Options) *client.Client {
 	cfg, err := c.secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
 	require.NoError(c.t, err)
-	made, err := client.New(cfg, client.Options{Site: siteName, Cache: client.NoCache{}, Network: network})
+	made, err := client.New(cfg, options)
 	require.NoError(c.t, err)
 	c.clients = append(c.clients, made)
 	return made

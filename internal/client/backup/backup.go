@@ -166,6 +166,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	if err != nil {
 		r.fail(err)
 		_ = r.treeStore.Flush()
+		r.upload.leave(ctx, context.Cause(r.ctx))
 		r.upload.abort(ctx)
 		return result, false, context.Cause(r.ctx)
 	}

@@ -48,6 +48,7 @@ type upload struct {
 	mu         sync.Mutex // guards the rest
 	grants     [][]byte   // since the last checkpoint
 	grantBytes int
+	loggedAt   time.Duration // the upload's age at that checkpoint
 	committing bool
 	heartbeat  *time.Timer // nil after end
 	renewEvery time.Duration
@@ -145,31 +146,41 @@ type granting interface {
 
 // obtain makes a Query or a Put, keeps its grant, and returns its refs.
 func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, error) {
-	if err := u.gate.Acquire(u.ctx, 1); err != nil {
-		return nil, err
-	}
-	reply, err := call(u.ctx, u, u.patient().Lane(lane).Harmless(), method, request)
+	var reply *Reply
+	var full bool
+	// The gate is free between tries, since a node may be waiting for cleanup, and that for a checkpoint.
+	err := u.do(u.ctx, u.patient().Lane(lane).Harmless(), func(_ vault.Site, node wire.Caller) (err error) {
+		if err := u.gate.Acquire(u.ctx, 1); err != nil {
+			return err
+		}
+		defer u.gate.Release(1)
+		if reply, err = method.Call(u.ctx, node, request); err == nil {
+			full = u.keep(any(reply).(granting).GetGrant())
+		}
+		return err
+	})
 	if err != nil {
-		u.gate.Release(1)
 		return nil, u.lost(err)
 	}
-	granted := any(reply).(granting)
-	u.mu.Lock()
-	if grant := granted.GetGrant(); len(grant) > 0 {
-		// A copy, or the grant would keep the whole reply in memory.
-		u.grants, u.grantBytes = append(u.grants, append([]byte(nil), grant...)), u.grantBytes+len(grant)
-	}
-	full := u.grantBytes > maxGrantBytes
-	u.mu.Unlock()
-	u.gate.Release(1)
 	if full {
 		u.checkpoint()
 	}
-	refs, err := vault.ParseRefs(granted.GetRefs())
+	refs, err := vault.ParseRefs(any(reply).(granting).GetRefs())
 	if err != nil {
 		return nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
 	}
 	return refs, nil
+}
+
+// keep holds a grant for the next checkpoint or the commit, and reports whether there are too many.
+func (u *upload) keep(grant []byte) (full bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(grant) > 0 {
+		// A copy, or the grant would keep the whole reply in memory.
+		u.grants, u.grantBytes = append(u.grants, append([]byte(nil), grant...)), u.grantBytes+len(grant)
+	}
+	return u.grantBytes > maxGrantBytes
 }
 
 // renew is the heartbeat. Whether an outage is too long is for the other calls to say.
@@ -189,7 +200,7 @@ func (u *upload) renew() {
 	switch kind := vault.KindOf(err); {
 	case kind == vault.NotFound || kind == vault.Denied:
 		u.fail(u.lost(err))
-	case err == nil && reply.CheckpointWanted:
+	case err == nil && (reply.CheckpointWanted || u.checkpointDue()):
 		u.checkpoint()
 	}
 }
@@ -214,7 +225,7 @@ func (u *upload) checkpoint() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if err == nil {
-		u.grants, u.grantBytes = nil, 0
+		u.grants, u.grantBytes, u.loggedAt = nil, 0, time.Since(u.began)
 	} else if !vault.Transient(err) || u.grantBytes > maxGrantBytes {
 		u.fail(u.lost(err))
 	}

@@ -175,6 +175,8 @@ func packsOf(raw []byte) ([]byte, error) {
 		return raw[1:], nil
 	case raw[0] == repeatsVersion && len(raw) > 1 && raw[1] < repeatsBits:
 		return raw[2:], nil
+	case raw[0] == writtenVersion && len(raw) >= writtenHeader:
+		return raw[writtenHeader:], nil
 	}
 	return nil, vault.Errorf(vault.Invalid, "refset format %d is not known to this release", raw[0])
 }

@@ -103,6 +103,9 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_CutOff:
 		m.Set(cutOffTable.key(), number(m.at.Index))
 		return nil, nil
+	case *Command_Release:
+		m.release(op.Release)
+		return nil, nil
 	case *Command_Note:
 		return nil, m.note(op.Note)
 	case *Command_Mirror:

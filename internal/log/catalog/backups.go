@@ -182,6 +182,7 @@ func (m *machine) remove(b *Backup, intent *Intent) {
 	wrap := b.Wraps[m.at.Site]
 	gone := &Tombstone{Shred: &Wrap{Secret: wrap.GetSecret(), Nodes: wrap.GetNodes()}}
 	if intent.Action == Action_ERASE {
+		m.dropLeftovers(b.Source)
 		gone.Erasure = &Erasure{Request: intent.Request, By: intent.By, Date: intent.Date, BytesGoneBy: intent.BytesGoneBy, Replacement: intent.Replacement}
 	}
 	m.putBackup(id, &Backup{Sequence: intent.Sequence, Gone: gone})

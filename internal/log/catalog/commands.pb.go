@@ -55,6 +55,7 @@ type Command struct {
 	//	*Command_Adopt
 	//	*Command_AdoptPart
 	//	*Command_RecoverTrail
+	//	*Command_Release
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -338,6 +339,15 @@ func (x *Command) GetRecoverTrail() *Mirror {
 	return nil
 }
 
+func (x *Command) GetRelease() *Release {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -450,6 +460,11 @@ type Command_RecoverTrail struct {
 	RecoverTrail *Mirror `protobuf:"bytes,32,opt,name=recover_trail,json=recoverTrail,proto3,oneof"`
 }
 
+type Command_Release struct {
+	// At either, from cleanup.
+	Release *Release `protobuf:"bytes,70,opt,name=release,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Op() {}
 
 func (*Command_Begin) isCommand_Op() {}
@@ -501,6 +516,8 @@ func (*Command_Adopt) isCommand_Op() {}
 func (*Command_AdoptPart) isCommand_Op() {}
 
 func (*Command_RecoverTrail) isCommand_Op() {}
+
+func (*Command_Release) isCommand_Op() {}
 
 // Batch runs commands one after another. Its result is a Results.
 type Batch struct {
@@ -788,10 +805,12 @@ func (x *Abort) GetSilence() int64 {
 
 // Parts is an encoded refset: the parts staged under nonce, then last.
 type Parts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Staged        uint32                 `protobuf:"varint,2,opt,name=staged,proto3" json:"staged,omitempty"`
-	Last          []byte                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Nonce  uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Staged uint32                 `protobuf:"varint,2,opt,name=staged,proto3" json:"staged,omitempty"`
+	Last   []byte                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// In their place, for a commit: a patch to the refset of the upload's parent.
+	Patch         []byte `protobuf:"bytes,4,opt,name=patch,proto3" json:"patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +862,13 @@ func (x *Parts) GetStaged() uint32 {
 func (x *Parts) GetLast() []byte {
 	if x != nil {
 		return x.Last
+	}
+	return nil
+}
+
+func (x *Parts) GetPatch() []byte {
+	if x != nil {
+		return x.Patch
 	}
 	return nil
 }
@@ -2035,11 +2061,64 @@ func (x *Adopt) GetEvents() []*audit.Event {
 	return nil
 }
 
+// Release gives up what interrupted uploads of the matching sources wrote, and forgets what is due by the date.
+type Release struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Date          int64                  `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	Sources       []string               `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Release) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Release) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\x94\v\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xcc\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
@@ -2072,7 +2151,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
 	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
-	"\rrecover_trail\x18  \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\frecoverTrailB\x04\n" +
+	"\rrecover_trail\x18  \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\frecoverTrail\x126\n" +
+	"\arelease\x18F \x01(\v2\x1a.lockvault.catalog.ReleaseH\x00R\areleaseB\x04\n" +
 	"\x02op\"?\n" +
 	"\x05Batch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.lockvault.catalog.CommandR\bcommands\">\n" +
@@ -2087,11 +2167,12 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\"\a\n" +
 	"\x05Touch\"!\n" +
 	"\x05Abort\x12\x18\n" +
-	"\asilence\x18\x01 \x01(\x03R\asilence\"I\n" +
+	"\asilence\x18\x01 \x01(\x03R\asilence\"_\n" +
 	"\x05Parts\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06staged\x18\x02 \x01(\rR\x06staged\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\fR\x04last\"E\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\x12\x14\n" +
+	"\x05patch\x18\x04 \x01(\fR\x05patch\"E\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x12\n" +
@@ -2166,7 +2247,10 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x12\n" +
 	"\x04done\x18\x04 \x03(\fR\x04done\x12\x1b\n" +
 	"\task_again\x18\x05 \x01(\bR\baskAgain\x12.\n" +
-	"\x06events\x18( \x03(\v2\x16.lockvault.audit.EventR\x06eventsB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
+	"\x06events\x18( \x03(\v2\x16.lockvault.audit.EventR\x06events\"7\n" +
+	"\aRelease\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
+	"\asources\x18\x02 \x03(\tR\asourcesB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
 
 var (
 	file_internal_log_catalog_commands_proto_rawDescOnce sync.Once
@@ -2180,7 +2264,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -2210,13 +2294,14 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Note)(nil),        // 25: lockvault.catalog.Note
 	(*Mirror)(nil),      // 26: lockvault.catalog.Mirror
 	(*Adopt)(nil),       // 27: lockvault.catalog.Adopt
-	(*Intent)(nil),      // 28: lockvault.catalog.Intent
-	(*Upload)(nil),      // 29: lockvault.catalog.Upload
-	(*SourceHolds)(nil), // 30: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 31: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 32: lockvault.catalog.Refusal
-	(*Wrap)(nil),        // 33: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 34: lockvault.audit.Event
+	(*Release)(nil),     // 28: lockvault.catalog.Release
+	(*Intent)(nil),      // 29: lockvault.catalog.Intent
+	(*Upload)(nil),      // 30: lockvault.catalog.Upload
+	(*SourceHolds)(nil), // 31: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 32: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 33: lockvault.catalog.Refusal
+	(*Wrap)(nil),        // 34: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 35: lockvault.audit.Event
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	1,  // 0: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
@@ -2224,12 +2309,12 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	5,  // 2: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 3: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 4: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	28, // 5: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	29, // 5: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
 	17, // 6: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
 	20, // 7: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
 	22, // 8: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
 	14, // 9: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	29, // 10: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	30, // 10: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
 	18, // 11: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 12: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 13: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
@@ -2240,38 +2325,39 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	26, // 18: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
 	11, // 19: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
 	12, // 20: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	30, // 21: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	31, // 21: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
 	27, // 22: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
 	8,  // 23: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
 	26, // 24: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	0,  // 25: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 26: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	29, // 27: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 28: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	31, // 29: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 30: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	13, // 31: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	15, // 32: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 33: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	32, // 34: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	28, // 35: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	32, // 36: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	28, // 37: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	31, // 38: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 39: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	19, // 40: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	31, // 41: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	32, // 42: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	33, // 43: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	34, // 44: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	31, // 45: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 46: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	34, // 47: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	28, // 25: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 26: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 27: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	30, // 28: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 29: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	32, // 30: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 31: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	13, // 32: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	15, // 33: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 34: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	33, // 35: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	29, // 36: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	33, // 37: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	29, // 38: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	32, // 39: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 40: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	19, // 41: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	32, // 42: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	33, // 43: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	34, // 44: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	35, // 45: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	32, // 46: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 47: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	35, // 48: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -2307,6 +2393,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),
+		(*Command_Release)(nil),
 	}
 	file_internal_log_catalog_commands_proto_msgTypes[23].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
@@ -2319,7 +2406,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

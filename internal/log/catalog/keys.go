@@ -34,6 +34,7 @@ const (
 	sourceTable     table = 's'
 	tickTable       table = 't'
 	uploadTable     table = 'u'
+	leftoverTable   table = 'w'
 	retiredTable    table = 'x'
 )
 

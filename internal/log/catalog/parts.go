@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -44,6 +45,9 @@ func (m *machine) stage(id vault.BackupID, c *Stage) error {
 }
 
 func (m *machine) gather(id vault.BackupID, refs *Parts) (parts [][]byte, err error) {
+	if len(refs.GetPatch()) > 0 {
+		return refset.Patch(Pinned(m, id).parent(), refs.Patch)
+	}
 	for i := range refs.GetStaged() {
 		part := m.Get(stageKey(id, refs.Nonce, i))
 		if part == nil {

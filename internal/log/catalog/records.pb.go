@@ -1261,6 +1261,8 @@ type Intent struct {
 	EventAtTwin bool `protobuf:"varint,41,opt,name=event_at_twin,json=eventAtTwin,proto3" json:"event_at_twin,omitempty"`
 	// A removal waits until the site has this revision of the holds on sources.
 	HoldsRevision uint64 `protobuf:"varint,42,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
+	// The parent, if a commit's refset was logged as a patch to that one's.
+	Patched       []byte `protobuf:"bytes,70,opt,name=patched,proto3" json:"patched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1428,13 @@ func (x *Intent) GetHoldsRevision() uint64 {
 		return x.HoldsRevision
 	}
 	return 0
+}
+
+func (x *Intent) GetPatched() []byte {
+	if x != nil {
+		return x.Patched
+	}
+	return nil
 }
 
 // Refusal says why a change will never take effect.
@@ -1668,7 +1677,7 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\"\n" +
 	"\rbytes_gone_by\x18\x04 \x01(\x03R\vbytesGoneBy\x12 \n" +
-	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\xec\x04\n" +
+	"\vreplacement\x18\x05 \x01(\fR\vreplacement\"\x86\x05\n" +
 	"\x06Intent\x121\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x19.lockvault.catalog.ActionR\x06action\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1689,7 +1698,8 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\amembers\x18\x10 \x01(\fR\amembers\x12-\n" +
 	"\x04copy\x18( \x01(\v2\x19.lockvault.catalog.BackupR\x04copy\x12\"\n" +
 	"\revent_at_twin\x18) \x01(\bR\veventAtTwin\x12%\n" +
-	"\x0eholds_revision\x18* \x01(\x04R\rholdsRevision\"g\n" +
+	"\x0eholds_revision\x18* \x01(\x04R\rholdsRevision\x12\x18\n" +
+	"\apatched\x18F \x01(\fR\apatched\"g\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

@@ -154,6 +154,7 @@ func (m *machine) checkpoint(id vault.BackupID, c *Checkpoint) ([]byte, error) {
 	for i, part := range parts {
 		m.Set(checkpointTable.key().id(id).u32(c.Number).u32(uint32(i)), part)
 	}
+	m.keepLeftovers(u, c.Number, parts)
 	m.dropStaged(u)
 	m.at.Emit(workEvent) // cleanup may be waiting for the old epoch
 	u.Checkpoints, u.CheckpointNonce, u.Epoch, u.Heard = c.Number, c.Refs.GetNonce(), m.meta.epoch, m.meta.now()
@@ -221,7 +222,11 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 	}
 	m.closeUpload(id, u)
 	m.add(id, c.Backup, parts)
-	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})
+	intent := &Intent{Action: Action_COMMIT, Sequence: FirstSequence}
+	if len(c.Refs.GetPatch()) > 0 {
+		intent.Patched = u.Parent
+	}
+	m.putIntent(id, intent)
 	return nil
 }
 

@@ -55,6 +55,9 @@ func (s *service) review(ctx context.Context, change *api.CaseChange, by string,
 		outcome.RetainedUntil = all.FirstLockEnds
 	}
 	if r.Close && all.holders() == 0 {
+		if err := s.ReleaseLeftovers(ctx, c.Sources); err != nil {
+			return nil, vault.Errorf(vault.Unavailable, "case %q stays open: %v", c.Reference, err.Error())
+		}
 		outcome.Closed, outcome.ClosedBy = today, by
 	}
 	if c, err = s.merge(ctx, outcome); err != nil || !r.Close || c.Closed != 0 {

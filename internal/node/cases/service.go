@@ -60,6 +60,9 @@ type Config struct {
 	// Local reaches this node's gateway as a client would.
 	Local func(as *vault.Identity) wire.Caller
 
+	// ReleaseLeftovers lets cleanup take what interrupted backups of the sources wrote.
+	ReleaseLeftovers func(ctx context.Context, sources []string) error
+
 	DedupSecret [32]byte
 	// PathSecret keeps paths, which may name a patient, out of the log.
 	PathSecret [32]byte

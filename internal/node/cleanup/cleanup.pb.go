@@ -383,8 +383,12 @@ type Survey struct {
 	// Slots are condemned, or uploads are open.
 	Unsettled       bool   `protobuf:"varint,2,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	ReclaimedChunks uint64 `protobuf:"varint,3,opt,name=reclaimed_chunks,json=reclaimedChunks,proto3" json:"reclaimed_chunks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Interrupted uploads' parts that are still logged, and those uploads that have lately lost theirs.
+	Leftovers         uint64 `protobuf:"varint,10,opt,name=leftovers,proto3" json:"leftovers,omitempty"`
+	ReleasedLeftovers uint64 `protobuf:"varint,11,opt,name=released_leftovers,json=releasedLeftovers,proto3" json:"released_leftovers,omitempty"`
+	SpaceIsLow        bool   `protobuf:"varint,12,opt,name=space_is_low,json=spaceIsLow,proto3" json:"space_is_low,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -438,6 +442,72 @@ func (x *Survey) GetReclaimedChunks() uint64 {
 	return 0
 }
 
+func (x *Survey) GetLeftovers() uint64 {
+	if x != nil {
+		return x.Leftovers
+	}
+	return 0
+}
+
+func (x *Survey) GetReleasedLeftovers() uint64 {
+	if x != nil {
+		return x.ReleasedLeftovers
+	}
+	return 0
+}
+
+func (x *Survey) GetSpaceIsLow() bool {
+	if x != nil {
+		return x.SpaceIsLow
+	}
+	return false
+}
+
+// ReleaseRequest gives up the leftovers of the sources that match a pattern.
+type ReleaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sources       []string               `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRequest) Reset() {
+	*x = ReleaseRequest{}
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRequest) ProtoMessage() {}
+
+func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReleaseRequest) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -446,7 +516,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +528,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +541,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{7}
 }
 
 var File_internal_node_cleanup_cleanup_proto protoreflect.FileDescriptor
@@ -505,11 +575,18 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\x06erased\x18\x04 \x03(\fR\x06erased\x12\x18\n" +
 	"\aexpired\x18\x05 \x03(\fR\aexpired\x12\x18\n" +
 	"\amarking\x18\x02 \x01(\x04R\amarking\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\rR\x04next\"k\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\"\xda\x01\n" +
 	"\x06Survey\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\x04R\achanges\x12\x1c\n" +
 	"\tunsettled\x18\x02 \x01(\bR\tunsettled\x12)\n" +
-	"\x10reclaimed_chunks\x18\x03 \x01(\x04R\x0freclaimedChunks\"\a\n" +
+	"\x10reclaimed_chunks\x18\x03 \x01(\x04R\x0freclaimedChunks\x12\x1c\n" +
+	"\tleftovers\x18\n" +
+	" \x01(\x04R\tleftovers\x12-\n" +
+	"\x12released_leftovers\x18\v \x01(\x04R\x11releasedLeftovers\x12 \n" +
+	"\fspace_is_low\x18\f \x01(\bR\n" +
+	"spaceIsLow\"*\n" +
+	"\x0eReleaseRequest\x12\x18\n" +
+	"\asources\x18\x01 \x03(\tR\asources\"\a\n" +
 	"\x05EmptyB6Z4github.com/lockvault/lockvault/internal/node/cleanupb\x06proto3"
 
 var (
@@ -524,15 +601,16 @@ func file_internal_node_cleanup_cleanup_proto_rawDescGZIP() []byte {
 	return file_internal_node_cleanup_cleanup_proto_rawDescData
 }
 
-var file_internal_node_cleanup_cleanup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_node_cleanup_cleanup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_node_cleanup_cleanup_proto_goTypes = []any{
-	(*Record)(nil),       // 0: lockvault.cleanup.Record
-	(*RunRequest)(nil),   // 1: lockvault.cleanup.RunRequest
-	(*SweepRequest)(nil), // 2: lockvault.cleanup.SweepRequest
-	(*MarksRequest)(nil), // 3: lockvault.cleanup.MarksRequest
-	(*MarksReply)(nil),   // 4: lockvault.cleanup.MarksReply
-	(*Survey)(nil),       // 5: lockvault.cleanup.Survey
-	(*Empty)(nil),        // 6: lockvault.cleanup.Empty
+	(*Record)(nil),         // 0: lockvault.cleanup.Record
+	(*RunRequest)(nil),     // 1: lockvault.cleanup.RunRequest
+	(*SweepRequest)(nil),   // 2: lockvault.cleanup.SweepRequest
+	(*MarksRequest)(nil),   // 3: lockvault.cleanup.MarksRequest
+	(*MarksReply)(nil),     // 4: lockvault.cleanup.MarksReply
+	(*Survey)(nil),         // 5: lockvault.cleanup.Survey
+	(*ReleaseRequest)(nil), // 6: lockvault.cleanup.ReleaseRequest
+	(*Empty)(nil),          // 7: lockvault.cleanup.Empty
 }
 var file_internal_node_cleanup_cleanup_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -553,7 +631,7 @@ func file_internal_node_cleanup_cleanup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cleanup_cleanup_proto_rawDesc), len(file_internal_node_cleanup_cleanup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,6 +102,8 @@ func (s *Service) surveySite(
 			defer mu.Unlock()
 			sum.Changes += survey.Changes
 			sum.Unsettled = sum.Unsettled || survey.Unsettled
+			sum.Leftovers, sum.ReleasedLeftovers = sum.Leftovers+survey.Leftovers, sum.ReleasedLeftovers+survey.ReleasedLeftovers
+			sum.SpaceIsLow = sum.SpaceIsLow || survey.SpaceIsLow
 			sum.ReclaimedChunks += survey.ReclaimedChunks
 			return nil
 		})

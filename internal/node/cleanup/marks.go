@@ -47,6 +47,9 @@ func (kept *Unions) Mark(ctx context.Context, state kv.Reader, work *atomic.Uint
 	if err := pinned.trace(ctx, catalog.UploadRoots(state), work); err != nil {
 		return nil, err
 	}
+	if err := pinned.trace(ctx, catalog.SparedRoots(state), work); err != nil {
+		return nil, err
+	}
 	marks := &Marks{live: pinned.runs}
 	for _, g := range generations {
 		u := kept.generations[g.ID]

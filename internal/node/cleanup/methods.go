@@ -28,7 +28,13 @@ func (s *Service) register() {
 		return t.marker.page(ctx, t.ctx, request)
 	})
 	s.handleThenSurvey(surveyMethod, func(context.Context) error { return nil })
-	s.handleThenSurvey(expireMethod, s.Twin.ExpireDue)
+	s.handleThenSurvey(expireMethod, func(ctx context.Context) error {
+		if err := s.Twin.ExpireDue(ctx); err != nil {
+			return err
+		}
+		return s.release(ctx, allSources)
+	})
+	releaseMethod.Handle(s.Server, s.serveRelease)
 	s.handleThenSurvey(compactMethod, s.Packs.Compact)
 	api.GC.Handle(s.Server, s.gc)
 }

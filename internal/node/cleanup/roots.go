@@ -23,6 +23,9 @@ func (m *marker) take(ctx context.Context, cycle vault.Cycle) (*Marks, error) {
 	if err := m.drain(ctx, epoch); err != nil {
 		return nil, err
 	}
+	if err := m.release(ctx); err != nil {
+		return nil, fmt.Errorf("release leftovers: %w", err)
+	}
 	m.tracing.Lock()
 	defer m.tracing.Unlock()
 	if ctx.Err() != nil {
@@ -85,5 +88,8 @@ func (s *Service) survey() *Survey {
 			break
 		}
 	})
+	left := s.countLeftovers()
+	survey.Leftovers, survey.ReleasedLeftovers, survey.SpaceIsLow = left.Spared+left.Due, left.Released, s.spaceIsLow()
+	survey.Unsettled = survey.Unsettled || left.Due > 0 || left.Spared > 0 && survey.SpaceIsLow
 	return survey
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Twin interface{ ExpireDue(context.Context) error }
 	// Packs takes this cell's reclaimed chunks out of the index and off the disks.
 	Packs interface{ Compact(context.Context) error }
+	// SpaceIsLow, if set, says when leftovers are not to be spared.
+	SpaceIsLow func() bool
 }
 
 // Service is one node's part in cleanup.
@@ -50,6 +52,7 @@ type Service struct {
 	tenure    atomic.Pointer[tenure]    // nil unless this node leads its cell
 	appliedAt atomic.Pointer[time.Time] // when this node last saw a cycle end, or started
 	gcWanted  wake.Bell
+	relief    relief
 	// marked counts the (root, pack) pairs that marking has read.
 	marked atomic.Uint64
 }
@@ -102,7 +105,7 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-s.gcWanted:
-			if _, err := s.collect(ctx); err != nil && ctx.Err() == nil {
+			if err := s.collectUnasked(ctx); err != nil && ctx.Err() == nil {
 				s.Logger.Warn("cleanup was asked for and did not finish", "error", err)
 			}
 		}

@@ -108,7 +108,7 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
-	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.Issue(u.id, refset.Of(refs...), liveAfter)}, nil
+	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.issue(grantWritten, u.id, refset.Of(refs...), liveAfter)}, nil
 }
 
 // settle returns the refs to use for appended chunks, once they are durable at both sites.

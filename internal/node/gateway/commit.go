@@ -5,7 +5,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -44,7 +43,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		err = g.unlessBehind(ctx, u, err)
 	}
 	if err != nil {
-		return nil, harmless(err)
+		return nil, g.unlessRoomComes(ctx, vault.Busy, harmless(err))
 	}
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {
@@ -147,7 +146,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
-		Refs: summary.Refs, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
+		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(),
 	}, err
@@ -178,24 +177,4 @@ func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot
 	}
 	root.flush, err = g.Packs.Append([]pack.Chunk{{Sealed: request.SealedRoot}})
 	return root, err
-}
-
-// survey works out from the tree itself what the backup reaches (R2).
-func (g *Gateway) survey(ctx context.Context, u *upload, root treeRoot, rights *Rights) (tree.Summary, error) {
-	if root.flush == nil && root.Pointer == u.parentRoot {
-		if parent, err := g.Twin.Backup(ctx, vault.BackupID(u.Parent)); err == nil {
-			return tree.Summary{Refs: rights.parent, Files: parent.Files, LogicalBytes: parent.LogicalBytes}, nil
-		}
-	}
-	return tree.Survey(ctx, root.Pointer, func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
-		if len(pointers) == 1 && root.flush != nil && pointers[0] == root.Pointer {
-			return [][]byte{root.plain}, nil
-		}
-		for _, p := range pointers {
-			if !rights.allows(p.Ref) {
-				return nil, errForeignRefs
-			}
-		}
-		return g.Chunks(packs.Backup)(ctx, pointers)
-	})
 }

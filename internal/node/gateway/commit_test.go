@@ -57,7 +57,7 @@ func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, re
 		var gateways []*Gateway
 		for _, node := range net.Nodes {
 			config := Config{Peers: node, Server: node, Log: &lagging{Log: node.Log}, Logger: slog.New(slog.DiscardHandler)}
-			config.MapVersion = node.Map().GetVersion
+			config.MapVersion, config.Clock = node.Map().GetVersion, new(clock.Wall)
 			var err error
 			config.Keys, err = keys.New(keys.Config{Peers: node, Server: node, Log: node.Log, FS: vfs.NewMem(), Dir: "/keys", Logger: config.Logger})
 			require.NoError(t, err)

@@ -6,10 +6,12 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -46,6 +48,12 @@ type Config struct {
 	Quotas *quota.Service
 	// MapVersion returns the oldest version of the map that a client may go on using.
 	MapVersion func() uint64
+	// Cleanup frees the space that interrupted backups hold, for a write that found none.
+	Cleanup interface {
+		MakeRoom(context.Context) bool
+		MakingRoom() bool
+	}
+	Clock *clock.Wall
 
 	DedupSecret [32]byte
 	GrantSecret [32]byte
@@ -55,6 +63,7 @@ type Config struct {
 type Gateway struct {
 	Config
 	codec    *chunk.Codec
+	bulk     *bulkQueue
 	grants   *GrantSigner
 	groups   *groups
 	sessions *lru.Cache[vault.BackupID, *session]
@@ -63,7 +72,7 @@ type Gateway struct {
 
 // New registers the gateway's calls.
 func New(config Config) (g *Gateway, err error) {
-	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: NewGrantSigner(config.GrantSecret)}
+	g = &Gateway{Config: config, codec: chunk.NewCodec(config.DedupSecret), grants: NewGrantSigner(config.GrantSecret), bulk: newBulkQueue()}
 	if g.sessions, err = lru.New[vault.BackupID, *session](maxSessions); err != nil {
 		return nil, err
 	}
@@ -75,7 +84,7 @@ func New(config Config) (g *Gateway, err error) {
 	api.Save.Handle(g.Server, g.save)
 	api.Begin.Handle(g.Server, g.begin)
 	api.Query.Handle(g.Server, g.query)
-	api.Put.Borrow(g.Server, g.put)
+	api.Put.Borrow(g.Server, g.putInTurn)
 	api.Renew.Handle(g.Server, g.renew)
 	api.Commit.Handle(g.Server, g.commit)
 	api.Abort.Handle(g.Server, g.abort)

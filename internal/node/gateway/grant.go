@@ -12,10 +12,11 @@ import (
 )
 
 // A grant says that an upload wrote or claimed some refs, and that they were live
-// after a given cycle at each site. Its bytes are a tag, a version, the two
+// after a given cycle at each site. Its bytes are a tag, its kind, the two
 // cycles and a refset; the tag covers the rest and the upload's ID.
 const (
-	grantVersion  = 1
+	grantClaimed, grantWritten = 1, 2
+
 	grantTagSize  = 16
 	grantCyclesAt = grantTagSize + 1
 	grantRefsAt   = grantCyclesAt + 8*vault.Sites
@@ -38,10 +39,27 @@ func (s *GrantSigner) tag(upload vault.BackupID, body []byte) []byte {
 	return mac.Sum(nil)[:grantTagSize]
 }
 
-// Issue returns a grant of the refs to one upload.
+// Issue returns a grant of claimed refs to one upload.
 func (s *GrantSigner) Issue(upload vault.BackupID, refs refset.Set, liveAfter vault.Cycles) []byte {
+	return s.issue(grantClaimed, upload, refs, liveAfter)
+}
+
+// writtenIn returns the refs of the chunks that an upload sent, from grants that have been redeemed.
+func writtenIn(grants [][]byte) (refset.Set, error) {
+	written := refset.Set{}
+	for _, grant := range grants {
+		if len(grant) > 0 && grant[grantTagSize] == grantWritten {
+			if err := written.MergeEncoded(grant[grantRefsAt:]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return written, nil
+}
+
+func (s *GrantSigner) issue(kind byte, upload vault.BackupID, refs refset.Set, liveAfter vault.Cycles) []byte {
 	encoded := refs.Encode()
-	grant := append(make([]byte, grantTagSize, grantRefsAt+len(encoded)), grantVersion)
+	grant := append(make([]byte, grantTagSize, grantRefsAt+len(encoded)), kind)
 	for _, cycle := range liveAfter {
 		grant = binary.BigEndian.AppendUint64(grant, uint64(cycle))
 	}
@@ -58,8 +76,7 @@ func (s *GrantSigner) Redeem(upload vault.BackupID, grants [][]byte, epochs vaul
 		if len(grant) == 0 {
 			continue
 		}
-		if len(grant) < grantRefsAt || grant[grantTagSize] != grantVersion ||
-			!hmac.Equal(grant[:grantTagSize], s.tag(upload, grant[grantTagSize:])) {
+		if len(grant) < grantRefsAt || !hmac.Equal(grant[:grantTagSize], s.tag(upload, grant[grantTagSize:])) {
 			return nil, nil, vault.Errorf(vault.Denied, "upload %s presented a grant that is not its own", upload)
 		}
 		var liveAfter vault.Cycles

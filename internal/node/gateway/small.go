@@ -82,7 +82,7 @@ func (g *Gateway) save(ctx context.Context, from *vault.Identity, request *api.S
 	if g.Log.View(func(state kv.Reader) { ended = catalog.Ended(state, id) }); ended {
 		return g.commitAgain(ctx, from, id)
 	}
-	return nil, err
+	return nil, g.unlessRoomComes(ctx, vault.Stale, err)
 }
 
 // smallBackup is a Save under way. It is a group.Content.

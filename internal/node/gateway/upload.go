@@ -88,7 +88,12 @@ func (g *Gateway) checkpoint(ctx context.Context, u *upload, grants [][]byte) er
 		return err
 	}
 	safe.Merge(stale)
-	return g.Twin.Checkpoint(ctx, u.Upload, safe)
+	written, err := writtenIn(grants)
+	if err != nil {
+		return err
+	}
+	safe.Subtract(written)
+	return g.Twin.Checkpoint(ctx, u.Upload, safe, written.EncodeWritten(catalog.PartBytes, g.Clock.Now().UnixMilli())...)
 }
 
 // claimAll claims refs that the upload cannot do without.

@@ -15,6 +15,7 @@ import (
 // Commit is a backup whose packs and key shards are durable at both sites.
 type Commit struct {
 	Refs                   refset.Set
+	Repeats                refset.Repeats // nil if they are not to be stored
 	Wraps                  [vault.Sites]*catalog.Wrap
 	SealedManifest         []byte
 	LogicalBytes, Files    uint64
@@ -52,7 +53,12 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 	if err != nil {
 		return nil, err
 	}
-	ahead, refs := catalog.Staged(id, rand.Uint64(), c.Refs.EncodeParts(catalog.PartBytes))
+	parts := c.Refs.EncodeParts(catalog.PartBytes)
+	if c.Repeats != nil {
+		parts = append(parts, c.Repeats.EncodeParts(catalog.PartBytes)...)
+	}
+	pins := view(s, func(r kv.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
+	ahead, refs := catalog.StagedOrPatched(pins, id, rand.Uint64(), parts)
 	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
 		return nil, unavailable(err)
 	}

@@ -82,14 +82,24 @@ func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, e
 	return results, err
 }
 
+// relayIntent returns the twin's decision, if the intent is outstanding.
+func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (value []byte, outstanding bool, err error) {
+	if sequence == catalog.FirstSequence {
+		if patched := view(s, func(r kv.Reader) *catalog.Command { return catalog.ToDecidePatched(r, id) }); patched != nil {
+			if value, err := s.relay(ctx, s.decisions, patched); vault.KindOf(err) != vault.Stale {
+				return value, true, err
+			}
+		}
+	}
+	commands := view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
+	value, err = s.relay(ctx, s.decisions, commands...)
+	return value, len(commands) > 0, err
+}
+
 // decide takes an intent to the twin and logs the outcome. It returns the twin's refusal, if any.
 func (s *Service) decide(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (*catalog.Refusal, error) {
-	commands := view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
-	if len(commands) == 0 {
-		return nil, nil
-	}
-	value, err := s.relay(ctx, s.decisions, commands...)
-	if err != nil {
+	value, outstanding, err := s.relayIntent(ctx, id, sequence, cancel)
+	if err != nil || !outstanding {
 		return nil, err
 	}
 	var decision catalog.Decision

@@ -179,9 +179,9 @@ func (s *Service) serveBehind(_ context.Context, _ *vault.Identity, request *Upl
 }
 
 // Checkpoint makes refs roots at both sites, and moves the upload to their current epochs (R12).
-// It fails as Busy if u.Checkpoints is stale.
-func (s *Service) Checkpoint(ctx context.Context, u *catalog.Upload, refs refset.Set) error {
-	commands := catalog.CheckpointCommands(u.ID(), u.Checkpoints+1, rand.Uint64(), refs.EncodeParts(catalog.PartBytes))
+// written holds further refs, which are spared if the upload is interrupted. It fails as Busy if u.Checkpoints is stale.
+func (s *Service) Checkpoint(ctx context.Context, u *catalog.Upload, refs refset.Set, written ...[]byte) error {
+	commands := catalog.CheckpointCommands(u.ID(), u.Checkpoints+1, rand.Uint64(), append(refs.EncodeParts(catalog.PartBytes), written...))
 	value, err := s.proposeInOrder(ctx, commands)
 	if err != nil {
 		return unavailable(err)

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+)
+
+// A tree of countedTreeBytes or more has its repeats stored, so that the next commit reads only what differs.
+const countedTreeBytes = 256 << 10
+
+// survey works out from the tree itself what the backup reaches (R2). Its Repeats are nil unless they are to be stored.
+func (g *Gateway) survey(ctx context.Context, u *upload, root treeRoot, rights *Rights) (summary tree.Summary, err error) {
+	fetch := func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+		if len(pointers) == 1 && root.flush != nil && pointers[0] == root.Pointer {
+			return [][]byte{root.plain}, nil
+		}
+		for _, p := range pointers {
+			if !rights.allows(p.Ref) {
+				return nil, errForeignRefs
+			}
+		}
+		return g.Chunks(packs.Backup)(ctx, pointers)
+	}
+	if earlier, inherited := g.parentSummary(ctx, u); inherited.Repeats != nil || root.flush == nil && root.Pointer == earlier {
+		inherited.Refs = rights.parent.Clone()
+		summary, err = tree.Resurvey(ctx, root.Pointer, earlier, inherited, fetch)
+	} else {
+		summary, err = tree.Survey(ctx, root.Pointer, fetch)
+	}
+	if summary.TreeBytes() < countedTreeBytes {
+		summary.Repeats = nil
+	}
+	return summary, err
+}
+
+// parentSummary returns the parent's root, and its summary but for Refs. Both are zero if it has gone or cannot be opened.
+func (g *Gateway) parentSummary(ctx context.Context, u *upload) (root vault.Pointer, summary tree.Summary) {
+	if len(u.Parent) == 0 {
+		return root, summary
+	}
+	var parent *catalog.Backup
+	var repeats refset.Repeats
+	var err error
+	g.Log.View(func(r kv.Reader) {
+		if parent = catalog.GetBackup(r, vault.BackupID(u.Parent)); parent != nil {
+			repeats, err = refset.DecodeRepeats(parent.EncodedRefs(r))
+		}
+	})
+	if parent == nil || err != nil {
+		return root, summary
+	}
+	if root = u.parentRoot; root.Size == 0 && repeats != nil { // the upload began at another node
+		if manifest, err := g.Manifest(ctx, parent); err == nil {
+			root, _ = vault.ParsePointer(manifest.Root)
+		}
+	}
+	if root.Size == 0 {
+		return root, summary
+	}
+	return root, tree.Summary{Repeats: repeats, Files: parent.Files, LogicalBytes: parent.LogicalBytes}
+}
