@@ -18,6 +18,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
 )
 
+const casesPatience = 3 * time.Second
+
 // Case is a request to erase some paths from every backup, within 30 days of its receipt.
 type Case struct {
 	Reference string
@@ -254,8 +256,10 @@ func (c *Client) review(ctx context.Context, change *api.CaseChange, waiting fun
 }
 
 // OpenCasesIn returns the references of the open cases whose files a backup holds, under some paths or, with none, anywhere.
-// It needs the right to restore the backup.
+// It needs the right to restore the backup. It gives up after a few seconds, so that a restore can go on without it.
 func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, casesPatience)
+	defer cancel()
 	reply, err := api.CasesIn.Call(ctx, c.routeTo(id).Harmless(), &api.CasesInRequest{Backup: id[:], Paths: cleanPaths(paths)})
 	return reply.GetReferences(), err
 }

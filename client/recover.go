@@ -60,6 +60,8 @@ type RecoveredSource struct {
 	Done, Total uint64
 	Took        time.Duration
 	Restored    Restored
+	// OpenCases are the open erasure requests that cover some of what was restored, if those could be reached.
+	OpenCases []string
 }
 
 // Recovery is the state of a recovery or a rehearsal.
@@ -255,6 +257,8 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	}
 	if err == nil {
 		note(recovery.Done)
+		cases, _ := c.OpenCasesIn(ctx, t.Backup.ID, options.Paths...) // the source is back all the same
+		r.locked(func() { t.OpenCases = cases })
 	}
 	return restored, err
 }

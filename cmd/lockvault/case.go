@@ -266,13 +266,8 @@ func noteInCase(ctx context.Context, c *client.Client, reference string, id clie
 	return found, c.AddToCase(ctx, reference, id)
 }
 
-// casesPatience bounds what a restore waits to hear of open cases.
-const casesPatience = 3 * time.Second
-
 // noteCases says which open cases a restore bears on, and returns them, or nil if it could not tell. It never stops the restore.
 func (a *app) noteCases(ctx context.Context, c *client.Client, id client.BackupID, paths ...string) []string {
-	ctx, cancel := context.WithTimeout(ctx, casesPatience)
-	defer cancel()
 	references, err := c.OpenCasesIn(ctx, id, paths...)
 	if err != nil {
 		if !errors.Is(err, client.NotFound) && !errors.Is(err, client.Denied) { // the restore says those itself
@@ -280,10 +275,14 @@ func (a *app) noteCases(ctx context.Context, c *client.Client, id client.BackupI
 		}
 		return nil
 	}
-	for _, reference := range references {
-		a.note("this restores files that the open erasure request %s covers: tell the compliance officer", show.Name(reference))
-	}
+	a.noteOpenCases("backup "+id.String(), references)
 	return append([]string{}, references...)
+}
+
+func (a *app) noteOpenCases(from string, references []string) {
+	for _, reference := range references {
+		a.note("the open erasure request %s covers files in this restore of %s: tell the compliance officer", show.Name(reference), from)
+	}
 }
 
 // notFoundAsFailed keeps a missing case from reading as an erased backup.

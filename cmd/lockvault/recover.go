@@ -114,6 +114,9 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 	if result.Unremembered != nil {
 		a.note("warning: the journal of this recovery could not be kept: %v", result.Unremembered)
 	}
+	for _, s := range result.Sources {
+		a.noteOpenCases(show.Name(s.Source), s.OpenCases)
+	}
 	out := recoveryAsJSON(result)
 	a.printDone(out, func(w io.Writer) {
 		printRecovery(w, result, "restored", true)

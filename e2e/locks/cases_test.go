@@ -224,6 +224,9 @@ func redactForManyCases(c *e2e.Cluster) {
 	}
 	c.JSON(&restored, "restore", "latest", c.T.TempDir(), "--source", "shared")
 	require.Equal(c.T, patients, restored.OpenCases)
+	plan := filepath.Join(c.T.TempDir(), "plan.yaml")
+	e2e.WriteFile(c.T, plan, fmt.Appendf(nil, "restore:\n  - sources: shared\n    to: %s\n", c.T.TempDir()))
+	require.Contains(c.T, c.Run("recover", plan).Stderr, "erasure request D ")
 	c.OK("hold", "--source", "shared", "--name", "inquest", "--reason", "the coroner")
 	require.Contains(c.T, c.OK("holds"), "the coroner")
 	c.Fails(3, "case", "redact", "A", "--yes")

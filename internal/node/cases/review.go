@@ -23,7 +23,7 @@ const (
 	// progressLife is how long a client may pause between two steps.
 	progressLife = time.Hour
 	uploadsPoll  = 250 * time.Millisecond
-	// reviewEvery is how often a retained case is searched again, since a new backup may hold its paths.
+	// reviewEvery is how often a retained case is searched again, since a new backup may hold its paths, or a lock be extended.
 	reviewEvery = 24 * time.Hour
 	reviewsPoll = time.Hour
 )
@@ -180,7 +180,7 @@ func (s *service) reviewRetained(ctx context.Context, _ uint64) {
 	for retry.Sleep(ctx, reviewsPoll) {
 		open, _ := s.stillOpen(ctx, nil, new(api.ListRequest))
 		for _, c := range open.GetCases() {
-			if now := s.Twin.OwnDate(); c.RetainedUntil < now || now-c.Reviewed < reviewEvery.Milliseconds() {
+			if now := s.Twin.OwnDate(); c.RetainedUntil == 0 || now-c.Reviewed < reviewEvery.Milliseconds() {
 				continue
 			}
 			for change := (&api.CaseChange{Reference: c.Reference, InSteps: true}); ; {

@@ -200,7 +200,7 @@ func (r request) answer(ctx context.Context, progress catalog.Progress) (reply *
 		})
 	}
 	if progress.Backup != nil {
-		reply.Backup = progress.Backup.Listing()
+		reply.Backup = view(r.Service, catalog.GetSourceHolds).Listing(progress.Backup)
 	}
 	return reply, nil
 }
