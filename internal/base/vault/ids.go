@@ -103,6 +103,18 @@ func NewPackID(cell CellID, unixMilli int64, random uint64) PackID {
 	return newID(cell, uint64(unixMilli), random)
 }
 
+// urgentMark takes the place of the first of an urgent pack's random bytes.
+const urgentMark = "\xff\xff\xff"
+
+// Urgent returns the ID marked as that of a pack which may use the headroom of full disks.
+func (id PackID) Urgent() PackID {
+	copy(id[8:], urgentMark)
+	return id
+}
+
+// IsUrgent reports whether the ID has that mark. One in 16 million has it by chance, which does no harm.
+func (id PackID) IsUrgent() bool { return id == id.Urgent() }
+
 // Cell returns the cell that stores the pack.
 func (id PackID) Cell() CellID { return CellID(binary.BigEndian.Uint16(id[:])) }
 

@@ -60,7 +60,7 @@ func newLane(s *Store, limits batch.Limits) *lane {
 }
 
 // Put stores a shard durably, in place of any earlier copy. begun is the log index that its writer had
-// applied. A repair may use half of the headroom.
+// applied. A repair may use half of the headroom, and an urgent pack a quarter.
 func (s *Store) Put(ctx context.Context, raw []byte, begun uint64, repair bool) error {
 	parsed, err := pack.Parse(raw)
 	if err != nil {
@@ -69,6 +69,8 @@ func (s *Store) Put(ctx context.Context, raw []byte, begun uint64, repair bool) 
 	key, space := Key{parsed.Pack, uint8(parsed.Index)}, s.Space()
 	if repair {
 		space.Free += space.Headroom / 2
+	} else if parsed.Pack.IsUrgent() {
+		space.Free += space.Headroom / 4
 	}
 	if int64(len(raw)) > space.Free {
 		return vault.Errorf(vault.Full, "storing %s: the disk is full", key)
