@@ -33,7 +33,7 @@ A client offers one key share, so one that hopes to resume with P-256 would, if 
 an ML-KEM key each time. So a resuming connection either resumes or fails, and the client dials again. It offers no ticket older than six days, which makes that rare.
 
 A resumption earns no new ticket. That saves work, and it ends each session a week after the certificates were checked. The price is that about one
-connection in six or seven is a full handshake, at about 0.3 ms more than a resumed one.
+connection in six or seven is a full handshake.
 
 ## Cost
 

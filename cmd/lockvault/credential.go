@@ -68,7 +68,7 @@ func (g *grantFlags) explain(err error) error {
 	if g.recovery || !vault.Transient(err) {
 		return err
 	}
-	return fmt.Errorf("%w\nThis needs both sites. While one is down, --recovery makes a credential that can restore one source", err)
+	return fmt.Errorf("%w. This needs both sites. While one is down, --recovery makes a credential that can restore one source", err)
 }
 
 func (g *grantFlags) grant(name string) (client.Grant, error) {
@@ -261,7 +261,7 @@ func (a *app) revokeCommand() *cobra.Command {
 			}
 			revoked, err := c.Revoke(ctx, match)
 			if errors.Is(err, vault.Unavailable) {
-				err = fmt.Errorf("%w\nThis needs both sites. While one is down, --recovery ends the recovery credentials that the other has issued", err)
+				err = fmt.Errorf("%w. This needs both sites. While one is down, --recovery ends the recovery credentials that the other has issued", err)
 			}
 			return revoked, err
 		}, true),

@@ -44,7 +44,7 @@ The key is made here and never leaves. Running it again with the same token is s
 				enrolled, err = client.Enrol(command.Context(), token, path, client.Options{Site: a.site})
 			}
 			if vault.Transient(err) {
-				return fmt.Errorf("%w\nAn ordinary token needs both sites. While one is down, ask for one made with --recovery", err)
+				return fmt.Errorf("%w. An ordinary token needs both sites. While one is down, ask for one made with --recovery", err)
 			} else if err != nil {
 				return err
 			}

@@ -239,6 +239,13 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		f := newFixture(t)
 		east, west, westToo := f.services[0], f.services[3], f.services[1]
 		f.net.Cut.Store(true)
+		_, err := east.issue(t.Context(), admin, &api.IssueRequest{
+			Credentials: []*api.Credential{{Serial: pki.NewSerial(), Name: "x", Roles: uint32(vault.RoleAdmin), PublicKey: newKey().PublicKey}},
+		})
+		require.ErrorIs(t, err, vault.Unavailable)
+		left, err := east.matching(t.Context(), []vault.Site{0}, "x")
+		require.NoError(t, err)
+		require.Empty(t, left, "an ordinary one is refused, and leaves no record")
 		brief, revoked, lasting := f.recovery(west, time.Minute), f.recovery(west, day), f.recovery(west, day)
 		require.NoError(t, reads(westToo, brief))
 		require.ErrorIs(t, reads(east, brief), vault.Unavailable)
@@ -247,7 +254,7 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		}
 
 		require.NoError(t, reads(westToo, revoked))
-		_, err := west.revoke(t.Context(), admin, &api.RevokeRequest{Match: revoked.Serial, Recovery: true})
+		_, err = west.revoke(t.Context(), admin, &api.RevokeRequest{Match: revoked.Serial, Recovery: true})
 		require.NoError(t, err)
 		require.Error(t, westToo.Admit(revoked, api.Read.Name), "no lease outlasts the command")
 		require.ErrorIs(t, reads(westToo, revoked), vault.Denied)
