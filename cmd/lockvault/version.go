@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"runtime/debug"
+	"strings"
 )
 
 // release is the release that this source is, or leads up to.
@@ -11,15 +12,21 @@ const release = "0.4.0"
 // packaged is set by packaging/build-deb.
 var packaged string
 
+// archived is the commit, in a copy of the source that git archive made.
+const archived = "$Format:%h$"
+
 func version() string {
 	info, _ := debug.ReadBuildInfo()
-	return describeBuild(cmp.Or(packaged, release), info)
+	return describeBuild(cmp.Or(packaged, release), archived, info)
 }
 
 // describeBuild names the release and the commit. Go records the commit only for a build in a clone.
-func describeBuild(release string, info *debug.BuildInfo) string {
+func describeBuild(release, commit string, info *debug.BuildInfo) string {
 	const shortHash = 7
-	commit, changed := "unknown", ""
+	changed := ""
+	if strings.HasPrefix(commit, "$") {
+		commit = "unknown"
+	}
 	for _, setting := range cmp.Or(info, new(debug.BuildInfo)).Settings {
 		if setting.Key == "vcs.revision" {
 			commit = setting.Value[:min(len(setting.Value), shortHash)]
