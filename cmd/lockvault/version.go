@@ -17,7 +17,11 @@ const archived = "$Format:%h$"
 
 func version() string {
 	info, _ := debug.ReadBuildInfo()
-	return describeBuild(cmp.Or(packaged, release), archived, info)
+	text := describeBuild(release, archived, info)
+	if packaged != "" {
+		text += ", package " + packaged
+	}
+	return text
 }
 
 // describeBuild names the release and the commit. Go records the commit only for a build in a clone.

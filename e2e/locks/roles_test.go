@@ -38,7 +38,8 @@ var whoMayCall = map[string]string{
 	"case.open": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
 	"policy.change": "a", "policy.preview": "cua", "quota.set": "a", "quota.usage": "sua",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
-	"cluster.reshape": "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
+	"credential.register": "srcua",
+	"cluster.reshape":     "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
 	"peers.doubt": "srcua",
 
 	"hearsay.removed": "srcua", "rebuild.accept": "a",
