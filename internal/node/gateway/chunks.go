@@ -100,7 +100,7 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
-	pending, err := g.Packs.Append(chunks)
+	pending, err := g.appendFor(u, chunks)
 	if err != nil {
 		return nil, harmless(err)
 	}

@@ -175,6 +175,6 @@ func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot
 	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {
 		return root, err
 	}
-	root.flush, err = g.Packs.Append([]pack.Chunk{{Sealed: request.SealedRoot}})
+	root.flush, err = g.appendFor(u, []pack.Chunk{{Sealed: request.SealedRoot}})
 	return root, err
 }
