@@ -15,12 +15,13 @@ import (
 // maxOpenFiles bounds the segments that a Reader keeps open.
 const maxOpenFiles = 16
 
-// The disk is asked ahead for all of a shard that is small, or of which one slot in
-// wholeShardPart is wanted. Of the others it is asked for the head, which holds the table.
-// Small covers a night's changes: a restore comes back to those, and one read costs less than several.
+// A disk that seeks reads a whole shard, of about 1 MiB, in the time of one more request. So it
+// is asked for all of a shard at once, which also leaves the rest in the page cache for the
+// next reader. Only for a single slot of a shard over wholeShardBytes is it asked for just the
+// head, which holds the table.
 const (
-	wholeShardBytes, wholeShardPart = 512 << 10, 3
-	shardHeadBytes                  = 16 << 10
+	wholeShardBytes = 512 << 10
+	shardHeadBytes  = 16 << 10
 )
 
 var everySlot = refset.Slots(nil).WithRange(0, vault.MaxSlots)
@@ -83,7 +84,7 @@ func (r *Reader) expect(key Key, slots int) {
 		return
 	}
 	length := int64(p.length)
-	if length > wholeShardBytes && slots*wholeShardPart < int(p.slots) {
+	if length > wholeShardBytes && slots == 1 {
 		length = shardHeadBytes
 	}
 	if file, err := r.open(p.segment); err == nil {

@@ -63,7 +63,7 @@ func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetReque
 	reply.Shards, reader.into = make([][]byte, 0, len(request.Gets)), &reply.buffer
 	var want refset.Slots
 	for i, get := range request.Gets {
-		if rest := request.Gets[i:]; i%maxOpenFiles == 0 && len(rest) > 1 && !get.IdsOnly {
+		if rest := request.Gets[i:]; i%maxOpenFiles == 0 && !get.IdsOnly {
 			reader.expectAll(rest[:min(len(rest), maxOpenFiles)])
 		}
 		id, err := vault.ID16[vault.PackID](get.Pack)
