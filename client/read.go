@@ -35,7 +35,7 @@ type ReadOptions struct {
 	// Paths, if any, are the only files and folders to read. They are literal, and
 	// relative to the backup's top or absolute on its source. One that is not there is NotFound.
 	Paths []string
-	// Critical asks the servers to serve this ahead of other restores. They do so only for the restore role.
+	// Critical asks the servers to serve this ahead of other restores. They do so only for the restore role and recovery credentials.
 	Critical bool
 	// BytesPerSecond limits the traffic, if it is not 0.
 	BytesPerSecond int64

@@ -77,9 +77,10 @@ and a sixth copying.
 ## Who may be critical
 
 Any credential could mark its restore critical, so a few taken-over laptops could have held real ones back. The
-gateway now grants it to the restore role alone (`TestOnlyTheRestoreRoleMakesARestoreCritical`). Others are served
+gateway now grants it to the restore role alone (`TestOnlyTheRestoreRoleOrARecoveryCredentialMakesARestoreCritical`). Others are served
 at the ordinary priority and told so: refusing them would fail a script in the middle of a disaster. A role of its
-own was not added, since the people who rank restores are those who hold this one.
+own was not added, since the people who rank restores are those who hold this one. Recovery credentials came later, and may be critical too:
+an administrator gives each out during an outage, and without this a replacement that runs its own part of a plan could not go first.
 
 ## At 10 GB
 On a quiet machine, and with the nodes' chunk caches now emptied before each round, as well as the page cache.

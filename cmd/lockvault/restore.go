@@ -82,10 +82,17 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 }
 
 func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
-	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role")
+	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role or is for recovery")
 	options.Opened = a.noteIncomplete
 	command.PreRun = func(*cobra.Command, []string) {
-		if options.Critical && errors.Is(a.needRole(vault.MayBeCritical, ""), vault.Denied) {
+		if !options.Critical {
+			return
+		}
+		cfg, err := a.config()
+		if err != nil { // the command reports it
+			return
+		}
+		if self, err := cfg.Identity(); err == nil && !self.MayBeCritical() {
 			a.note("--critical needs the restore role, so this restore takes its turn with the others")
 		}
 	}

@@ -20,8 +20,6 @@ const (
 
 	// AnyUser is every role that a person or a machine being backed up can hold.
 	AnyUser = RoleSource | RoleRestore | RoleCompliance | RoleAuditor | RoleAdmin
-	// MayBeCritical may put a restore ahead of others. Any laptop is a source, and may be in the wrong hands.
-	MayBeCritical = RoleRestore
 )
 
 // AnySource is the Identity.Source that lets RoleSource act for every source.
@@ -47,6 +45,10 @@ type Identity struct {
 
 // Has reports whether the caller holds any of the roles.
 func (id *Identity) Has(roles Roles) bool { return id.Roles&roles != 0 }
+
+// MayBeCritical reports whether the caller may put a restore ahead of others. Any laptop is a source, and may
+// be in the wrong hands. A recovery credential is one that an administrator has given out for this outage.
+func (id *Identity) MayBeCritical() bool { return id.Has(RoleRestore) || id.Recovery }
 
 // Owns reports whether the caller may act as the source.
 func (id *Identity) Owns(source string) bool {

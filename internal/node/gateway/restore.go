@@ -39,7 +39,7 @@ func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.O
 	if err != nil {
 		return nil, err
 	}
-	if request.Critical && from.Has(vault.MayBeCritical) {
+	if request.Critical && from.MayBeCritical() {
 		g.Packs.ExpectCritical()
 		defer g.Packs.ExpectCritical()
 	} else {
@@ -132,7 +132,7 @@ func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request 
 		return nil, 0, err
 	}
 	refs, err := g.refset(id, func() (refset.Set, error) { return g.Twin.Refs(id) })
-	if request.Critical && from.Has(vault.MayBeCritical) {
+	if request.Critical && from.MayBeCritical() {
 		return refs, packs.Critical, err
 	}
 	return refs, packs.Restore, err

@@ -43,11 +43,13 @@ func TestR15_AnUploadCannotReadAParentThatWasErased(t *testing.T) {
 	})
 }
 
-func TestOnlyTheRestoreRoleMakesARestoreCritical(t *testing.T) {
+func TestOnlyTheRestoreRoleOrARecoveryCredentialMakesARestoreCritical(t *testing.T) {
 	withUpload(t, func(t *testing.T, g, _ *Gateway, request *api.CommitRequest, root vault.Ref) {
 		commitUnheard(t, g, request, root)
 		operator := &vault.Identity{Name: "operator", Roles: vault.RoleRestore}
-		for from, want := range map[*vault.Identity]packs.Priority{owner: packs.Restore, operator: packs.Critical} {
+		replacement := *owner
+		replacement.Recovery = true
+		for from, want := range map[*vault.Identity]packs.Priority{owner: packs.Restore, operator: packs.Critical, &replacement: packs.Critical} {
 			_, priority, err := g.readRights(t.Context(), from, &api.ReadRequest{Backup: request.Upload, Critical: true})
 			require.NoError(t, err)
 			require.Equal(t, want, priority, from.Name)
