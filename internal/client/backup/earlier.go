@@ -68,14 +68,16 @@ type earlier struct {
 	pages nearby
 	next  func() (tree.Content, error, bool) // nil once all is read
 	stop  func()
+	of    *parent
 }
 
 func (p *parent) earlier(ctx context.Context, old *tree.Entry) (e earlier) {
 	switch {
 	case old == nil || len(old.Content.Extents) == 0:
 	case old.Content.Level == 0:
-		e.pages[1] = &chunkSet{extents: old.Content.Extents, end: old.Size}
+		e.pages[1] = &chunkSet{extents: p.inheritable(old.Content.Extents), end: old.Size}
 	default:
+		e.of = p
 		e.next, e.stop = iter.Pull2(old.Content.Parts(ctx, p.fetch))
 		e.pages[1] = e.page(0)
 		e.pages[2] = e.page(e.pages[1].end)
@@ -98,7 +100,7 @@ func (e *earlier) page(start int64) *chunkSet {
 		if err != nil || !ok {
 			e.close()
 		} else if part.Level == 0 {
-			page.extents = append(page.extents, part.Extents...)
+			page.extents = append(page.extents, e.of.inheritable(part.Extents)...)
 		}
 	}
 	for i := range page.extents {

@@ -22,7 +22,7 @@ func (p *pipeline) visit(n *source.Node) error {
 	case n.Kind != tree.File:
 		p.yield(n.ListingBytes)
 		p.add(step{node: n})
-	case !p.Reread && p.parent.unchanged(old, n):
+	case !p.Reread && p.parent.unchanged(old, n) && !p.parent.hasDuplicates(p.ctx, old):
 		n.Content, n.Xattrs = old.Content, old.Xattrs // a change of attributes shows in the change time
 		p.add(step{node: n})
 	default:

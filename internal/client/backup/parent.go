@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/fetch"
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -23,6 +24,7 @@ type parent struct {
 	coverage    *api.Coverage
 	// distrusted marks a backup of paths by a program that missed writes through memory maps, and saved credentials.
 	distrusted bool
+	duplicates refset.Set // not to be inherited
 
 	// small, if set, reads the root for an attempt that has no upload under which to read more.
 	small *run
@@ -41,6 +43,7 @@ func newParent(r *run, begun *api.BeginReply) *parent {
 		p.chunks.Route, p.chunks.ID, p.chunks.Codec, p.chunks.Cache = r.upload.route.Queuing(floodPatience), r.upload.id, r.Codec, r.Cache
 		p.scanStarted, p.nodes = time.Unix(0, begun.ParentManifest.ScanStarted), map[vault.ChunkKey]vault.Ref{}
 		p.coverage = begun.ParentManifest.Coverage
+		p.duplicates, _ = refset.Decode(begun.Duplicates) // it is only advice
 		p.distrusted = p.coverage == nil && r.review != nil
 		if r.draft != nil {
 			p.small = r
@@ -71,7 +74,10 @@ func (p *parent) fetch(ctx context.Context, pointers []vault.Pointer) ([][]byte,
 func (p *parent) treeRef(key *vault.ChunkKey) vault.Ref {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.nodes[*key]
+	if ref := p.nodes[*key]; !p.duplicates.Has(ref) {
+		return ref
+	}
+	return vault.Ref{}
 }
 
 func (p *parent) advance() {

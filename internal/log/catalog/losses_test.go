@@ -12,8 +12,8 @@ import (
 )
 
 func (w *world) listLost(s vault.Site, refs refset.Set) {
-	losses := &packdir.Losses{From: []byte{0}, To: []byte{0xff}, Refs: refs.Encode()}
-	_, err := packdir.Apply(&w.state[s], &rsm.Entry{Emit: func([]byte) {}}, (&packdir.Command{Losses: losses}).Encode())
+	losses := &packdir.Listing{From: []byte{0}, To: []byte{0xff}, Refs: refs.Encode()}
+	_, err := packdir.Apply(&w.state[s], &rsm.Entry{Emit: func([]byte) {}}, (&packdir.Command{Listing: losses}).Encode())
 	require.NoError(w, err)
 }
 

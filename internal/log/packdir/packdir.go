@@ -31,8 +31,8 @@ const (
 	fenceTable     = 'f' // the fence
 	waitTable      = 'w' // the first cycle whose packs may wait
 	lackTable      = 'l' // the cells of this site that lack packs, two bytes each
-	lossTable      = 'x' // pack ID, of any cell of the site: its lost slots
-	lossCountTable = 'n' // how many those packs are
+	listTable      = 'x' // a List, and the ID of a pack in any cell of the site: its slots on that list
+	listCountTable = 'n' // a List: how many packs it has
 )
 
 // The first byte of each event.
@@ -106,8 +106,8 @@ func (d *directory) run(c *Command) error {
 		return nil
 	case c.MarkSpoilt != nil:
 		return d.markSpoilt(c.MarkSpoilt)
-	case c.Losses != nil:
-		return d.listLosses(c.Losses)
+	case c.Listing != nil:
+		return d.list(c.Listing)
 	case c.Lack != nil:
 		d.lack(c.Lack)
 		return nil

@@ -21,6 +21,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// List names a set of the site's slots that every cell keeps.
+type List int32
+
+const (
+	List_LOST List = 0
+	// Second copies that backups use.
+	List_DUPLICATE List = 1
+)
+
+// Enum value maps for List.
+var (
+	List_name = map[int32]string{
+		0: "LOST",
+		1: "DUPLICATE",
+	}
+	List_value = map[string]int32{
+		"LOST":      0,
+		"DUPLICATE": 1,
+	}
+)
+
+func (x List) Enum() *List {
+	p := new(List)
+	*p = x
+	return p
+}
+
+func (x List) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (List) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_log_packdir_packdir_proto_enumTypes[0].Descriptor()
+}
+
+func (List) Type() protoreflect.EnumType {
+	return &file_internal_log_packdir_packdir_proto_enumTypes[0]
+}
+
+func (x List) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use List.Descriptor instead.
+func (List) EnumDescriptor() ([]byte, []int) {
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{0}
+}
+
 // Stripe says where a pack's shards are.
 type Stripe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +496,7 @@ type Command struct {
 	MarkLost      *MarkLost              `protobuf:"bytes,6,opt,name=mark_lost,json=markLost,proto3" json:"mark_lost,omitempty"`
 	Fence         *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	MarkSpoilt    *MarkSpoilt            `protobuf:"bytes,8,opt,name=mark_spoilt,json=markSpoilt,proto3" json:"mark_spoilt,omitempty"`
-	Losses        *Losses                `protobuf:"bytes,9,opt,name=losses,proto3" json:"losses,omitempty"`
+	Listing       *Listing               `protobuf:"bytes,9,opt,name=listing,proto3" json:"listing,omitempty"`
 	Merge         *Merge                 `protobuf:"bytes,10,opt,name=merge,proto3" json:"merge,omitempty"`
 	Lack          *Lack                  `protobuf:"bytes,20,opt,name=lack,proto3" json:"lack,omitempty"`
 	Resume        *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
@@ -542,9 +590,9 @@ func (x *Command) GetMarkSpoilt() *MarkSpoilt {
 	return nil
 }
 
-func (x *Command) GetLosses() *Losses {
+func (x *Command) GetListing() *Listing {
 	if x != nil {
-		return x.Losses
+		return x.Listing
 	}
 	return nil
 }
@@ -1305,9 +1353,10 @@ func (x *MarkSpoilt) GetMended() bool {
 	return false
 }
 
-// Losses replaces a range of this cell's list of the site's lost slots.
-type Losses struct {
+// Listing replaces a range of one of this cell's lists.
+type Listing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	List  List                   `protobuf:"varint,4,opt,name=list,proto3,enum=lockvault.packdir.List" json:"list,omitempty"`
 	// The range is the pack IDs from one, and before the other.
 	From []byte `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To   []byte `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
@@ -1317,20 +1366,20 @@ type Losses struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Losses) Reset() {
-	*x = Losses{}
+func (x *Listing) Reset() {
+	*x = Listing{}
 	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Losses) String() string {
+func (x *Listing) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Losses) ProtoMessage() {}
+func (*Listing) ProtoMessage() {}
 
-func (x *Losses) ProtoReflect() protoreflect.Message {
+func (x *Listing) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1342,26 +1391,33 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
-func (*Losses) Descriptor() ([]byte, []int) {
+// Deprecated: Use Listing.ProtoReflect.Descriptor instead.
+func (*Listing) Descriptor() ([]byte, []int) {
 	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Losses) GetFrom() []byte {
+func (x *Listing) GetList() List {
+	if x != nil {
+		return x.List
+	}
+	return List_LOST
+}
+
+func (x *Listing) GetFrom() []byte {
 	if x != nil {
 		return x.From
 	}
 	return nil
 }
 
-func (x *Losses) GetTo() []byte {
+func (x *Listing) GetTo() []byte {
 	if x != nil {
 		return x.To
 	}
 	return nil
 }
 
-func (x *Losses) GetRefs() []byte {
+func (x *Listing) GetRefs() []byte {
 	if x != nil {
 		return x.Refs
 	}
@@ -1567,7 +1623,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xf8\x04\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xfb\x04\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1577,8 +1633,8 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\tmark_lost\x18\x06 \x01(\v2\x1b.lockvault.packdir.MarkLostR\bmarkLost\x12.\n" +
 	"\x05fence\x18\a \x01(\v2\x18.lockvault.packdir.FenceR\x05fence\x12>\n" +
 	"\vmark_spoilt\x18\b \x01(\v2\x1d.lockvault.packdir.MarkSpoiltR\n" +
-	"markSpoilt\x121\n" +
-	"\x06losses\x18\t \x01(\v2\x19.lockvault.packdir.LossesR\x06losses\x12.\n" +
+	"markSpoilt\x124\n" +
+	"\alisting\x18\t \x01(\v2\x1a.lockvault.packdir.ListingR\alisting\x12.\n" +
 	"\x05merge\x18\n" +
 	" \x01(\v2\x18.lockvault.packdir.MergeR\x05merge\x12+\n" +
 	"\x04lack\x18\x14 \x01(\v2\x17.lockvault.packdir.LackR\x04lack\x121\n" +
@@ -1627,8 +1683,9 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"MarkSpoilt\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x16\n" +
-	"\x06mended\x18\x03 \x01(\bR\x06mended\"@\n" +
-	"\x06Losses\x12\x12\n" +
+	"\x06mended\x18\x03 \x01(\bR\x06mended\"n\n" +
+	"\aListing\x12+\n" +
+	"\x04list\x18\x04 \x01(\x0e2\x17.lockvault.packdir.ListR\x04list\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x12\n" +
 	"\x04refs\x18\x03 \x01(\fR\x04refs\"\x1f\n" +
@@ -1639,7 +1696,10 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\"6\n" +
 	"\x06Resume\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
-	"\x06behind\x18\x02 \x01(\bR\x06behindB5Z3github.com/lockvault/lockvault/internal/log/packdirb\x06proto3"
+	"\x06behind\x18\x02 \x01(\bR\x06behind*\x1f\n" +
+	"\x04List\x12\b\n" +
+	"\x04LOST\x10\x00\x12\r\n" +
+	"\tDUPLICATE\x10\x01B5Z3github.com/lockvault/lockvault/internal/log/packdirb\x06proto3"
 
 var (
 	file_internal_log_packdir_packdir_proto_rawDescOnce sync.Once
@@ -1653,57 +1713,60 @@ func file_internal_log_packdir_packdir_proto_rawDescGZIP() []byte {
 	return file_internal_log_packdir_packdir_proto_rawDescData
 }
 
+var file_internal_log_packdir_packdir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_log_packdir_packdir_proto_goTypes = []any{
-	(*Stripe)(nil),     // 0: lockvault.packdir.Stripe
-	(*Pack)(nil),       // 1: lockvault.packdir.Pack
-	(*Place)(nil),      // 2: lockvault.packdir.Place
-	(*Totals)(nil),     // 3: lockvault.packdir.Totals
-	(*Command)(nil),    // 4: lockvault.packdir.Command
-	(*Result)(nil),     // 5: lockvault.packdir.Result
-	(*Register)(nil),   // 6: lockvault.packdir.Register
-	(*Merge)(nil),      // 7: lockvault.packdir.Merge
-	(*Member)(nil),     // 8: lockvault.packdir.Member
-	(*Rescue)(nil),     // 9: lockvault.packdir.Rescue
-	(*Sweep)(nil),      // 10: lockvault.packdir.Sweep
-	(*Unmarked)(nil),   // 11: lockvault.packdir.Unmarked
-	(*Relocate)(nil),   // 12: lockvault.packdir.Relocate
-	(*Move)(nil),       // 13: lockvault.packdir.Move
-	(*Trim)(nil),       // 14: lockvault.packdir.Trim
-	(*Trimmed)(nil),    // 15: lockvault.packdir.Trimmed
-	(*MarkLost)(nil),   // 16: lockvault.packdir.MarkLost
-	(*MarkSpoilt)(nil), // 17: lockvault.packdir.MarkSpoilt
-	(*Losses)(nil),     // 18: lockvault.packdir.Losses
-	(*Fence)(nil),      // 19: lockvault.packdir.Fence
-	(*Lack)(nil),       // 20: lockvault.packdir.Lack
-	(*Resume)(nil),     // 21: lockvault.packdir.Resume
+	(List)(0),          // 0: lockvault.packdir.List
+	(*Stripe)(nil),     // 1: lockvault.packdir.Stripe
+	(*Pack)(nil),       // 2: lockvault.packdir.Pack
+	(*Place)(nil),      // 3: lockvault.packdir.Place
+	(*Totals)(nil),     // 4: lockvault.packdir.Totals
+	(*Command)(nil),    // 5: lockvault.packdir.Command
+	(*Result)(nil),     // 6: lockvault.packdir.Result
+	(*Register)(nil),   // 7: lockvault.packdir.Register
+	(*Merge)(nil),      // 8: lockvault.packdir.Merge
+	(*Member)(nil),     // 9: lockvault.packdir.Member
+	(*Rescue)(nil),     // 10: lockvault.packdir.Rescue
+	(*Sweep)(nil),      // 11: lockvault.packdir.Sweep
+	(*Unmarked)(nil),   // 12: lockvault.packdir.Unmarked
+	(*Relocate)(nil),   // 13: lockvault.packdir.Relocate
+	(*Move)(nil),       // 14: lockvault.packdir.Move
+	(*Trim)(nil),       // 15: lockvault.packdir.Trim
+	(*Trimmed)(nil),    // 16: lockvault.packdir.Trimmed
+	(*MarkLost)(nil),   // 17: lockvault.packdir.MarkLost
+	(*MarkSpoilt)(nil), // 18: lockvault.packdir.MarkSpoilt
+	(*Listing)(nil),    // 19: lockvault.packdir.Listing
+	(*Fence)(nil),      // 20: lockvault.packdir.Fence
+	(*Lack)(nil),       // 21: lockvault.packdir.Lack
+	(*Resume)(nil),     // 22: lockvault.packdir.Resume
 }
 var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
-	0,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
-	2,  // 1: lockvault.packdir.Pack.place:type_name -> lockvault.packdir.Place
-	6,  // 2: lockvault.packdir.Command.register:type_name -> lockvault.packdir.Register
-	9,  // 3: lockvault.packdir.Command.rescue:type_name -> lockvault.packdir.Rescue
-	10, // 4: lockvault.packdir.Command.sweep:type_name -> lockvault.packdir.Sweep
-	12, // 5: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
-	14, // 6: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
-	16, // 7: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
-	19, // 8: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
-	17, // 9: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
-	18, // 10: lockvault.packdir.Command.losses:type_name -> lockvault.packdir.Losses
-	7,  // 11: lockvault.packdir.Command.merge:type_name -> lockvault.packdir.Merge
-	20, // 12: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
-	21, // 13: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
-	1,  // 14: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
-	1,  // 15: lockvault.packdir.Merge.pack:type_name -> lockvault.packdir.Pack
-	8,  // 16: lockvault.packdir.Merge.members:type_name -> lockvault.packdir.Member
-	11, // 17: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	13, // 18: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	15, // 19: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	1,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
+	3,  // 1: lockvault.packdir.Pack.place:type_name -> lockvault.packdir.Place
+	7,  // 2: lockvault.packdir.Command.register:type_name -> lockvault.packdir.Register
+	10, // 3: lockvault.packdir.Command.rescue:type_name -> lockvault.packdir.Rescue
+	11, // 4: lockvault.packdir.Command.sweep:type_name -> lockvault.packdir.Sweep
+	13, // 5: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
+	15, // 6: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
+	17, // 7: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
+	20, // 8: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
+	18, // 9: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
+	19, // 10: lockvault.packdir.Command.listing:type_name -> lockvault.packdir.Listing
+	8,  // 11: lockvault.packdir.Command.merge:type_name -> lockvault.packdir.Merge
+	21, // 12: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
+	22, // 13: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
+	2,  // 14: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
+	2,  // 15: lockvault.packdir.Merge.pack:type_name -> lockvault.packdir.Pack
+	9,  // 16: lockvault.packdir.Merge.members:type_name -> lockvault.packdir.Member
+	12, // 17: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
+	14, // 18: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	16, // 19: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	0,  // 20: lockvault.packdir.Listing.list:type_name -> lockvault.packdir.List
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_packdir_packdir_proto_init() }
@@ -1716,13 +1779,14 @@ func file_internal_log_packdir_packdir_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_packdir_packdir_proto_rawDesc), len(file_internal_log_packdir_packdir_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_log_packdir_packdir_proto_goTypes,
 		DependencyIndexes: file_internal_log_packdir_packdir_proto_depIdxs,
+		EnumInfos:         file_internal_log_packdir_packdir_proto_enumTypes,
 		MessageInfos:      file_internal_log_packdir_packdir_proto_msgTypes,
 	}.Build()
 	File_internal_log_packdir_packdir_proto = out.File

@@ -163,7 +163,7 @@ func (m *Command) CloneVT() *Command {
 	r.MarkLost = m.MarkLost.CloneVT()
 	r.Fence = m.Fence.CloneVT()
 	r.MarkSpoilt = m.MarkSpoilt.CloneVT()
-	r.Losses = m.Losses.CloneVT()
+	r.Listing = m.Listing.CloneVT()
 	r.Merge = m.Merge.CloneVT()
 	r.Lack = m.Lack.CloneVT()
 	r.Resume = m.Resume.CloneVT()
@@ -492,11 +492,12 @@ func (m *MarkSpoilt) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Losses) CloneVT() *Losses {
+func (m *Listing) CloneVT() *Listing {
 	if m == nil {
-		return (*Losses)(nil)
+		return (*Listing)(nil)
 	}
-	r := new(Losses)
+	r := new(Listing)
+	r.List = m.List
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -519,7 +520,7 @@ func (m *Losses) CloneVT() *Losses {
 	return r
 }
 
-func (m *Losses) CloneMessageVT() proto.Message {
+func (m *Listing) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -988,8 +989,8 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.Losses != nil {
-		size, err := m.Losses.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Listing != nil {
+		size, err := m.Listing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1739,7 +1740,7 @@ func (m *MarkSpoilt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Losses) MarshalVT() (dAtA []byte, err error) {
+func (m *Listing) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1752,12 +1753,12 @@ func (m *Losses) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Losses) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Listing) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1768,6 +1769,11 @@ func (m *Losses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.List != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.List))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Refs) > 0 {
 		i -= len(m.Refs)
@@ -2112,8 +2118,8 @@ func (m *Command) SizeVT() (n int) {
 		l = m.MarkSpoilt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Losses != nil {
-		l = m.Losses.SizeVT()
+	if m.Listing != nil {
+		l = m.Listing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Merge != nil {
@@ -2379,7 +2385,7 @@ func (m *MarkSpoilt) SizeVT() (n int) {
 	return n
 }
 
-func (m *Losses) SizeVT() (n int) {
+func (m *Listing) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2396,6 +2402,9 @@ func (m *Losses) SizeVT() (n int) {
 	l = len(m.Refs)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.List != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.List))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3771,7 +3780,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3798,10 +3807,10 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Losses == nil {
-				m.Losses = &Losses{}
+			if m.Listing == nil {
+				m.Listing = &Listing{}
 			}
-			if err := m.Losses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Listing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5460,7 +5469,7 @@ func (m *MarkSpoilt) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Losses) UnmarshalVT(dAtA []byte) error {
+func (m *Listing) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5483,10 +5492,10 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Losses: wiretype end group for non-group")
+			return fmt.Errorf("proto: Listing: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Losses: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Listing: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5591,6 +5600,25 @@ func (m *Losses) UnmarshalVT(dAtA []byte) error {
 				m.Refs = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field List", wireType)
+			}
+			m.List = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.List |= List(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7164,7 +7192,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7191,10 +7219,10 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Losses == nil {
-				m.Losses = &Losses{}
+			if m.Listing == nil {
+				m.Listing = &Listing{}
 			}
-			if err := m.Losses.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Listing.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8814,7 +8842,7 @@ func (m *MarkSpoilt) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Losses) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Listing) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8837,10 +8865,10 @@ func (m *Losses) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Losses: wiretype end group for non-group")
+			return fmt.Errorf("proto: Listing: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Losses: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Listing: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8936,6 +8964,25 @@ func (m *Losses) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Refs = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field List", wireType)
+			}
+			m.List = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.List |= List(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -153,6 +153,14 @@ func (c *coordinator) cycle(ctx context.Context) error {
 		return err
 	}
 	c.Logger.Info("every cell has swept", "cycle", record.Cycle, "took", time.Since(began))
+	c.mu.Lock()
+	last := record.Cycle >= c.wanted
+	c.mu.Unlock()
+	if last {
+		if err := c.Packs.AnnounceDuplicates(ctx); err != nil && ctx.Err() == nil {
+			c.Logger.Warn("some cells have not heard which chunks are stored twice", "error", err)
+		}
+	}
 	record.Finished = true
 	return record.propose(ctx, c.Log)
 }

@@ -40,7 +40,10 @@ type Config struct {
 	// Twin expires this cell's backups whose time has come.
 	Twin interface{ ExpireDue(context.Context) error }
 	// Packs takes this cell's reclaimed chunks out of the index and off the disks.
-	Packs interface{ Compact(context.Context) error }
+	Packs interface {
+		Compact(context.Context) error
+		AnnounceDuplicates(context.Context) error
+	}
 	// SpaceIsLow, if set, says when leftovers are not to be spared.
 	SpaceIsLow func() bool
 }

@@ -57,6 +57,8 @@ type cellRig struct {
 func (c *cellRig) ExpireDue(context.Context) error { c.expired.Add(1); return nil }
 func (c *cellRig) Compact(context.Context) error   { c.compacted.Add(1); return nil }
 
+func (c *cellRig) AnnounceDuplicates(context.Context) error { return nil }
+
 func (c *cellRig) Lead(job func(context.Context, uint64)) { c.job = job }
 
 // elect starts a new term, with nothing in memory. The old leader is not waited for.

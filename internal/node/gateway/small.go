@@ -34,7 +34,7 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 	if reply.ParentManifest, err = g.Manifest(ctx, parent); err != nil {
 		return nil, vault.Rekind(vault.Stale, err) // an upload can do without it
 	}
-	if reply.Parent = parent.Id; request.WithRoot {
+	if reply.Parent, reply.Duplicates = parent.Id, g.duplicatesIn(parent.ID()); request.WithRoot {
 		if reply.ParentRoot, err = g.parentRoot(ctx, parent.ID(), reply.ParentManifest); err != nil {
 			return nil, vault.Rekind(vault.Stale, err)
 		}

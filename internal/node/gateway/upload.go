@@ -54,7 +54,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 			u.parentRoot, err = vault.ParsePointer(manifest.Root)
 		}
 		if err == nil {
-			reply.Parent, reply.ParentManifest = record.Parent, manifest
+			reply.Parent, reply.ParentManifest, reply.Duplicates = record.Parent, manifest, g.duplicatesIn(parent.ID())
 		}
 	}
 	u.noteVisit(ctx)

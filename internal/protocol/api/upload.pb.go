@@ -132,7 +132,9 @@ type BeginReply struct {
 	// Only from Hello: hand it back with the Save.
 	Since uint64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
 	// Only if a Hello asked for it.
-	ParentRoot    []byte `protobuf:"bytes,8,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
+	ParentRoot []byte `protobuf:"bytes,8,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
+	// An encoded refset: the parent's chunks that are second copies. Look them up as if they were new.
+	Duplicates    []byte `protobuf:"bytes,20,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *BeginReply) GetSince() uint64 {
 func (x *BeginReply) GetParentRoot() []byte {
 	if x != nil {
 		return x.ParentRoot
+	}
+	return nil
+}
+
+func (x *BeginReply) GetDuplicates() []byte {
+	if x != nil {
+		return x.Duplicates
 	}
 	return nil
 }
@@ -919,7 +928,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x1b\n" +
 	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\x83\x02\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xa3\x02\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -931,7 +940,10 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"mapVersion\x12\x14\n" +
 	"\x05since\x18\a \x01(\x04R\x05since\x12\x1f\n" +
 	"\vparent_root\x18\b \x01(\fR\n" +
-	"parentRootJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
+	"parentRoot\x12\x1e\n" +
+	"\n" +
+	"duplicates\x18\x14 \x01(\fR\n" +
+	"duplicatesJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +

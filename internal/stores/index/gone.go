@@ -24,14 +24,17 @@ var goneMethod = wire.NewMethod[GoneRequest, GoneReply]("index.gone", vault.Role
 
 // fate is what the pack directories say of some refs.
 type fate struct {
-	reclaimed, unregistered refset.Set
-	failure                 error // some cell did not say
+	reclaimed, unregistered, inUse refset.Set
+	failure                        error // some cell did not say
 }
 
-func newFate() *fate { return &fate{reclaimed: refset.Set{}, unregistered: refset.Set{}} }
+func newFate() *fate {
+	return &fate{reclaimed: refset.Set{}, unregistered: refset.Set{}, inUse: refset.Set{}}
+}
 
 func (f *fate) add(reply *GoneReply, err error) {
-	f.failure = cmp.Or(err, f.reclaimed.MergeEncoded(reply.GetReclaimed()), f.unregistered.MergeEncoded(reply.GetUnregistered()), f.failure)
+	f.failure = cmp.Or(err, f.reclaimed.MergeEncoded(reply.GetReclaimed()), f.unregistered.MergeEncoded(reply.GetUnregistered()),
+		f.inUse.MergeEncoded(reply.GetInUse()), f.failure)
 }
 
 // reply tells the fate of those refs only.
@@ -45,7 +48,7 @@ func (f *fate) reply(refs refset.Set) *GoneReply {
 		}
 		return common.Encode()
 	}
-	return &GoneReply{Reclaimed: among(f.reclaimed), Unregistered: among(f.unregistered)}
+	return &GoneReply{Reclaimed: among(f.reclaimed), Unregistered: among(f.unregistered), InUse: among(f.inUse)}
 }
 
 // gone returns those of the refs that this site does not store and will not. With
@@ -101,10 +104,11 @@ func (s *Service) fateHere(refs refset.Set) *fate {
 	found := newFate()
 	for id := range refs {
 		var pack *packdir.Pack
-		if s.log.View(func(r kv.Reader) { pack = packdir.Get(r, id) }); pack == nil {
+		var cycle vault.Cycle
+		if s.log.View(func(r kv.Reader) { pack, cycle = packdir.Get(r, id), packdir.Cycle(r) }); pack == nil {
 			found.unregistered[id] = refs[id]
 		} else {
-			found.reclaimed[id] = pack.ReclaimedSlots()
+			found.reclaimed[id], found.inUse[id] = pack.ReclaimedSlots(), pack.InUse(cycle)
 		}
 	}
 	return found

@@ -90,6 +90,7 @@ func New(config Config) (*Service, error) {
 	rowsMethod.Handle(config.Server, s.serveRows)
 	pullMethod.Handle(config.Server, s.servePull)
 	goneMethod.Handle(config.Server, s.serveGone)
+	copiesMethod.Handle(config.Server, s.serveCopies)
 	rebuildMethod.Handle(config.Server, s.serveRebuild)
 	return s, nil
 }

@@ -326,9 +326,11 @@ func (x *GoneRequest) GetFresh() bool {
 }
 
 type GoneReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reclaimed     []byte                 `protobuf:"bytes,1,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
-	Unregistered  []byte                 `protobuf:"bytes,2,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reclaimed    []byte                 `protobuf:"bytes,1,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
+	Unregistered []byte                 `protobuf:"bytes,2,opt,name=unregistered,proto3" json:"unregistered,omitempty"`
+	// Those that cleanup last found a backup to use.
+	InUse         []byte `protobuf:"bytes,3,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,95 @@ func (x *GoneReply) GetUnregistered() []byte {
 	return nil
 }
 
+func (x *GoneReply) GetInUse() []byte {
+	if x != nil {
+		return x.InUse
+	}
+	return nil
+}
+
+// CopiesRequest asks an owner to choose among the copies of each chunk that has several.
+type CopiesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopiesRequest) Reset() {
+	*x = CopiesRequest{}
+	mi := &file_internal_stores_index_index_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopiesRequest) ProtoMessage() {}
+
+func (x *CopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_index_index_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopiesRequest.ProtoReflect.Descriptor instead.
+func (*CopiesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{6}
+}
+
+type CopiesReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded refset: the others that are in use.
+	Duplicates    []byte `protobuf:"bytes,1,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopiesReply) Reset() {
+	*x = CopiesReply{}
+	mi := &file_internal_stores_index_index_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopiesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopiesReply) ProtoMessage() {}
+
+func (x *CopiesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_index_index_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopiesReply.ProtoReflect.Descriptor instead.
+func (*CopiesReply) Descriptor() ([]byte, []int) {
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CopiesReply) GetDuplicates() []byte {
+	if x != nil {
+		return x.Duplicates
+	}
+	return nil
+}
+
 // RebuildRequest asks for the entries of packs to be published again from their tables.
 type RebuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -390,7 +481,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_internal_stores_index_index_proto_msgTypes[6]
+	mi := &file_internal_stores_index_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +493,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_index_index_proto_msgTypes[6]
+	mi := &file_internal_stores_index_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +506,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{6}
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RebuildRequest) GetSince() int64 {
@@ -440,7 +531,7 @@ type RebuildReply struct {
 
 func (x *RebuildReply) Reset() {
 	*x = RebuildReply{}
-	mi := &file_internal_stores_index_index_proto_msgTypes[7]
+	mi := &file_internal_stores_index_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +543,7 @@ func (x *RebuildReply) String() string {
 func (*RebuildReply) ProtoMessage() {}
 
 func (x *RebuildReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_index_index_proto_msgTypes[7]
+	mi := &file_internal_stores_index_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +556,7 @@ func (x *RebuildReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildReply.ProtoReflect.Descriptor instead.
 func (*RebuildReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{9}
 }
 
 var File_internal_stores_index_index_proto protoreflect.FileDescriptor
@@ -494,10 +585,16 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\x04kept\x18\x05 \x01(\bR\x04kept\"7\n" +
 	"\vGoneRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"M\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"d\n" +
 	"\tGoneReply\x12\x1c\n" +
 	"\treclaimed\x18\x01 \x01(\fR\treclaimed\x12\"\n" +
-	"\funregistered\x18\x02 \x01(\fR\funregistered\"E\n" +
+	"\funregistered\x18\x02 \x01(\fR\funregistered\x12\x15\n" +
+	"\x06in_use\x18\x03 \x01(\fR\x05inUse\"\x0f\n" +
+	"\rCopiesRequest\"-\n" +
+	"\vCopiesReply\x12\x1e\n" +
+	"\n" +
+	"duplicates\x18\x01 \x01(\fR\n" +
+	"duplicates\"E\n" +
 	"\x0eRebuildRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x1d\n" +
 	"\n" +
@@ -516,7 +613,7 @@ func file_internal_stores_index_index_proto_rawDescGZIP() []byte {
 	return file_internal_stores_index_index_proto_rawDescData
 }
 
-var file_internal_stores_index_index_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_stores_index_index_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_stores_index_index_proto_goTypes = []any{
 	(*Rows)(nil),           // 0: lockvault.index.Rows
 	(*Answers)(nil),        // 1: lockvault.index.Answers
@@ -524,8 +621,10 @@ var file_internal_stores_index_index_proto_goTypes = []any{
 	(*PullReply)(nil),      // 3: lockvault.index.PullReply
 	(*GoneRequest)(nil),    // 4: lockvault.index.GoneRequest
 	(*GoneReply)(nil),      // 5: lockvault.index.GoneReply
-	(*RebuildRequest)(nil), // 6: lockvault.index.RebuildRequest
-	(*RebuildReply)(nil),   // 7: lockvault.index.RebuildReply
+	(*CopiesRequest)(nil),  // 6: lockvault.index.CopiesRequest
+	(*CopiesReply)(nil),    // 7: lockvault.index.CopiesReply
+	(*RebuildRequest)(nil), // 8: lockvault.index.RebuildRequest
+	(*RebuildReply)(nil),   // 9: lockvault.index.RebuildReply
 }
 var file_internal_stores_index_index_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -546,7 +645,7 @@ func file_internal_stores_index_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_index_index_proto_rawDesc), len(file_internal_stores_index_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,18 +117,27 @@ func (s *Service) purge(ctx context.Context) error {
 	return nil
 }
 
+// remove also finds the entries with several copies, of which a restarted node knows nothing.
 func (s *Service) remove(rows []byte, gone refset.Set) error {
 	defer s.dirty.Ring()
+	var last vault.ChunkID
 	for part := range slices.Chunk(rows, maxRows*pairBytes) {
 		_, err := s.store.update(func() error {
 			l := s.current.Load()
 			for row := range slices.Chunk(part, pairBytes) {
-				if id, ref := (*vault.ChunkID)(row), refAt(row[idBytes:]); !l.owned[partitionOf(row)] || gone.Has(ref) {
-					old, err := s.store.get(id)
-					if err != nil {
-						return err
-					}
+				id, ref := (*vault.ChunkID)(row), refAt(row[idBytes:])
+				stale, second := !l.owned[partitionOf(row)] || gone.Has(ref), *id == last
+				if last = *id; !stale && !second {
+					continue
+				}
+				old, err := s.store.get(id)
+				if err != nil {
+					return err
+				}
+				if stale {
 					s.store.set(id, old, old.without(ref))
+				} else {
+					s.store.noteCopies(id, old)
 				}
 			}
 			return nil

@@ -45,13 +45,15 @@ type store struct {
 	disk   *disk   // nil until something is stored
 	filter *filter // nil until it has been built
 	closed bool
+	// contested holds the entries that have losers.
+	contested map[vault.ChunkID]entry
 
 	entries, duplicates atomic.Int64 // counts, for readers that must not wait
 }
 
 // openStore also returns the time until which the disk was whole.
 func openStore(fs vfs.FS, dir string, logger *slog.Logger) (s *store, wholeUntil int64, err error) {
-	s = &store{fs: fs, dir: dir, logger: logger, active: newBuffer()}
+	s = &store{fs: fs, dir: dir, logger: logger, active: newBuffer(), contested: map[vault.ChunkID]entry{}}
 	if _, err := fs.Stat(dir); err == nil {
 		if s.disk, s.counts, err = openDisk(fs, dir, logger, s.damaged); errors.Is(err, errNewerFormat) {
 			return nil, 0, fmt.Errorf("open %s: %w", dir, err)
@@ -101,6 +103,9 @@ func (s *store) read(id *vault.ChunkID) (e entry, err error) {
 
 // set replaces the entry old, which get has just returned. The caller holds mu.
 func (s *store) set(id *vault.ChunkID, old, e entry) {
+	if len(old.losers)+len(e.losers) > 0 {
+		s.noteCopies(id, e)
+	}
 	if e.winner == old.winner && len(e.losers) == len(old.losers) {
 		return
 	}
@@ -236,6 +241,7 @@ func (s *store) wipe() error {
 	s.mu.Lock()
 	old := s.disk
 	s.active, s.frozen, s.disk, s.filter, s.counts = newBuffer(), nil, nil, nil, summary{}
+	clear(s.contested)
 	s.publishCounts()
 	s.mu.Unlock()
 	if old != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -90,6 +91,8 @@ func (l *laggingLog) Barrier(ctx context.Context) error {
 }
 
 type fakeIndex struct{ dropped sync.Map }
+
+func (f *fakeIndex) Duplicates(context.Context) refset.Set { return nil }
 
 func (f *fakeIndex) Drop(_ context.Context, ids []vault.ChunkID, refs []vault.Ref) error {
 	for i, id := range ids {

@@ -31,6 +31,7 @@ import (
 
 // Index is this site's copy of the chunk index.
 type Index interface {
+	Duplicates(ctx context.Context) refset.Set
 	Drop(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
 }
 
@@ -116,7 +117,7 @@ func New(config Config) (*Service, error) {
 	mendMethod.Handle(config.Server, s.serveMend)
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
-	lossesMethod.Handle(config.Server, s.serveLosses)
+	listMethod.Handle(config.Server, s.serveList)
 	config.Log.Watch(rsm.Packdir, s.see)
 	config.Log.Lead(s.keepTrimmed)
 	config.Log.Lead(s.keepLossesKnown)

@@ -139,5 +139,6 @@ func (b *bench) check() error {
 // noBytes stands in for the steps of gc that are not part of a cycle.
 type noBytes struct{}
 
-func (noBytes) ExpireDue(context.Context) error { return nil }
-func (noBytes) Compact(context.Context) error   { return nil }
+func (noBytes) ExpireDue(context.Context) error          { return nil }
+func (noBytes) Compact(context.Context) error            { return nil }
+func (noBytes) AnnounceDuplicates(context.Context) error { return nil }

@@ -24,17 +24,17 @@ func TestALongListOfLossesTravelsInPartsAndReplacesOnlyItsCells(t *testing.T) {
 		apply(&owner, &Command{MarkLost: &MarkLost{Pack: id[:]}})
 	}
 	elsewhere := refset.Of(vault.Ref{Pack: vault.NewPackID(2, 0, 1)}).Encode()
-	apply(&other, &Command{Losses: &Losses{From: []byte{0, 2}, To: []byte{0, 3}, Refs: elsewhere}})
+	apply(&other, &Command{Listing: &Listing{From: []byte{0, 2}, To: []byte{0, 3}, Refs: elsewhere}})
 	parts := OwnLosses(&owner, 1)
 	require.Greater(t, len(parts), 1)
 	for _, part := range parts {
-		require.False(t, part.Listed(&other))
-		apply(&other, &Command{Losses: part})
-		require.True(t, part.Listed(&other))
+		require.False(t, part.Applied(&other))
+		apply(&other, &Command{Listing: part})
+		require.True(t, part.Applied(&other))
 	}
 	require.EqualValues(t, packs+1, ListedLosses(&other))
 
-	apply(&other, &Command{Losses: OwnLosses(&kv.Mem{}, 1)[0]})
+	apply(&other, &Command{Listing: OwnLosses(&kv.Mem{}, 1)[0]})
 	require.EqualValues(t, 1, ListedLosses(&other))
 	require.True(t, ReachesLoss(&other, elsewhere))
 }

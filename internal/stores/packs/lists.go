@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,7 @@ import (
 // new, may have lost the end of its log, or may have heard last from a deposed leader.
 const lossRepeat = time.Minute
 
-var lossesMethod = wire.NewMethod[packdir.Losses, Notice]("packs.losses", vault.RoleNode)
+var listMethod = wire.NewMethod[packdir.Listing, Notice]("packs.list", vault.RoleNode)
 
 // keepLossesKnown is the leader's job. It tells every cell of the site, this one included, which of
 // this cell's slots are lost, so that no backup inherits them (R3).
@@ -37,14 +38,20 @@ func (s *Service) keepLossesKnown(ctx context.Context, _ uint64) {
 	}
 }
 
-func (s *Service) announce(ctx context.Context, losses []*packdir.Losses) error {
+// AnnounceDuplicates tells every cell of the site which slots are second copies that backups still use, so that the next ones
+// do not inherit them. It follows a cleanup cycle.
+func (s *Service) AnnounceDuplicates(ctx context.Context) error {
+	return s.announce(ctx, packdir.List_DUPLICATE.Listings(s.config.Index.Duplicates(ctx), 0, math.MaxUint16))
+}
+
+func (s *Service) announce(ctx context.Context, parts []*packdir.Listing) error {
 	ctx, cancel := context.WithTimeout(ctx, trimRetry)
 	defer cancel()
 	var all errgroup.Group
 	for cell := range s.config.Peers.Map().Cells {
 		all.Go(func() error {
-			for _, part := range losses {
-				if _, err := lossesMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), vault.CellID(cell)), part); err != nil {
+			for _, part := range parts {
+				if _, err := listMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), vault.CellID(cell)), part); err != nil {
 					return err
 				}
 			}
@@ -54,14 +61,14 @@ func (s *Service) announce(ctx context.Context, losses []*packdir.Losses) error 
 	return all.Wait()
 }
 
-func (s *Service) serveLosses(ctx context.Context, _ *vault.Identity, losses *packdir.Losses) (*Notice, error) {
+func (s *Service) serveList(ctx context.Context, _ *vault.Identity, part *packdir.Listing) (*Notice, error) {
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	listed := false
-	if s.config.Log.View(func(r kv.Reader) { listed = losses.Listed(r) }); listed {
+	if s.config.Log.View(func(r kv.Reader) { listed = part.Applied(r) }); listed {
 		return &Notice{}, nil
 	}
-	_, err := (&packdir.Command{Losses: losses}).Propose(ctx, s.config.Log)
+	_, err := (&packdir.Command{Listing: part}).Propose(ctx, s.config.Log)
 	return &Notice{}, err
 }
