@@ -60,6 +60,7 @@ func TestLeavesThatAreGoodAloneMustAlsoFitTogether(t *testing.T) {
 	}
 	aboveFirst := h.inner(1, first)
 	earlierTrees := []child{aboveFirst, h.inner(1, first, at("n")), h.inner(2, aboveFirst, h.inner(1, at("o")))}
+	var memo Memo
 	for name, c := range map[string]struct {
 		top  child
 		good bool
@@ -78,6 +79,8 @@ func TestLeavesThatAreGoodAloneMustAlsoFitTogether(t *testing.T) {
 		"the root is no dir":  {at(""), false},
 	} {
 		_, surveyErr := Survey(t.Context(), c.top.pointer, h.fetch)
+		_, memoErr := memo.Survey(t.Context(), c.top.pointer, h.fetch, nil)
+		require.Equal(t, surveyErr == nil, memoErr == nil, "though it has met the same nodes in other places")
 		var readErr error
 		for e, err := range NewReader(t.Context(), c.top.pointer, h.fetch).Under("") {
 			if readErr = err; err == nil {

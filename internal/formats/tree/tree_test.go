@@ -274,9 +274,11 @@ func FuzzTree(f *testing.F) {
 		}
 		entries, readErr := readAll(root, fetch)
 		summary, err := tree.Survey(t.Context(), root, fetch)
-		if err != nil {
+		again, memoErr := new(tree.Memo).Survey(t.Context(), root, fetch, nil)
+		if require.Equal(t, err == nil, memoErr == nil); err != nil {
 			return
 		}
+		requireSameSummary(t, summary, again)
 		// What a server accepts can be read, is safe, and is all in the refset.
 		require.NoError(t, readErr)
 		reached := refset.Set{}

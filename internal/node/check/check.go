@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -26,8 +27,8 @@ import (
 )
 
 const (
-	// backupsAtOnce lets the reads of many small backups share batches.
-	backupsAtOnce = 256
+	// sourcesAtOnce lets the reads of many small backups share batches.
+	sourcesAtOnce = 256
 	// routineAtOnce keeps the routine check out of the way of clients.
 	routineAtOnce = 4
 	// maxDamage bounds the backups that one reply names.
@@ -64,7 +65,7 @@ func (s *service) serve(ctx context.Context, from *vault.Identity, request *api.
 		return nil, err
 	}
 	defer s.turn.Release(1)
-	reply, err := s.checkCell(ctx, request.ReadData, backupsAtOnce)
+	reply, err := s.checkCell(ctx, request.ReadData, sourcesAtOnce)
 	for _, damage := range reply.GetDamage() {
 		if !from.Has(vault.RoleRestore) {
 			damage.Paths = nil
@@ -100,14 +101,15 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 	}
 	all := refset.Set{}
 	for b := range catalog.Backups(state) {
-		refs, _ := catalog.Union(b.EncodedRefs(state)) // an unreadable refset is reported below
-		all.Merge(refs)
+		for _, part := range b.EncodedRefs(state) {
+			_ = all.MergeEncoded(part) // an unreadable refset is reported below
+		}
 	}
 	lost, doubted, err := s.verify(ctx, all, readData)
 	if err != nil {
 		return nil, err
 	}
-	found := faults{lost: lost.Clone(), disputed: refset.Set{}}
+	found := faults{lost: lost.Clone(), disputed: refset.Set{}, trees: new(tree.Memo)}
 	if readData {
 		opened := &contents{service: s, mend: s.mend, doubted: doubted, taken: lost.Without(doubted), faults: found}
 		if err := eachBackup(ctx, state, atOnce, opened.open); err != nil {
@@ -137,14 +139,22 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 	})
 }
 
+// eachBackup visits one source's backups in turn, so that each finds the nodes that it shares with the last already read.
 func eachBackup(ctx context.Context, state kv.Reader, atOnce int, visit func(context.Context, *catalog.Backup) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for b := range catalog.Backups(state) {
+	for source := range catalog.Sources(state) {
 		if groupCtx.Err() != nil {
 			break
 		}
-		group.Go(func() error { return visit(groupCtx, b) })
+		group.Go(func() error {
+			for _, id := range slices.Collect(catalog.Listed(state, source, nil)) {
+				if err := cmp.Or(groupCtx.Err(), visit(groupCtx, catalog.GetBackup(state, id))); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }

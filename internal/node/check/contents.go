@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 )
 
-// Limits of one read. With backupsAtOnce they bound a check's memory.
+// Limits of one read. With sourcesAtOnce they bound a check's memory.
 const (
 	readChunks = 1024
 	readBytes  = 1 << 20
@@ -42,10 +42,10 @@ type contents struct {
 // open opens those of a backup's chunks that no other has taken. What is wrong
 // with its key or its tree is left for inspect to report.
 func (c *contents) open(ctx context.Context, b *catalog.Backup) error {
-	err := c.openTree(ctx, b)
+	err := c.openTree(ctx, b, c.trees)
 	if vault.Transient(err) {
 		if b, err = c.current(ctx, b.ID()); b != nil {
-			err = c.openTree(ctx, b)
+			err = c.openTree(ctx, b, new(tree.Memo)) // the nodes that were read may have chunks that were not
 		}
 	}
 	if vault.Transient(err) {
@@ -54,7 +54,7 @@ func (c *contents) open(ctx context.Context, b *catalog.Backup) error {
 	return nil
 }
 
-func (c *contents) openTree(ctx context.Context, b *catalog.Backup) (err error) {
+func (c *contents) openTree(ctx context.Context, b *catalog.Backup, trees *tree.Memo) (err error) {
 	root, err := c.rootOf(ctx, b)
 	if err != nil {
 		return err
@@ -64,14 +64,8 @@ func (c *contents) openTree(ctx context.Context, b *catalog.Backup) (err error) 
 	defer func() { err = cmp.Or(beside.Wait(), err) }()
 	var pointers []vault.Pointer
 	size := 0
-	for entry, err := range tree.NewReader(ctx, root, c.fetchTree).Under("") {
-		if err != nil {
-			return err
-		}
-		for extent, err := range entry.Content.All(ctx, c.fetchTree) {
-			if err != nil {
-				return err
-			}
+	_, err = trees.Survey(ctx, root, c.fetchTree, func(extents []tree.Extent) error {
+		for _, extent := range extents {
 			if extent.IsHole() {
 				continue
 			}
@@ -83,8 +77,10 @@ func (c *contents) openTree(ctx context.Context, b *catalog.Backup) (err error) 
 			}
 			pointers, size = nil, 0
 		}
-	}
-	return c.openChunks(ctx, pointers)
+		return nil
+	})
+	// Even of a damaged tree, since no other backup will look at the nodes that were sound.
+	return cmp.Or(c.openChunks(ctx, pointers), err)
 }
 
 // openSoon opens the chunks on the group if a spare read is free, and otherwise at once.

@@ -19,6 +19,8 @@ type faults struct {
 	lost refset.Set
 	// disputed chunks have a wrong key in some tree, so each backup opens them with its own.
 	disputed refset.Set
+	// trees has read the nodes that were found sound.
+	trees *tree.Memo
 }
 
 // inspect returns a backup's damage, or nil. An error means that it could not tell.
@@ -60,7 +62,7 @@ func (s *service) walk(ctx context.Context, b *catalog.Backup, refs refset.Set, 
 	if damage.Files > 0 {
 		return vault.Errorf(vault.Damaged, "its tree holds keys that do not open their chunks")
 	}
-	summary, err := tree.Survey(ctx, root, s.Chunks)
+	summary, err := found.trees.Survey(ctx, root, s.Chunks, nil)
 	if err == nil && !bytes.Equal(summary.Refs.Encode(), refs.Encode()) {
 		err = vault.Errorf(vault.Damaged, "its tree and its refset differ")
 	}

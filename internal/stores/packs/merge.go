@@ -26,8 +26,6 @@ const (
 	leastMerged = 16
 	// maxSmallPacks bounds one round of merging.
 	maxSmallPacks = 64 << 10
-	// headsAtOnce bounds the sources that are listed at a time.
-	headsAtOnce = 1024
 )
 
 // keepMerged is the leader's job. It keeps the number of stored packs in step with the bytes that they hold.
@@ -88,16 +86,14 @@ func bySource(state kv.Reader, packs []*packdir.Pack) []*packdir.Pack {
 		}
 	}
 	count := 0
-	for heads := catalog.Heads(state, "", headsAtOnce); len(heads) > 0; heads = catalog.Heads(state, heads[len(heads)-1].Source, headsAtOnce) {
-		for _, head := range heads {
-			count++
-			for _, part := range catalog.Newest(state, head.Source).EncodedRefs(state) {
-				_ = refset.Walk(part, func(id vault.PackID, _ refset.Slots) { // an unreadable one only loses its place in the order
-					if p := stored[id]; p != nil && source[p] == 0 {
-						source[p] = count
-					}
-				})
-			}
+	for name := range catalog.Sources(state) {
+		count++
+		for _, part := range catalog.Newest(state, name).EncodedRefs(state) {
+			_ = refset.Walk(part, func(id vault.PackID, _ refset.Slots) { // an unreadable one only loses its place in the order
+				if p := stored[id]; p != nil && source[p] == 0 {
+					source[p] = count
+				}
+			})
 		}
 	}
 	slices.SortStableFunc(packs, func(a, b *packdir.Pack) int { return cmp.Compare(source[a], source[b]) })
