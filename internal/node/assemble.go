@@ -171,6 +171,7 @@ func (n *node) openCatalog() (err error) {
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
 		SpaceIsLow: n.packs.SpaceIsLow,
+		FS:         n.host.FS, Dir: n.dir("marks"),
 	})
 	if err != nil {
 		return err

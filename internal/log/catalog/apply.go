@@ -98,7 +98,10 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_Tick:
 		return nil, m.tick(op.Tick)
 	case *Command_Epoch:
-		m.logEpoch(op.Epoch)
+		m.logEpoch(op.Epoch, 0)
+		return nil, nil
+	case *Command_NextEpoch:
+		m.logEpoch(op.NextEpoch, lingerEpochs)
 		return nil, nil
 	case *Command_CutOff:
 		m.Set(cutOffTable.key(), number(m.at.Index))

@@ -47,6 +47,7 @@ type Command struct {
 	//	*Command_Revise
 	//	*Command_Tick
 	//	*Command_Epoch
+	//	*Command_NextEpoch
 	//	*Command_Note
 	//	*Command_Mirror
 	//	*Command_OpenGroup
@@ -267,6 +268,15 @@ func (x *Command) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Command) GetNextEpoch() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NextEpoch); ok {
+			return x.NextEpoch
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetNote() *Note {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Note); ok {
@@ -424,7 +434,12 @@ type Command_Tick struct {
 }
 
 type Command_Epoch struct {
+	// As earlier releases logged it: removed backups' refsets go at once.
 	Epoch uint64 `protobuf:"varint,18,opt,name=epoch,proto3,oneof"`
+}
+
+type Command_NextEpoch struct {
+	NextEpoch uint64 `protobuf:"varint,80,opt,name=next_epoch,json=nextEpoch,proto3,oneof"`
 }
 
 type Command_Note struct {
@@ -500,6 +515,8 @@ func (*Command_Revise) isCommand_Op() {}
 func (*Command_Tick) isCommand_Op() {}
 
 func (*Command_Epoch) isCommand_Op() {}
+
+func (*Command_NextEpoch) isCommand_Op() {}
 
 func (*Command_Note) isCommand_Op() {}
 
@@ -2118,7 +2135,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xcc\v\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xed\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
@@ -2141,7 +2158,9 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\bshredded\x18\x0f \x01(\v2\x1b.lockvault.catalog.ShreddedH\x00R\bshredded\x123\n" +
 	"\x06revise\x18\x10 \x01(\v2\x19.lockvault.catalog.ReviseH\x00R\x06revise\x12-\n" +
 	"\x04tick\x18\x11 \x01(\v2\x17.lockvault.catalog.TickH\x00R\x04tick\x12\x16\n" +
-	"\x05epoch\x18\x12 \x01(\x04H\x00R\x05epoch\x12-\n" +
+	"\x05epoch\x18\x12 \x01(\x04H\x00R\x05epoch\x12\x1f\n" +
+	"\n" +
+	"next_epoch\x18P \x01(\x04H\x00R\tnextEpoch\x12-\n" +
 	"\x04note\x18\x13 \x01(\v2\x17.lockvault.catalog.NoteH\x00R\x04note\x123\n" +
 	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirror\x12=\n" +
 	"\n" +
@@ -2385,6 +2404,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Revise)(nil),
 		(*Command_Tick)(nil),
 		(*Command_Epoch)(nil),
+		(*Command_NextEpoch)(nil),
 		(*Command_Note)(nil),
 		(*Command_Mirror)(nil),
 		(*Command_OpenGroup)(nil),

@@ -208,6 +208,15 @@ func (m *Command_Epoch) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_NextEpoch) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_NextEpoch)(nil)
+	}
+	r := new(Command_NextEpoch)
+	r.NextEpoch = m.NextEpoch
+	return r
+}
+
 func (m *Command_Note) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Note)(nil)
@@ -1647,6 +1656,20 @@ func (m *Command_Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_NextEpoch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_NextEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextEpoch))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
 func (m *Batch) MarshalVT() (dAtA []byte, err error) {
@@ -3561,6 +3584,15 @@ func (m *Command_Release) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_NextEpoch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.NextEpoch))
+	return n
+}
 func (m *Batch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5281,6 +5313,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_Release{Release: v}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Op = &Command_NextEpoch{NextEpoch: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9713,6 +9765,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_Release{Release: v}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Op = &Command_NextEpoch{NextEpoch: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,7 +60,9 @@ func TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown(t *testing.T) {
 				for range backups {
 					c.end(w)
 				}
-				w.do(east, &Command{Op: &Command_Epoch{Epoch: uint64(Epoch(w.at(east))) + 1}})
+				for range lingerEpochs + 1 {
+					w.doRaw(east, EpochCommand(Epoch(w.at(east))+1))
+				}
 				return w.tableBytes()
 			}
 			before := after(1)

@@ -36,6 +36,7 @@ const (
 	uploadTable     table = 'u'
 	leftoverTable   table = 'w'
 	retiredTable    table = 'x'
+	lingerTable     table = 'y'
 )
 
 // Uses says how the large tables are read.

@@ -2,10 +2,58 @@ package catalog
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 )
+
+// lingerEpochs is how many epochs a removed backup's refset outlasts after its last pin. Cleanup reads it in
+// the cycle that condemns its slots and in the one that reclaims them, and a restart may skip a cycle.
+const lingerEpochs = 3
+
+// EpochCommand returns the command that logs a cleanup epoch. The epoch never goes back.
+func EpochCommand(epoch vault.Cycle) []byte {
+	return (&Command{Op: &Command_NextEpoch{NextEpoch: uint64(epoch)}}).Encode()
+}
+
+// logEpoch also drops the refsets of removed backups that no upload has pinned for linger epochs.
+// Doing it here, once a cycle, saves each removal a search of the open uploads.
+func (m *machine) logEpoch(epoch uint64, linger byte) {
+	if epoch <= m.meta.epoch {
+		return
+	}
+	m.meta.epoch = epoch
+	parts := map[vault.BackupID][][]byte{}
+	var ids []vault.BackupID
+	for k := range kv.ScanPrefix(m, retiredTable.key()) {
+		id := vault.BackupID(k[prefixSize:])
+		if parts[id] = append(parts[id], slices.Clone(k)); len(parts[id]) == 1 {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	pinned := pinnedParents(m)
+	for _, id := range ids {
+		if pinned[id] {
+			continue
+		}
+		age := byte(0)
+		if raw := m.Get(lingerTable.key().id(id)); raw != nil {
+			age = raw[0]
+		}
+		if age < linger {
+			m.Set(lingerTable.key().id(id), []byte{age + 1})
+			continue
+		}
+		m.Delete(lingerTable.key().id(id))
+		for _, k := range parts[id] {
+			m.Delete(k)
+		}
+	}
+}
 
 // Removals yields the encoded refsets of the backups that were lately erased or redacted, or else
 // of those that expired. Each is valid only until the next.

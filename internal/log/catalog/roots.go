@@ -160,33 +160,6 @@ func Union(parts [][]byte) (refset.Set, error) {
 	return all, nil
 }
 
-// EpochCommand returns the command that logs a cleanup epoch. The epoch never goes back.
-func EpochCommand(epoch vault.Cycle) []byte {
-	return (&Command{Op: &Command_Epoch{Epoch: uint64(epoch)}}).Encode()
-}
-
-// logEpoch also drops the refsets of removed backups that no upload pins. Doing
-// it here, once a cycle, saves each removal a search of the open uploads.
-func (m *machine) logEpoch(epoch uint64) {
-	if epoch <= m.meta.epoch {
-		return
-	}
-	m.meta.epoch = epoch
-	var retired [][]byte
-	for k := range kv.ScanPrefix(m, retiredTable.key()) {
-		retired = append(retired, slices.Clone(k))
-	}
-	if len(retired) == 0 {
-		return
-	}
-	pinned := pinnedParents(m)
-	for _, k := range retired {
-		if !pinned[vault.BackupID(k[prefixSize:])] {
-			m.Delete(k)
-		}
-	}
-}
-
 // Epoch returns the epoch that new uploads and checkpoints take.
 func Epoch(r kv.Reader) vault.Cycle { return vault.Cycle(readMeta(r).epoch) }
 

@@ -51,8 +51,12 @@ func TestR3_AnErasedParentStaysPinnedForTheUploadsLife(t *testing.T) {
 	w.carry(u.ID())
 	for s := range vault.Site(vault.Sites) {
 		require.Equal(t, refsOf(2), w.roots(s))
-		w.doRaw(s, EpochCommand(2))
+		for epoch := range vault.Cycle(lingerEpochs + 1) {
+			w.doRaw(s, EpochCommand(2+epoch))
+			require.Equal(t, refsOf(2), w.roots(s))
+		}
 		require.Empty(t, values(w.at(s), retiredTable.key()))
+		require.Empty(t, values(w.at(s), lingerTable.key()))
 	}
 }
 

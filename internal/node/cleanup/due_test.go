@@ -1,0 +1,65 @@
+package cleanup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+func (u *upload) expire() {
+	u.change(&catalog.Intent{Action: catalog.Action_EXPIRE, Passed: []int64{1, 1}})
+}
+
+// waits trims a reclaimed ref's pack, and reports whether its bytes may stay until a rewrite pays.
+func (w *world) waits(ref vault.Ref) bool {
+	cell := w.cells[east][ref.Pack.Cell()]
+	require.True(w, w.reclaimed(ref))
+	trim := &packdir.Trim{Packs: []*packdir.Trimmed{{Pack: ref.Pack[:], Slots: packdir.Get(cell.state(), ref.Pack).Reclaimed}}}
+	_, err := (&packdir.Command{Trim: trim}).Propose(w.Context(), cell.Log)
+	require.NoError(w, err)
+	return packdir.Get(cell.state(), ref.Pack).Waiting > 0
+}
+
+func TestOnlyBytesThatMerelyExpiredMayWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		history func(w *world, ref vault.Ref)
+		waits   bool
+	}{
+		"expired": {func(w *world, ref vault.Ref) { w.begin(0, "a").commit(ref).expire() }, true},
+		"erased":  {func(w *world, ref vault.Ref) { w.begin(0, "a").commit(ref).erase() }, false},
+		"expired, and condemned once while it was being written": {func(w *world, ref vault.Ref) {
+			u := w.begin(0, "a")
+			w.run(1)
+			u.commit(ref)
+			w.run(1)
+			u.expire()
+		}, true},
+		"erased long before its last user expired": {func(w *world, ref vault.Ref) {
+			last := w.begin(1, "b").commit(ref)
+			w.begin(0, "a").commit(ref).erase()
+			w.run(10)
+			last.expire()
+		}, false},
+		"never in a backup": {func(*world, vault.Ref) {}, false},
+		"expired in a cell that had lost some of its log": {func(w *world, ref vault.Ref) {
+			w.begin(0, "a").commit(ref).expire()
+			_, err := w.cells[east][1].Log.Propose(w.Context(), rsm.Packdir, (&packdir.Command{Resume: &packdir.Resume{Behind: true}}).Encode())
+			require.NoError(w, err)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 2, nil, func(w *world) {
+				ref := w.write(1, 2)
+				w.begin(0, "keeps the pack").commit(vault.Ref{Pack: ref.Pack, Slot: 1})
+				c.history(w, ref)
+				w.run(CyclesToReclaim)
+				require.Equal(w, c.waits, w.waits(ref))
+			})
+		})
+	}
+}
