@@ -145,12 +145,7 @@ func (d *digest) follow(next *digest) error {
 // content adds all that c reaches to refs.
 func (r *recount) content(ctx context.Context, c Content, refs refset.Set) error {
 	if c.Level == 0 {
-		for i := range c.Extents {
-			if e := &c.Extents[i]; !e.IsHole() {
-				refs.Add(e.Ref)
-			}
-		}
-		if r.visit == nil {
+		if addRefs(refs, c.Extents); r.visit == nil {
 			return nil
 		}
 		return r.visit(c.Extents)
