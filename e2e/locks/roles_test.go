@@ -39,7 +39,8 @@ var whoMayCall = map[string]string{
 	"policy.change": "a", "policy.preview": "cua", "quota.set": "a", "quota.usage": "sua",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
 	"credential.register": "srcua",
-	"cluster.reshape":     "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
+	"catalog.details":     "sr", "catalog.stream": "sr", "rehearsal.record": "r",
+	"cluster.reshape": "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
 	"peers.doubt": "srcua",
 
 	"hearsay.removed": "srcua", "rebuild.accept": "a",
