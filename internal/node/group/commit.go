@@ -34,7 +34,7 @@ func (g *Group) Commit(ctx context.Context) {
 		return
 	}
 	for i, at := range refused.Members {
-		g.all[at].Err = refused.Refusals[i].Err()
+		g.places[at].Err = refused.Refusals[i].Err()
 	}
 	g.keep(func(p *place) bool { return p.Err == nil })
 	g.conclude(g.cluster.Decide(ctx, g.id))

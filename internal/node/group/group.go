@@ -122,6 +122,7 @@ type Group struct {
 	id      vault.BackupID
 	node    vault.NodeID
 	all     []*Member
+	places  []place  // in the order in which the home opens them
 	going   []*place // those that may still be committed
 	date    int64
 	epochs  vault.Cycles
@@ -130,7 +131,7 @@ type Group struct {
 // place is a member's part in one group.
 type place struct {
 	*Member
-	at     int // among all
+	at     int // among places
 	root   vault.Ref
 	key    vault.BackupKey
 	wraps  [vault.Sites]*catalog.Wrap

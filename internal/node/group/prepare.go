@@ -16,17 +16,13 @@ import (
 // Prepare brings about all that the members' records rely on. It crosses the link once, unless
 // cleanup has moved on or a parent is not pinned at the twin. Nothing that a client can see changes.
 func (g *Group) Prepare(ctx context.Context) {
-	places := make([]place, len(g.all))
-	for i, m := range g.all {
-		places[i] = place{Member: m, at: i}
-		g.going = append(g.going, &places[i])
-	}
+	g.seat()
 	var err error
 	if g.date, err = g.cluster.Today(ctx); err != nil {
 		g.fail(harmless(err))
 		return
 	}
-	g.cluster.Together(func() { g.lookUp(ctx, places) }, func() { err = g.open(ctx) })
+	g.cluster.Together(func() { g.lookUp(ctx, g.places) }, func() { err = g.open(ctx) })
 	if err == nil && len(g.going) > 0 {
 		err = g.store(ctx)
 	}
@@ -36,6 +32,20 @@ func (g *Group) Prepare(ctx context.Context) {
 	if len(g.going) == 0 {
 		g.cluster.Abandon(g.id)
 	}
+}
+
+// seat gives each backup one place. Two copies of a save would store different shards under one name (R14).
+func (g *Group) seat() {
+	places, seated := make([]place, 0, len(g.all)), make(map[vault.BackupID]bool, len(g.all))
+	for _, m := range g.all {
+		if seated[m.ID] {
+			m.Err = vault.Errorf(vault.Busy, "backup %s is being saved already", m.ID)
+			continue
+		}
+		seated[m.ID], places = true, append(places, place{Member: m, at: len(places)})
+		g.going = append(g.going, &places[len(places)-1])
+	}
+	g.places = places
 }
 
 // harmless is for steps that cannot make a backup. A group that has been ended fails no member for good.
@@ -101,6 +111,8 @@ func (g *Group) open(ctx context.Context) error {
 			p.Err = vault.Errorf(vault.Stale, "backup %s does not build on the last backup of %q", p.ID, p.Source)
 		} else if p.Since < cutOff {
 			p.Err = vault.Errorf(vault.Stale, "backup %s began before an erasure case was reviewed", p.ID)
+		} else if p.Since >= opened.Began {
+			p.Err = vault.Errorf(vault.Stale, "backup %s began before its cell was rebuilt", p.ID) // and perhaps before a cut-off
 		}
 		return p.Err == nil
 	})

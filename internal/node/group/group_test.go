@@ -1,0 +1,76 @@
+package group_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/group"
+)
+
+// The protocol as a whole is tested by package sim.
+
+const logLength = 100
+
+var errNoTwin = vault.Errorf(vault.Unavailable, "no twin")
+
+// homeAlone lets a group get as far as its join.
+type homeAlone struct {
+	group.Cluster
+	state  kv.Mem
+	joined []*catalog.GroupMember
+}
+
+func (*homeAlone) Together(steps ...func()) {
+	for _, step := range steps {
+		step()
+	}
+}
+
+func (*homeAlone) Each(int, func(int))                  {}
+func (*homeAlone) Today(context.Context) (int64, error) { return 1, nil }
+func (h *homeAlone) View(read func(kv.Reader))          { read(&h.state) }
+func (*homeAlone) Abandon(vault.BackupID)               {}
+func (*homeAlone) NewPack() (id vault.PackID)           { return id }
+func (*homeAlone) Epochs() (epochs vault.Cycles)        { return epochs }
+
+func (h *homeAlone) Propose(_ context.Context, command *catalog.Command) ([]byte, error) {
+	return catalog.Apply(&h.state, &rsm.Entry{Index: logLength, Emit: func([]byte) {}}, command.Encode())
+}
+
+func (*homeAlone) Wrap(context.Context, vault.BackupID, []vault.BackupID, []vault.BackupKey) ([]*catalog.Wrap, error) {
+	return nil, nil
+}
+
+func (h *homeAlone) Join(_ context.Context, open *catalog.Command, _ []vault.BackupKey) (*catalog.Upload, []*catalog.Wrap, error) {
+	h.joined = open.GetOpenGroup().Members
+	return nil, nil, errNoTwin
+}
+
+func prepare(t *testing.T, members ...*group.Member) *homeAlone {
+	home := new(homeAlone)
+	group.New(home, 1, vault.NewBackupID(0, 0, 1, 1), members).Prepare(t.Context())
+	return home
+}
+
+// Both copies would store different shards under one name, and neither key could be read again.
+func TestR14_ARepeatedSaveIsInAGroupOnlyOnce(t *testing.T) {
+	id := vault.NewBackupID(0, 0, 1, 2)
+	first, again := &group.Member{ID: id, Source: "a"}, &group.Member{ID: id, Source: "a"}
+	require.Len(t, prepare(t, first, again).joined, 1)
+	require.ErrorIs(t, first.Err, errNoTwin)
+	require.ErrorIs(t, again.Err, vault.Busy)
+}
+
+// Its index cannot be compared with that of a cut-off.
+func TestR16_ASaveThatBeganOnALogWhichHasBeenLostStartsAgain(t *testing.T) {
+	old := &group.Member{ID: vault.NewBackupID(0, 0, 1, 2), Source: "a", Since: logLength}
+	fresh := &group.Member{ID: vault.NewBackupID(0, 0, 1, 3), Source: "b", Since: logLength - 1}
+	require.Len(t, prepare(t, old, fresh).joined, 1)
+	require.ErrorIs(t, old.Err, vault.Stale)
+}
