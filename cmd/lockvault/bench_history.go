@@ -27,7 +27,7 @@ func (a *app) benchHistoryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history",
 		Short: "Check every promise while nodes, disks, clocks and the link fail",
-		Long: `Many clients back up, list, restore, lock, hold, erase and clean up while faults strike.
+		Long: `Many clients back up, list, restore, lock, hold, erase, redact, close cases and clean up while faults strike.
 Every request and answer is recorded, and the record is checked against the promises.
 With --for and no --faults, it deals no faults itself: cause them from outside, and mend
 them before the time is up.`,
@@ -45,11 +45,12 @@ them before the time is up.`,
 	flags.Var(&pause, "pause", "a client's mean time between requests")
 	flags.IntVar(&options.Faults, "faults", 50, "faults to deal")
 	flags.StringVar(&options.Only, "only", "", "deal only the faults with this in their names, such as leader")
+	flags.BoolVar(&options.NoGrowth, "no-growth", false, "never add a cell")
 	flags.Var(&length, "for", "end the load after this long")
 	record := flags.String("record", "", "write every request and answer to this new file")
 	check := flags.String("check", "", "only check this record")
 	target := newBenchTarget(flags)
-	target.settings = config.Settings{MaxSkew: 2 * time.Second, UploadTimeout: 5 * time.Second}
+	target.settings = config.Settings{MaxSkew: 2 * time.Second, UploadTimeout: 5 * time.Second, PolicyDelay: time.Second}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if *check != "" {
 			return a.checkHistory(*check)

@@ -43,7 +43,9 @@ func (r *run) connectAs(config *client.Config, site int, options client.Options)
 	if site > 0 {
 		options.Site = r.siteName(site)
 	}
-	c, err := client.New(config, options)
+	own := *config
+	own.Map = r.shape.Load()
+	c, err := client.New(&own, options)
 	return user{c, site}, err
 }
 
@@ -126,7 +128,7 @@ func (r *run) restore(ctx context.Context, u user, id client.BackupID) error {
 	return nil
 }
 
-// change asks for a lock, a hold, a release or an erasure.
+// change asks for a lock, a hold, a release, an erasure or a redaction.
 func (r *run) change(ctx context.Context, u user, e *Event) {
 	e.Site = u.site
 	_ = r.call(ctx, e, func(ctx context.Context) (err error) { // its answer is in the record
@@ -142,6 +144,14 @@ func (r *run) change(ctx context.Context, u user, e *Event) {
 			var receipt *client.Receipt
 			if receipt, err = u.Erase(ctx, e.ID); err == nil {
 				r.judgeReceipt(e, receipt)
+			}
+		case verbRedact:
+			var receipt *client.Receipt
+			if after, receipt, err = u.Redact(ctx, e.ID, []string{e.What}); err == nil {
+				r.judgeReceipt(e, receipt)
+			}
+			if after != nil {
+				e.Copy = after.ID
 			}
 		}
 		if after != nil {

@@ -20,7 +20,9 @@ const (
 	cleanupIsSafe = "1 or 4, no chunk of a backup is lost"
 	listingsAgree = "5, listings agree"
 	trueAnswers   = "an answer means what the manual says"
-	accessHolds   = "a machine reaches only its own backups"
+	accessHolds   = "a credential does only what its roles allow"
+	swapIsWhole   = "a redaction happens whole or not at all"
+	caseIsTrue    = "a closed case's files are in no backup"
 	workResumes   = "work resumes"
 )
 
@@ -46,6 +48,7 @@ type checker struct {
 	byAttempt  map[attempt]*life
 	bySource   map[string][]*life
 	byID       map[client.BackupID]*life
+	redactions map[*life]*Event // by their copies
 	losses     []*Event
 	violations []Violation
 }
@@ -53,28 +56,39 @@ type checker struct {
 // Check judges a record.
 func Check(events []*Event) *Result {
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
-	c := &checker{byAttempt: map[attempt]*life{}, bySource: map[string][]*life{}, byID: map[client.BackupID]*life{}}
+	c := &checker{byAttempt: map[attempt]*life{}, bySource: map[string][]*life{}, byID: map[client.BackupID]*life{}, redactions: map[*life]*Event{}}
 	c.losses = losses(events)
 	for _, e := range events {
-		if e.Verb == verbBackup {
-			l := &life{backup: e}
-			c.lives, c.bySource[e.Source] = append(c.lives, l), append(c.bySource[e.Source], l)
-			c.byAttempt[attempt{e.Source, e.Bytes}] = l
+		switch e.Verb {
+		case verbBackup:
+			c.addLife(&life{backup: e})
+		case verbRedact:
+			c.addCopy(e)
 		}
 	}
 	for _, e := range events {
 		c.identify(e)
 	}
+	c.linkCopies()
 	for _, e := range events {
 		c.file(e)
 	}
 	for _, l := range c.lives {
+		l.expires = c.earliestExpiry(l)
 		c.checkReads(l)
 		c.checkOrder(l)
+		c.checkSourceHolds(l)
 	}
+	c.checkSwaps(events)
+	c.checkCases(events)
 	result := summarize(events)
 	result.Violations = c.violations
 	return result
+}
+
+func (c *checker) addLife(l *life) {
+	b := l.backup
+	c.lives, c.bySource[b.Source], c.byAttempt[attempt{b.Source, b.Bytes}] = append(c.lives, l), append(c.bySource[b.Source], l), l
 }
 
 // losses returns the faults in which a cell lost its log.
@@ -84,7 +98,7 @@ func losses(events []*Event) []*Event {
 
 // lossesOf returns those that struck a backup's own cell, at either site.
 func lossesOf(losses []*Event, id client.BackupID) []*Event {
-	return slices.DeleteFunc(slices.Clone(losses), func(e *Event) bool { return e.Cell != int(id.Cell()) })
+	return slices.DeleteFunc(slices.Clone(losses), func(e *Event) bool { return e.Cell != everyCell && e.Cell != int(id.Cell()) })
 }
 
 func (c *checker) violate(promise string, e *Event, l *life, format string, args ...any) {
@@ -100,6 +114,8 @@ func (c *checker) identify(e *Event) {
 	rows := e.Listed
 	if e.Verb == verbBackup && e.Answer == done {
 		rows = []Listed{{ID: e.ID, Bytes: e.Bytes}}
+	} else if e.Verb == verbRedact && e.Copy != (client.BackupID{}) {
+		rows = []Listed{{ID: e.Copy, Bytes: e.Bytes}}
 	} else if e.Verb != verbList {
 		return
 	}
@@ -107,6 +123,7 @@ func (c *checker) identify(e *Event) {
 		switch l := c.byAttempt[attempt{e.Source, row.Bytes}]; {
 		case l == nil:
 			c.violate(savedTwice, e, nil, "%s is listed, and nobody made it", row.ID)
+		case c.mayBeForgotten(l, e):
 		case l.home == 0 && c.byID[row.ID] == nil:
 			c.byID[row.ID], l.home, l.losses = l, int(row.ID.Home())+1, lossesOf(c.losses, row.ID)
 		case c.byID[row.ID] != l:
@@ -126,10 +143,21 @@ func (c *checker) file(e *Event) {
 		lives = []*life{c.byAttempt[attempt{e.Source, e.Bytes}]}
 	case e.Verb == verbList && e.Answer == done:
 		lives = c.bySource[e.Source]
+	case e.Verb == verbHoldSource || e.Verb == verbReleaseSource:
+		for _, l := range c.bySource[e.Source] {
+			l.sourceHolds = append(l.sourceHolds, e)
+		}
 	case c.byID[e.ID] != nil:
 		lives = []*life{c.byID[e.ID]}
 	}
+	if e.Verb == verbRedact {
+		made := c.byAttempt[attempt{e.Source, e.Bytes}]
+		made.events = append(made.events, made.backup)
+	}
 	for _, l := range lives {
+		if c.mayBeForgotten(l, e) {
+			continue
+		}
 		l.events = append(l.events, e)
 		if e.Verb == verbHold {
 			l.holds = append(l.holds, e.Hold)
@@ -146,11 +174,11 @@ func (c *checker) file(e *Event) {
 		c.violate(trueAnswers, e, nil, "the receipt for %s is not valid", e.ID)
 	case e.Verb == verbOverstep:
 		if e.Answer == done || e.Answer == locked {
-			c.violate(accessHolds, e, nil, "a machine was not stopped from asking to %s", e.What)
+			c.violate(accessHolds, e, nil, "nothing stopped this: %s", e.What)
 		}
 	case e.Verb == verbDemand && e.Answer != done:
 		c.violate(workResumes, e, nil, "expected that %s", e.What)
-	case e.Answer == "invalid" || e.Answer == "denied" || e.Answer == "incomplete",
+	case e.Answer == "invalid" || e.Answer == denied || e.Answer == "incomplete",
 		e.Verb == verbBackup && (e.Answer == notFound || e.Answer == locked):
 		c.violate(trueAnswers, e, nil, "a sound %s was answered %q", e.Verb, e.Answer)
 	}
@@ -173,7 +201,7 @@ func (c *checker) checkReads(l *life) {
 // erased returns when a client was first told that the backup's erasure is complete.
 func (l *life) erased() time.Duration {
 	for _, e := range l.events {
-		if e.Verb == verbErase && (e.Answer == done || e.Answer == notFound) {
+		if e.removes() && e.Answer == done || e.Verb == verbErase && e.Answer == notFound {
 			return e.End
 		}
 	}
@@ -209,7 +237,7 @@ func (l *life) blame(e *Event) string {
 		return erasedIsGone
 	case e.Answer == locked:
 		return trueAnswers
-	case e.Answer == done && (e.Verb == verbErase || e.Verb == verbLock):
+	case e.Answer == done && (e.removes() || e.Verb == verbLock):
 		return locksHold
 	case e.Verb == verbList && (shows(e) || slices.ContainsFunc(l.events, func(later *Event) bool { return later.Start > e.End && shows(later) })):
 		return listingsAgree

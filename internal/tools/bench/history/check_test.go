@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,14 +14,19 @@ import (
 
 // script makes a record about one backup from steps such as "0-1 backup done lock=5",
 // with times in seconds. A client is tied to the backup's home unless the step says twin.
+// A redaction makes a copy of 2 bytes, or as "second" one of 3. The source has one case.
 func script(t *testing.T, text string) (events []*Event) {
 	id := vault.NewBackupID(0, 0, 1, 1)
+	copyID := vault.NewBackupID(0, 0, 1, 2)
 	for line := range strings.SplitSeq(text, ";") {
-		e := &Event{ID: id, Source: "s", Bytes: 1, Digest: "d", Site: 1, Hold: "h"}
+		e := &Event{ID: id, Source: "s", Bytes: 1, Digest: "d", Site: 1, Hold: "h", Cases: []string{"c"}}
 		var start, end int
 		_, err := fmt.Sscanf(strings.TrimSpace(line), "%d-%d %s %s", &start, &end, &e.Verb, &e.Answer)
 		require.NoError(t, err, line)
 		e.Start, e.End, e.Answer = time.Duration(start)*time.Second, time.Duration(end)*time.Second, strings.ReplaceAll(e.Answer, "-", " ")
+		if e.Verb = strings.ReplaceAll(e.Verb, "-", " "); e.Verb == verbRedact {
+			e.Bytes, e.Digest, e.Cases = 2, "redacted", nil
+		}
 		for _, word := range strings.Fields(line)[3:] {
 			name, value, _ := strings.Cut(word, "=")
 			span, _ := time.ParseDuration(value + "s")
@@ -39,6 +45,31 @@ func script(t *testing.T, text string) (events []*Event) {
 				e.BadReceipt = "unsigned"
 			case "elsewhere":
 				e.Cell = 1
+			case "site":
+				e.Cell = everyCell
+			case "second":
+				e.Bytes, e.Cases = 3, []string{"c"}
+				if e.Verb == verbBackup {
+					e.ID = vault.NewBackupID(0, 0, 1, 3)
+				}
+			case "third":
+				e.Bytes, e.ID = 4, vault.NewBackupID(0, 0, 1, 4)
+			case "others":
+				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 3), Bytes: 3}, Listed{ID: vault.NewBackupID(0, 0, 1, 4), Bytes: 4})
+			case "policy":
+				e.Policy = span
+			case "open", "closed":
+				e.What = name
+			case "named":
+				e.Copy = copyID
+			case "of-copy":
+				e.ID, e.Digest = copyID, "redacted"
+			case "unredacted":
+				e.Digest = "d"
+			case "copy":
+				e.Listed = append(e.Listed, Listed{ID: copyID, Bytes: 2})
+			case "second-copy":
+				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 3), Bytes: 3})
 			case "wrong":
 				e.Digest = "other"
 			case "committed", "unconfirmed":
@@ -65,6 +96,18 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 		"0-1 backup done keep=2; 1-2 hold done; 9-10 release done; 11-12 list done",
 		"0-1 backup done; 2-9 restore done read=3; 4-5 erase done",
 		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe twin; 10-11 list done twin committed",
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe site; 6-7 list done",
+		"0-1 backup done; 2-3 redact done named; 4-5 list done copy; 4-5 restore done of-copy; 4-5 restore not-found",
+		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-7 list done unconfirmed; 8-9 list done copy",
+		"0-1 backup done; 2-3 redact unknown; 4-5 list done unconfirmed; 6-7 list done committed",
+		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-9 fault done wipe twin; 10-11 list done twin committed",
+		"0-1 backup done keep=5; 2-3 redact done named; 6-7 list done",
+		"0-1 backup done; 2-3 redact done named; 2-3 redact not-found second; 4-5 erase done of-copy; 6-7 list done",
+		"0-1 backup done; 1-2 open-case done; 2-3 close-case failed; 4-5 redact done; 6-7 close-case done; 8-9 list done copy; 8-9 show-case done closed",
+		"1-2 open-case done; 2-3 close-case done; 4-5 backup done; 6-7 list done committed",
+		"0-1 backup done; 2-3 hold-source done; 4-5 erase locked; 6-7 release-source done; 8-9 erase done",
+		"0-1 backup done policy=4 second; 2-3 backup done policy=4; 4-5 backup done policy=4 third; 7-8 list done others",
+		"0-1 backup done policy=4; 2-3 erase locked",
 	} {
 		require.Empty(t, Check(script(t, text)).Violations, text)
 	}
@@ -111,6 +154,50 @@ func TestTheCheckNamesThePromiseThatIsBroken(t *testing.T) {
 	}
 }
 
+func TestTheCheckCatchesFaultsInRedactionsCasesAndPolicies(t *testing.T) {
+	for _, c := range []struct{ record, promise, why string }{
+		{"0-1 backup done; 2-3 redact done named; 4-5 restore done of-copy unredacted", savedTwice, "other bytes"},
+		{"0-1 backup done; 2-3 redact done named; 4-5 restore not-found of-copy twin", savedTwice, "nothing explains"},
+		{"0-1 backup done keep=9; 2-3 redact done named; 4-5 list done", savedTwice, "nothing explains"},
+		{"0-1 backup done; 2-3 redact unavailable; 4-5 list done copy", savedTwice, "nothing explains"},
+		{"0-1 backup done; 2-3 redact done; 4-5 restore done", erasedIsGone, "nothing explains"},
+		{"0-1 backup done; 2-9 restore not-found read=6; 4-5 redact done", erasedIsGone, "gave bytes"},
+		{"0-1 backup done lock=9; 2-3 redact done", locksHold, "nothing explains"},
+		{"0-1 backup done; 2-3 redact done unsigned", trueAnswers, "receipt"},
+		{"0-1 backup done; 2-3 redact unknown; 4-5 list done committed copy", swapIsWhole, "together"},
+		{"0-1 backup done; 2-3 redact unknown; 2-3 redact unknown second; 4-5 list done copy second-copy", swapIsWhole, "together"},
+		{"0-1 backup done; 2-3 redact unknown; 4-5 list done", swapIsWhole, "neither"},
+		{"0-1 backup done; 2-3 redact unknown; 4-5 list done copy; 6-7 erase done of-copy; 8-9 list done committed", swapIsWhole, "after its copy"},
+		{"0-1 backup done; 2-5 redact unknown; 3-4 erase done; 6-7 list done copy", swapIsWhole, "also swapped"},
+		{"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-9 fault done wipe; 10-11 list done twin committed", listingsAgree, "nothing explains"},
+		{"0-1 backup done; 2-3 close-case done; 4-5 list done twin committed", caseIsTrue, "still holds"},
+		{"0-9 backup done; 2-3 close-case done; 10-11 restore done", caseIsTrue, "still holds"},
+		{"0-1 backup done; 2-5 redact unknown second; 3-4 close-case done; 6-7 list done second-copy", caseIsTrue, "still holds"},
+		{"0-1 open-case done; 2-3 show-case not-found", trueAnswers, "forgotten"},
+		{"0-1 close-case done; 2-3 show-case done open", trueAnswers, "open again"},
+		{"0-1 close-case unavailable; 2-3 show-case done closed", trueAnswers, "refused"},
+		{"0-1 hold-source done; 2-3 backup done; 4-5 redact done", locksHold, "hold on its source"},
+		{"0-1 backup done; 2-3 hold-source done; 4-5 release-source done; 6-7 erase locked", trueAnswers, "nothing explains"},
+		{"0-1 backup done policy=4 second; 2-3 backup done policy=4; 3-4 backup done policy=4 third; 4-5 list done others", savedTwice, "nothing explains"},
+		{"0-1 backup done policy=4; 2-3 backup done policy=4 second; 4-5 backup done policy=4 third; 20-21 list done others", savedTwice, "nothing explains"},
+		{"0-1 backup done policy=4 second; 2-3 backup done policy=4 third; 4-5 backup done policy=4; 20-21 list done others", savedTwice, "nothing explains"},
+		{"0-1 backup done policy=4; 2-3 list done committed=9; 4-5 erase done", locksHold, "nothing explains"},
+	} {
+		violations := Check(script(t, c.record)).Violations
+		require.True(t, slices.ContainsFunc(violations, func(v Violation) bool {
+			return v.Promise == c.promise && strings.Contains(v.Why, c.why)
+		}), "%s: %+v", c.record, violations)
+	}
+}
+
+func TestAPolicyMustLockTheFirstAndThinTheRest(t *testing.T) {
+	due := time.UnixMilli(100_000)
+	first, old := Listed{LockedUntil: 200_000}, Listed{}
+	require.NoError(t, policyApplied([]Listed{first, {Created: 99_000}, {SourceHeld: true}, old}, due))
+	require.ErrorContains(t, policyApplied([]Listed{old}, due), "not locked")
+	require.ErrorContains(t, policyApplied([]Listed{first, old, old}, due), "not expired")
+}
+
 func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
 	for _, c := range []struct {
 		record, trail string
@@ -118,7 +205,9 @@ func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
 	}{
 		{"0-1 backup done; 2-3 restore done twin; 4-5 fault done wipe", "", 1},
 		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe; 6-7 restore done", "restore", 0},
-		{"0-1 backup done; 2-6 lock done; 4-5 fault done wipe", "", 0},
+		{"0-1 backup done; 2-6 lock done; 4-5 fault done wipe", "", 1},
+		{"0-1 backup done; 2-3 redact done; 4-5 restore not-found", "redact", 0},
+		{"0-1 backup done; 2-3 redact done", "erase", 1},
 		{"0-1 backup done; 2-3 lock done; 4-5 restore done; 6-7 erase locked", "lock restore", 0},
 		{"0-1 backup done; 2-3 restore done; 4-5 restore done", "restore", 1},
 		{"0-1 backup done; 2-3 hold done; 4-5 release done; 6-7 erase done", "hold", 2},

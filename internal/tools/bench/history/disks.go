@@ -8,6 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // onDisk changes the data folder of a node that is down.
@@ -38,6 +41,40 @@ func (s *striker) emptyMost() {
 
 // rollBack copies disks, lets their nodes catch up and work, kills them and any others, and puts the copies back.
 func (s *striker) rollBack(names []string, others ...string) {
+	s.copyDisks(names)
+	s.linger()
+	s.putBack(names, others...)
+}
+
+// rollBackAlone starts a cell on old disks with no twin to ask. Only its marks say that it has forgotten erasures.
+func (s *striker) rollBackAlone() {
+	names := s.wholeCell()
+	s.copyDisks(names)
+	s.linger()
+	s.awaitErasure(s.event.Cell)
+	other := s.siteName(otherSite(s.event.Site))
+	s.putBack(names, other)
+	for _, name := range names {
+		s.blow("start", name, s.dev.Start)
+	}
+	sleep(s.ctx, 4*time.Second)
+}
+
+// awaitErasure returns once a client has erased a backup of the cell since the call. Without one, the manual
+// lets an old cell that is alone list what it has.
+func (s *striker) awaitErasure(cell int) {
+	since, found := s.now(), !slices.Contains(s.dev.Secrets.Map.OpenCells(), vault.CellID(cell))
+	for ; !found && s.ctx.Err() == nil && s.now() < since+hangLimit; sleep(s.ctx, 100*time.Millisecond) {
+		s.mu.Lock()
+		for i := len(s.events) - 1; i >= 0 && s.events[i].End > since && !found; i-- {
+			e := s.events[i]
+			found = e.Verb == verbErase && e.Answer == done && e.Start > since && int(e.ID.Cell()) == cell
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *striker) copyDisks(names []string) {
 	for _, name := range names {
 		s.blow("kill", name, s.dev.Kill)
 	}
@@ -47,7 +84,9 @@ func (s *striker) rollBack(names []string, others ...string) {
 	if s.failed == nil {
 		s.failed = s.heal(s.ctx)
 	}
-	s.linger()
+}
+
+func (s *striker) putBack(names []string, others ...string) {
 	s.doom()
 	s.kill(slices.Concat(others, names)...)
 	for _, name := range names {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -27,11 +28,11 @@ func faults() []fault {
 		{"kill a leader", true, func(s *striker) { s.kill(s.leader()) }},
 		{"pause a leader", true, func(s *striker) { s.pause(s.leader()) }},
 		{"kill two nodes of a cell", true, func(s *striker) { s.kill(s.ofCell(2)...) }},
-		{"kill a first node", true, func(s *striker) { s.kill(s.firstNodes()[s.random.IntN(2)]) }},
-		{"pause a first node", true, func(s *striker) { s.pause(s.firstNodes()[s.random.IntN(2)]) }},
-		{"empty a first node's disk", true, func(s *striker) { s.empty(s.firstNodes()[s.random.IntN(2)]) }},
-		{"kill a cell's first nodes at both sites", true, func(s *striker) { s.kill(s.firstNodes()...) }},
-		{"make a first node stutter", true, func(s *striker) { s.stutter(s.firstNodes()[s.random.IntN(2)]) }},
+		{"kill an entry node", true, func(s *striker) { s.kill(s.entryNodes()[s.random.IntN(2)]) }},
+		{"pause an entry node", true, func(s *striker) { s.pause(s.entryNodes()[s.random.IntN(2)]) }},
+		{"empty an entry node's disk", true, func(s *striker) { s.empty(s.entryNodes()[s.random.IntN(2)]) }},
+		{"kill an entry node at each site", true, func(s *striker) { s.kill(s.entryNodes()...) }},
+		{"make an entry node stutter", true, func(s *striker) { s.stutter(s.entryNodes()[s.random.IntN(2)]) }},
 		{"skew clocks", true, (*striker).skew},
 		{"set every clock ten years ahead", true, func(s *striker) { s.skewBy(dev.All, tenYears) }},
 		{"empty disks", true, func(s *striker) { s.empty(s.ofCell(1 + s.random.IntN(2))...) }},
@@ -48,8 +49,13 @@ func faults() []fault {
 		{"cut the link one way", false, func(s *striker) { s.cut(true) }},
 		{"flap the link", false, func(s *striker) { s.repeat(func() { s.cut(s.random.IntN(2) == 0) }) }},
 		{"kill leader after leader", false, func(s *striker) { s.repeat(func() { s.kill(s.leader()) }) }},
-		{"kill first node after first node", false, func(s *striker) { s.repeat(func() { s.kill(s.firstNodes()[s.random.IntN(2)]) }) }},
+		{"kill entry node after entry node", false, func(s *striker) { s.repeat(func() { s.kill(s.entryNodes()[s.random.IntN(2)]) }) }},
 		{"several at once", false, (*striker).several},
+		{"roll a whole cell back while the other site is down", false, (*striker).rollBackAlone},
+		{"replace a node", true, (*striker).replaceNode},
+		{"replace a cell", false, func(s *striker) { s.replaceThenStrikeTwin(false) }},
+		{"replace a site", false, func(s *striker) { s.replaceThenStrikeTwin(true) }},
+		{"add a cell", false, (*striker).addCell},
 	}
 }
 
@@ -58,17 +64,17 @@ type striker struct {
 	*run
 	ctx    context.Context
 	random *rand.Rand
-	dev    *dev.Cluster
 	nodes  []dev.Node
 	event  *Event
 	undo   []func()
+	// next, if set, is the fault that is to follow.
+	next   *fault
 	failed error
 }
 
 // strike deals faults from a shuffled deck, so that even a short run has every kind.
-func (r *run) strike(ctx, stop context.Context) error {
+func (r *run) strike(ctx, stop context.Context) (err error) {
 	random := rand.New(rand.NewPCG(r.options.Seed, 0))
-	nodes, err := r.cluster.Dev.Nodes(dev.All)
 	var deck []fault
 	for n := 0; n < r.options.Faults && err == nil && stop.Err() == nil; n++ {
 		if len(deck) == 0 {
@@ -80,7 +86,10 @@ func (r *run) strike(ctx, stop context.Context) error {
 		}
 		f := deck[0]
 		deck = deck[1:]
-		s := &striker{run: r, ctx: ctx, random: random, dev: r.cluster.Dev, nodes: nodes}
+		s := &striker{run: r, ctx: ctx, random: random}
+		if s.look(); s.failed != nil {
+			return s.failed
+		}
 		s.wait(time.Second)
 		s.event = &Event{Verb: verbFault, Start: r.now(), What: f.name, Mild: f.mild}
 		f.strike(s)
@@ -90,8 +99,20 @@ func (r *run) strike(ctx, stop context.Context) error {
 			err = r.heal(ctx)
 		}
 		r.add(s.event, err)
+		if s.next != nil {
+			deck = slices.Insert(deck, 0, *s.next)
+		}
 	}
 	return err
+}
+
+// look notes which nodes the cluster has now.
+func (s *striker) look() {
+	nodes, err := s.dev.Nodes(dev.All)
+	s.nodes, s.failed = nodes, errors.Join(s.failed, err)
+	for _, node := range nodes {
+		s.logs[node.Log] = true
+	}
 }
 
 func (s *striker) blow(what, target string, deal func(context.Context, string) error) {
@@ -136,35 +157,56 @@ func (s *striker) node(name string) dev.Node {
 	return s.nodes[slices.IndexFunc(s.nodes, func(n dev.Node) bool { return n.Name == name })]
 }
 
-// ofCell picks some nodes of one cell at one site.
-func (s *striker) ofCell(count int) (names []string) {
-	one := s.nodes[s.random.IntN(len(s.nodes))]
-	for _, i := range s.random.Perm(len(s.nodes)) {
-		if node := s.nodes[i]; node.Site == one.Site && node.Cell == one.Cell {
+// members returns a cell's nodes at one site, or with everyCell all that site's.
+func (s *striker) members(site string, cell int) (names []string) {
+	for _, node := range s.nodes {
+		if node.Site == site && (node.Cell == cell || cell == everyCell) {
 			names = append(names, node.Name)
 		}
 	}
+	return names
+}
+
+func (s *striker) catalogCell() int {
+	cells := s.dev.Secrets.Map.OpenCells()
+	return int(cells[s.random.IntN(len(cells))])
+}
+
+// cell picks a catalog cell at least half the time.
+func (s *striker) cell() int {
+	if s.random.IntN(2) == 0 {
+		return s.catalogCell()
+	}
+	return s.nodes[s.random.IntN(len(s.nodes))].Cell
+}
+
+// ofCell picks some nodes of one cell at one site.
+func (s *striker) ofCell(count int) []string {
+	names := s.members(s.site(), s.cell())
+	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names[:min(count, len(names))]
 }
 
-// firstNodes picks a cell, and returns its first node at each site. Small backups meet there.
-func (s *striker) firstNodes() (names []string) {
-	cell := s.nodes[s.random.IntN(len(s.nodes))].Cell
+// entryNodes picks a catalog cell, and one of its second to fifth nodes at each site. Small backups meet there.
+func (s *striker) entryNodes() (names []string) {
+	cell := s.catalogCell()
 	for _, site := range []string{s.siteName(1), s.siteName(2)} {
-		names = append(names, s.nodes[slices.IndexFunc(s.nodes, func(n dev.Node) bool { return n.Site == site && n.Cell == cell })].Name)
+		names = append(names, s.members(site, cell)[1+s.random.IntN(4)])
 	}
 	return names
 }
 
 // wholeCell picks a cell that is to lose its log.
 func (s *striker) wholeCell() []string {
-	names := s.ofCell(len(s.nodes))
-	one := s.node(names[0])
-	s.event.LosesLog, s.event.Site, s.event.Cell = true, 1, one.Cell
-	if one.Site != s.siteName(1) {
-		s.event.Site = 2
-	}
+	names := s.lose(1+s.random.IntN(2), s.cell())
+	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names
+}
+
+// lose notes that a cell is to lose its log, and returns its nodes.
+func (s *striker) lose(site, cell int) []string {
+	s.event.LosesLog, s.event.Site, s.event.Cell = true, site, cell
+	return s.members(s.siteName(site), cell)
 }
 
 // leader picks a cell's leader, or any node if none is known.
@@ -238,7 +280,7 @@ func (s *striker) several() {
 		func() { s.pause(s.leader()) },
 		func() { s.kill(s.site()) },
 		func() { s.cut(s.random.IntN(2) == 0) },
-		func() { s.kill(s.firstNodes()...) },
+		func() { s.kill(s.entryNodes()...) },
 		s.skew,
 	}
 	for range 2 + s.random.IntN(3) {

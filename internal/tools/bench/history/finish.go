@@ -13,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
-	"github.com/lockvault/lockvault/internal/tools/dev"
 )
 
 const finalReaders = 16
@@ -22,6 +21,9 @@ const finalReaders = 16
 func (r *run) finish(ctx context.Context) (err error) {
 	if err := r.heal(ctx); err != nil {
 		return err
+	}
+	if r.dev != nil {
+		r.shape.Store(r.dev.Secrets.Map)
 	}
 	var sites [2]user
 	for i := range sites {
@@ -38,6 +40,8 @@ func (r *run) finish(ctx context.Context) (err error) {
 		}
 		return each(ctx, r.known.sources, func(source string) error { return r.settled(ctx, sites, source, ended) })
 	})
+	_ = r.demand(ctx, "both sites know every case", func(ctx context.Context) error { return r.showCases(ctx, sites) })
+	_ = r.demand(ctx, "both sites refuse every revoked credential", r.refuseRevoked)
 	_ = r.demand(ctx, "no backup is damaged", r.whole)
 	_ = r.demand(ctx, "the audit trail is whole", func(ctx context.Context) error {
 		_, err := r.admin.VerifyAudit(ctx, nil)
@@ -74,12 +78,17 @@ func (r *run) settled(ctx context.Context, sites [2]user, source string, due tim
 	}
 	due = due.Add(-time.Duration(r.cluster.Config.Map.Settings.MaxSkew))
 	for _, row := range first {
-		if row.Unconfirmed || row.KeepUntil > 0 && len(row.Holds) == 0 && max(row.KeepUntil, row.LockedUntil) < due.UnixMilli() {
+		if row.Unconfirmed || row.KeepUntil > 0 && !row.held() && max(row.KeepUntil, row.LockedUntil) < due.UnixMilli() {
 			return fmt.Errorf("still listed: %+v", row)
 		}
 	}
+	if r.governs(source) {
+		return policyApplied(first, due)
+	}
 	return nil
 }
+
+func (b Listed) held() bool { return len(b.Holds) > 0 || b.SourceHeld }
 
 func (r *run) whole(ctx context.Context) error {
 	checks, err := r.admin.Check(ctx, true)
@@ -95,7 +104,7 @@ func (r *run) whole(ctx context.Context) error {
 // alone lists and restores every backup there ever was from one site. If it may, it kills the other first.
 func (r *run) alone(ctx context.Context, u user, other string) error {
 	if r.options.Faults > 0 {
-		if err := r.cluster.Dev.Kill(ctx, other); err != nil {
+		if err := r.dev.Kill(ctx, other); err != nil {
 			return err
 		}
 	}
@@ -114,12 +123,11 @@ func (r *run) alone(ctx context.Context, u user, other string) error {
 	return r.heal(ctx)
 }
 
-func (r *run) panics() error {
-	nodes, err := r.cluster.Dev.Nodes(dev.All)
-	for _, node := range nodes {
-		log, readErr := os.ReadFile(node.Log)
+func (r *run) panics() (err error) {
+	for path := range r.logs {
+		log, readErr := os.ReadFile(path)
 		if bytes.Contains(log, []byte("\ngoroutine ")) {
-			err = errors.Join(err, fmt.Errorf("%s panicked: see %s", node.Name, node.Log))
+			err = errors.Join(err, fmt.Errorf("a node panicked: see %s", path))
 		}
 		err = errors.Join(err, readErr)
 	}

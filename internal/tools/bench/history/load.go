@@ -29,6 +29,7 @@ type known struct {
 	holds   map[client.BackupID]int // has every ID
 	owners  map[client.BackupID]string
 	sources []string
+	cases   []string
 }
 
 func (k *known) add(id client.BackupID, source string) {
@@ -57,6 +58,11 @@ type worker struct {
 	sizes      map[uint64]bool // of the source's attempts
 	files      folder
 	own        *client.Config // the source's credential, if the worker is only a machine
+
+	connected *client.Shape     // the map that its clients started from
+	prefix    string            // ends the fixed part of its sources' names
+	contents  map[uint64]folder // of the source's attempts by size, if the worker redacts them
+	crowd     []*worker
 }
 
 func (w *worker) between(least, most time.Duration) time.Duration {
@@ -71,20 +77,50 @@ func (w *worker) cache() client.Cache {
 	return client.CacheFolder{Path: filepath.Join(w.scratch, "cache"), Bytes: 16 << 20}
 }
 
-// work makes requests until stop ends. The one that is running then is finished.
-func (w *worker) work(ctx, stop context.Context) (err error) {
+// specialists are the jobs of the workers that come after the clients and the machines.
+func specialists() []func(*worker, context.Context) error {
+	return []func(*worker, context.Context) error{
+		(*worker).crowdIn, (*worker).crowdIn, (*worker).answerCase, (*worker).answerCase, (*worker).answerCase,
+		(*worker).backUpUnderPolicy, (*worker).backUpLarge, (*worker).tryRoles,
+	}
+}
+
+// reconnect gives the worker new clients if the configs have changed. Every other worker has a cache.
+func (w *worker) reconnect() (err error) {
+	if w.connected == w.shape.Load() {
+		return nil
+	}
+	w.disconnect()
+	w.connected = w.shape.Load()
 	options := client.Options{Cache: client.NoCache{}}
 	if w.number%2 == 0 {
 		options.Cache = w.cache()
 	}
-	for site := range w.users {
-		if w.users[site], err = w.connect(site, options); err != nil {
+	for site := 0; site < len(w.users) && err == nil; site++ {
+		w.users[site], err = w.connect(site, options)
+	}
+	return err
+}
+
+func (w *worker) disconnect() {
+	for _, u := range w.users {
+		if u.Client != nil {
+			u.Close()
+		}
+	}
+}
+
+// work makes requests until stop ends. The one that is running then is finished.
+func (w *worker) work(ctx, stop context.Context) (err error) {
+	defer w.disconnect()
+	for err == nil && stop.Err() == nil {
+		if err = w.reconnect(); err != nil {
 			return err
 		}
-		defer w.users[site].Close()
-	}
-	for err == nil && stop.Err() == nil {
-		switch {
+		switch special := w.number - w.options.Clients - w.options.Machines; {
+		case special >= 0:
+			err = specialists()[special](w, ctx)
+			sleep(stop, w.between(0, 8*w.options.Pause+1))
 		case w.number == 0:
 			u := w.user()
 			_ = w.call(ctx, &Event{Verb: verbGC, Site: u.site}, func(ctx context.Context) error { // its answer is in the record
@@ -169,12 +205,16 @@ func (w *worker) shared(pool uint64, size int) []byte {
 	return block(w.salt, pool<<32|number, size)
 }
 
+func (r *run) sourcesOf(prefix string) string {
+	return fmt.Sprintf("history-%08x-%s", uint32(r.salt), prefix)
+}
+
 func (w *worker) nextSource() string {
 	if w.source != "" && len(w.sizes) < backupsPerSource {
 		return w.source
 	}
 	w.generation++
-	w.source, w.sizes, w.files = fmt.Sprintf("history-%08x-%d-%d", uint32(w.salt), w.number, w.generation), map[uint64]bool{}, folder{}
+	w.source, w.sizes, w.files = fmt.Sprintf("%s%d-%d", w.sourcesOf(w.prefix), w.number, w.generation), map[uint64]bool{}, folder{}
 	w.known.mu.Lock()
 	defer w.known.mu.Unlock()
 	w.known.sources = append(w.known.sources, w.source)
@@ -210,17 +250,22 @@ func (w *worker) backUpFolder(ctx context.Context) error {
 	}
 	w.files.put("stamp", block(w.salt, w.random.Uint64(), 40))
 	e := w.pad("stamp")
+	w.protect(e)
+	err := w.backUp(ctx, w.user(), e, client.FromFS(w.files))
+	if e.Answer == done && e.Lock > 0 {
+		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: e.ID})
+	}
+	return err
+}
+
+// protect gives some backups a lock, and some a retention.
+func (w *worker) protect(e *Event) {
 	if w.oneIn(5) {
 		e.Lock = w.lockSpan()
 	}
 	if w.oneIn(2) {
 		e.Keep = w.between(time.Second, 15*time.Second)
 	}
-	err := w.backUp(ctx, w.user(), e, client.FromFS(w.files))
-	if e.Answer == done && e.Lock > 0 {
-		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: e.ID})
-	}
-	return err
 }
 
 // backUpStream saves blocks that only short-lived backups have, and most often erases them

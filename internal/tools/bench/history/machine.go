@@ -9,7 +9,7 @@ import (
 )
 
 // nightly is one night of a machine that has its own credential and a cache, and a new connection for
-// each backup. Its change is a few kilobytes, so from its second night on it goes to a cell's first
+// each backup. Its change is a few kilobytes, so from its second night on it goes to a cell's entry
 // nodes. Much of that change is in other machines' backups, which live for seconds: it is stored,
 // condemned or just reclaimed.
 func (w *worker) nightly(ctx context.Context) error {
@@ -59,7 +59,7 @@ const rareBlocks = 40
 
 // overstep asks for what a machine's credential does not allow: to erase its own backup, and to read another's.
 func (w *worker) overstep(ctx context.Context, u user, own client.BackupID) {
-	_ = w.call(ctx, &Event{Verb: verbOverstep, Site: u.site, What: "erase " + own.String()}, func(ctx context.Context) error {
+	_ = w.call(ctx, &Event{Verb: verbOverstep, Site: u.site, What: "a machine erases " + own.String()}, func(ctx context.Context) error {
 		_, err := u.Erase(ctx, own)
 		return err
 	})
@@ -68,7 +68,7 @@ func (w *worker) overstep(ctx context.Context, u user, own client.BackupID) {
 	source := w.known.owners[other]
 	w.known.mu.Unlock()
 	if source != w.source {
-		_ = w.call(ctx, &Event{Verb: verbOverstep, Site: u.site, What: "read " + other.String()}, func(ctx context.Context) error {
+		_ = w.call(ctx, &Event{Verb: verbOverstep, Site: u.site, What: "a machine reads " + other.String()}, func(ctx context.Context) error {
 			return u.Walk(ctx, other, "", func(*client.Entry) error { return nil })
 		})
 	}

@@ -66,6 +66,12 @@ type life struct {
 	holds  []string
 	// losses are the faults in which its cell lost its log.
 	losses []*Event
+	// original is set for a redacted copy, whose backup stands for the redaction.
+	original *life
+	// expires is the earliest that it may expire.
+	expires time.Duration
+	// sourceHolds are the requests to hold or release its source.
+	sourceHolds []*Event
 }
 
 // operations turns the answers given up to a time into steps. A change that had no answer
@@ -102,7 +108,7 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 		}
 	}
 	for _, loss := range l.losses {
-		if loss.End > l.backup.Start && l.backup.Answer == unknown {
+		if loss.End > l.backup.Start && l.backup.Answer == unknown && l.original == nil {
 			perhaps(loss.Start, advance(offered, absent))
 			break
 		}
@@ -121,14 +127,14 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 	// A home may list a commit as unconfirmed, and lose its log before the twin hears of it. The commit
 	// then fails, and by the time that the client is told so, nobody lists it.
 	for _, loss := range l.losses {
-		if b := l.backup; b.Answer == "unavailable" && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
+		if b := l.backup; l.original == nil && b.Answer == "unavailable" && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
 			add(b.Start, b.End, advance(absent, offered))
 			add(max(b.Start, loss.LostAt), b.End, func(s *state) bool { return s.phase == offered && advance(offered, absent)(s) })
 			break
 		}
 	}
-	if l.backup.Keep > 0 {
-		perhaps(l.backup.Start+l.backup.Keep, remove, advance(removing, gone))
+	if l.expires != never {
+		perhaps(l.expires, remove, advance(removing, gone))
 	}
 	return operations
 }
@@ -182,7 +188,7 @@ func (l *life) change(e *Event) []step {
 			}
 			return advance(offered, live)(s)
 		}}
-	case verbErase:
+	case verbErase, verbRedact:
 		return []step{remove, advance(removing, gone)}
 	case verbLock:
 		return []step{func(s *state) bool {
@@ -213,7 +219,7 @@ func (l *life) refusal(e *Event) step {
 	return func(s *state) bool {
 		switch {
 		case e.Answer == locked:
-			return s.phase == live && (s.lockEnds > 0 || e.Verb == verbErase && s.holds != [2]uint64{})
+			return s.phase == live && (s.lockEnds > 0 || l.backup.Policy > 0 || e.removes() && (s.holds != [2]uint64{} || l.sourceMayBeHeld(e)))
 		case e.Verb == verbErase:
 			return s.phase == absent || s.phase == gone
 		case e.Verb == verbRelease && s.holds[home]&s.holds[twin]&l.bits(e.Hold) == 0:
@@ -224,11 +230,24 @@ func (l *life) refusal(e *Event) step {
 }
 
 func (l *life) missing(e *Event, s *state) bool {
-	return s.phase != live && (s.phase != offered || e.Site != l.home)
+	return s.phase != live && (s.phase != offered || e.Site != l.firstToKnow())
 }
+
+// firstToKnow is the site that has a backup while it is offered. A redaction is decided at the twin.
+func (l *life) firstToKnow() int {
+	if l.original != nil {
+		return otherSite(l.home)
+	}
+	return l.home
+}
+
+func otherSite(site int) int { return 3 - site }
 
 // inDoubt says whether the site that answered may have the backup though the other has not.
 func (l *life) inDoubt(e *Event, s *state) bool {
+	if s.phase == offered {
+		return e.Site == 0 || e.Site == l.firstToKnow()
+	}
 	return (e.Site == 0 || e.Site == l.home) && s.phase > absent && s.phase < gone
 }
 
@@ -243,9 +262,13 @@ func (l *life) listing(e *Event) step {
 	}
 	row := e.Listed[at]
 	holds := l.bits(row.Holds...)
+	policyLock := l.showsPolicyLock(e, row)
 	return func(s *state) bool {
-		if row.Unconfirmed {
+		if row.Unconfirmed || s.phase == offered && l.original != nil {
 			return l.inDoubt(e, s)
+		}
+		if policyLock {
+			s.lockEnds = max(s.lockEnds, l.backup.Start+sevenYears)
 		}
 		holdsRight := holds == s.holds[home] && (e.Site == 0 || e.Site == l.home) || holds == s.holds[twin] && e.Site != l.home
 		return s.phase == live && holdsRight && row.LockedUntil >= s.lockDate && (row.LockedUntil > 0 || l.backup.Lock == 0)

@@ -26,6 +26,13 @@ const (
 	verbRelease = "release"
 	verbErase   = "erase"
 	verbGC      = "gc"
+	verbRedact  = "redact"
+	// These are about a whole source.
+	verbHoldSource    = "hold source"
+	verbReleaseSource = "release source"
+	verbOpenCase      = "open case"
+	verbCloseCase     = "close case"
+	verbShowCase      = "show case"
 	// verbOverstep is a request that its credential does not allow.
 	verbOverstep = "overstep"
 	// verbFault lasts from the first blow until the cluster is healthy again.
@@ -42,12 +49,14 @@ const (
 	unknown  = "unknown"
 	damaged  = "damaged"
 	hung     = "hung"
+	failed   = "failed"
+	denied   = "denied"
 )
 
 var answers = map[client.Kind]string{
 	0: done, client.Locked: locked, client.NotFound: notFound, client.Unknown: unknown, client.Damaged: damaged,
-	client.Failed: "failed", client.Invalid: "invalid", client.Unavailable: "unavailable", client.Incomplete: "incomplete",
-	client.Denied: "denied", client.Full: "full", client.Busy: "busy",
+	client.Failed: failed, client.Invalid: "invalid", client.Unavailable: "unavailable", client.Incomplete: "incomplete",
+	client.Denied: denied, client.Full: "full", client.Busy: "busy",
 }
 
 // Event is one line of a record. Times count from the start of the run, on the monotonic clock.
@@ -61,6 +70,12 @@ type Event struct {
 	Site   int             `json:"site,omitzero"`
 	ID     client.BackupID `json:"id,omitzero"`
 	Source string          `json:"source,omitzero"`
+	// Copy is the ID that a redaction gave its copy. Bytes, Digest and Cases then describe that copy.
+	Copy client.BackupID `json:"copy,omitzero"`
+	// Cases are the references of the cases whose file a backup holds, or the one that a request is about.
+	Cases []string `json:"cases,omitzero"`
+	// Policy is how long a policy keeps every backup of the source. It also locks each day's first.
+	Policy time.Duration `json:"policy,omitzero"`
 	// Bytes is a backup's size. No two attempts of a source have the same, so it
 	// tells whose backup is listed when the client never learnt the ID.
 	Bytes uint64 `json:"bytes,omitzero"`
@@ -81,7 +96,7 @@ type Event struct {
 	LastRead time.Duration `json:"last_read,omitzero"`
 	Listed   []Listed      `json:"listed,omitzero"`
 
-	// What names a fault or a demand, and Blows the steps of a fault.
+	// What names a fault, a demand or a case's state, and Blows the steps of a fault.
 	What  string   `json:"what,omitzero"`
 	Blows []string `json:"blows,omitzero"`
 	// Mild means that clients should not notice the fault.
@@ -89,8 +104,16 @@ type Event struct {
 	// LosesLog means that Cell, at Site, forgets all that its twin had not heard.
 	LosesLog bool          `json:"loses_log,omitzero"`
 	LostAt   time.Duration `json:"lost_at,omitzero"` // when the last nodes to have it began to be killed
-	Cell     int           `json:"cell,omitzero"`
+	Cell     int           `json:"cell,omitzero"`    // or everyCell
 }
+
+const everyCell = -1
+
+// mayAct says whether a request was not refused.
+func (e *Event) mayAct() bool { return e.Answer == done || e.Answer == unknown || e.Answer == hung }
+
+// removes says whether a request asks for its backup to be erased, with or without a copy.
+func (e *Event) removes() bool { return e.Verb == verbErase || e.Verb == verbRedact }
 
 // Listed is one backup in an answer.
 type Listed struct {
@@ -101,15 +124,21 @@ type Listed struct {
 	LockedUntil int64           `json:"locked_until,omitzero"` // Unix milliseconds
 	KeepUntil   int64           `json:"keep_until,omitzero"`
 	Holds       []string        `json:"holds,omitzero"`
+	SourceHeld  bool            `json:"source_held,omitzero"`
+	Created     int64           `json:"created,omitzero"`
 }
 
 func listed(l *client.Listing) Listed {
 	out := Listed{
-		ID: l.ID, Bytes: l.LogicalBytes, Unconfirmed: l.Unconfirmed, Damaged: l.Damaged,
+		ID: l.ID, Bytes: l.LogicalBytes, Unconfirmed: l.Unconfirmed, Damaged: l.Damaged, Created: l.Created.UnixMilli(),
 		LockedUntil: max(0, l.LockedUntil.UnixMilli()), KeepUntil: max(0, l.KeepUntil.UnixMilli()),
 	}
 	for _, hold := range l.Holds {
-		out.Holds = append(out.Holds, hold.Name)
+		if hold.Sources != "" {
+			out.SourceHeld = true
+		} else {
+			out.Holds = append(out.Holds, hold.Name)
+		}
 	}
 	return out
 }
@@ -135,7 +164,7 @@ func (r *recorder) now() time.Duration { return time.Since(r.began) }
 // begin starts an event. It writes a change at once, so that a record is true wherever it ends.
 func (r *recorder) begin(e *Event) {
 	e.Start = r.now()
-	if e.Verb != verbRestore && e.Verb != verbList && e.Verb != verbDemand {
+	if e.Verb != verbRestore && e.Verb != verbList && e.Verb != verbShowCase && e.Verb != verbDemand {
 		e.Number = r.changes.Add(1)
 		asked := *e
 		asked.End, asked.Answer = e.Start, unknown

@@ -40,6 +40,11 @@ func (r *Result) Err() error {
 	return vault.Errorf(vault.Failed, "violations: %d; the first is of %q: %s", len(r.Violations), first.Promise, first.Why)
 }
 
+// isRefusal says whether an error is the right answer to some requests of its kind.
+func isRefusal(e *Event) bool {
+	return e.Answer == locked || e.Answer == notFound || e.Verb == verbOverstep && e.Answer == denied || e.Verb == verbCloseCase && e.Answer == failed
+}
+
 // summarize counts events, which are in the order of their ends.
 func summarize(events []*Event) *Result {
 	r := &Result{Answers: map[string]map[string]int{}, ByFault: map[string]*FaultResult{}}
@@ -60,7 +65,7 @@ func summarize(events []*Event) *Result {
 		if len(faults) == 0 || e.Killed || slices.ContainsFunc(during, func(f *Event) bool { return !f.Mild }) {
 			continue
 		}
-		if e.Error != "" && e.Answer != locked && e.Answer != notFound && (e.Verb != verbOverstep || e.Answer != "denied") {
+		if e.Error != "" && !isRefusal(e) {
 			r.Needless = append(r.Needless, e)
 		}
 		if e.Verb == verbBackup && !e.Slow {

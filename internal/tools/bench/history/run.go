@@ -6,12 +6,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/dev"
 )
 
 // Options describe a run.
@@ -28,7 +30,9 @@ type Options struct {
 	Faults int
 	// Only, if set, leaves out the faults whose names do not contain it.
 	Only string
-	For  time.Duration
+	// NoGrowth keeps the number of cells as it is.
+	NoGrowth bool
+	For      time.Duration
 	// Record gets each Event as a line of JSON.
 	Record io.Writer
 }
@@ -42,6 +46,13 @@ type run struct {
 	salt    uint64
 	scratch string
 	known   known
+	// dev is the faults' own handle, whose map follows the cluster's shape.
+	dev *dev.Cluster
+	// shape is the map in clients' configs. It lags one change behind, so that they have to find the new nodes.
+	shape atomic.Pointer[client.Shape]
+	// logs are those of every node that there has been.
+	logs  map[string]bool
+	staff staff
 }
 
 // Run puts a cluster under load and faults, lets it heal, reads all that it holds, and checks the record.
@@ -52,12 +63,22 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (result *
 		return nil, err
 	}
 	defer os.RemoveAll(r.scratch)
+	r.shape.Store(cluster.Config.Map)
+	if options.Faults > 0 {
+		if r.dev, err = dev.Open(cluster.Dev.Dir); err != nil {
+			return nil, err
+		}
+		r.dev.Binary, r.logs = cluster.Dev.Binary, map[string]bool{}
+	}
 	if r.admin, err = r.connect(0, client.Options{Cache: client.NoCache{}}); err != nil {
 		return nil, err
 	}
 	defer r.admin.Close()
 
-	if err = r.load(ctx); err == nil {
+	if err = errors.Join(r.hire(ctx), r.setPolicy(ctx)); err == nil {
+		err = r.load(ctx)
+	}
+	if err == nil {
 		err = r.finish(ctx)
 	}
 	if errors.Is(err, errUnmet) {
@@ -76,7 +97,7 @@ func (r *run) load(ctx context.Context) error {
 	if r.options.For > 0 {
 		defer time.AfterFunc(r.options.For, stopNow).Stop()
 	}
-	for number := range r.options.Clients + r.options.Machines {
+	for number := range r.options.Clients + r.options.Machines + len(specialists()) {
 		w := &worker{run: r, number: number, random: rand.New(rand.NewPCG(r.options.Seed, uint64(number)+1))}
 		group.Go(func() error { return w.work(ctx, stop) })
 	}
@@ -112,7 +133,7 @@ func (r *run) demand(ctx context.Context, what string, try func(context.Context)
 func (r *run) heal(ctx context.Context) error {
 	return r.demand(ctx, "the cluster heals", func(ctx context.Context) error {
 		if r.options.Faults > 0 {
-			if err := r.cluster.Dev.Start(ctx, "all"); err != nil {
+			if err := r.dev.Start(ctx, "all"); err != nil {
 				return err
 			}
 		}

@@ -49,7 +49,7 @@ func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 	lost := losses(events)
 	saved, ended := map[client.BackupID]*Event{}, map[client.BackupID]bool{}
 	for kind := range trail {
-		ended[kind.id] = ended[kind.id] || kind.action == verbErase || kind.action == "expire"
+		ended[kind.id] = ended[kind.id] || kind.action == verbErase || kind.action == verbRedact || kind.action == "expire"
 	}
 	for _, e := range events {
 		kind := entry{e.ID, e.Verb}
@@ -78,12 +78,9 @@ func mayBeEarly(restore, backup *Event) bool {
 }
 
 // mayBeLost says whether a request's entry can have been at only the site that then lost its log.
-// A change is copied before it is acknowledged, and a restore just after.
+// Both sites record a change, but a restore's entry is copied afterwards.
 func mayBeLost(e, loss *Event) bool {
-	if e.Verb == verbRestore {
-		return e.Start < loss.End && loss.LostAt < e.End+trailLag && (e.Site == 0 || e.Site == loss.Site)
-	}
-	return e.Start < loss.End && loss.LostAt < e.End && int(e.ID.Home())+1 == loss.Site
+	return e.Verb == verbRestore && e.Start < loss.End && loss.LostAt < e.End+trailLag && (e.Site == 0 || e.Site == loss.Site)
 }
 
 // judgeReceipt notes what is wrong with an erasure's receipt.
