@@ -26,6 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/repair"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
@@ -46,6 +47,7 @@ type services struct {
 	gated    site.Peers // reaches the other site only once this cell has caught up with its twin
 	index    *index.Service
 	packs    *packs.Service
+	repair   *repair.Service
 	twin     *twin.Service
 	cleaner  *cleanup.Service
 	enrol    *enrol.Service
@@ -139,11 +141,14 @@ func (n *node) openStorage() (err error) {
 	})
 	if n.packs, err = packs.New(packs.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
-		Index: n.index, Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: n.clients,
+		Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: n.clients,
 	}); err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.packs.Close)
+	n.repair = repair.New(repair.Config{
+		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Packs: n.packs, Index: n.index,
+	})
+	n.closers = append(n.closers, n.packs.Close, n.repair.Close)
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.keyDir(), Logger: n.logger,
@@ -155,8 +160,8 @@ func (n *node) openStorage() (err error) {
 	n.rebuild.Use(n.keys, n.packs)
 	n.start(n.index.Run)
 	n.start(n.keys.Run)
-	n.jobs = append(n.jobs, n.packs.Run)
-	n.reporters = append(n.reporters, n.index.Report, n.packs.Report, n.keys.Report)
+	n.jobs = append(n.jobs, n.repair.Run)
+	n.reporters = append(n.reporters, n.index.Report, n.repair.Report, n.keys.Report)
 	return nil
 }
 
@@ -169,7 +174,7 @@ func (n *node) openCatalog() (err error) {
 	}
 	n.server.OnDenied(n.twin.AuditDenial)
 	cleaner, err := cleanup.New(cleanup.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.packs,
+		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.repair,
 		SpaceIsLow: n.packs.SpaceIsLow,
 		FS:         n.host.FS, Dir: n.dir("marks"),
 	})
@@ -230,7 +235,7 @@ func (n *node) openGateway() error {
 	})
 	details.Register(details.Config{Server: wary{n}, Log: n.cell, Keys: n.keys, MapVersion: func() uint64 { return n.peers.Map().Version }})
 	check.Register(check.Config{
-		Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs,
+		Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background),
 	})
 	return nil

@@ -24,6 +24,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/repair"
 )
 
 const (
@@ -41,6 +42,7 @@ type Config struct {
 	Log    rsm.Log
 	Logger *slog.Logger
 	Packs  *packs.Service
+	Repair *repair.Service
 	Codec  *chunk.Codec
 	// Manifest and Chunks open any backup with what this site holds.
 	Manifest func(context.Context, *catalog.Backup) (*api.Manifest, error)
@@ -105,13 +107,13 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 			_ = all.MergeEncoded(part) // an unreadable refset is reported below
 		}
 	}
-	lost, doubted, err := s.verify(ctx, all, readData)
+	lost, suspect, err := s.verify(ctx, all, readData)
 	if err != nil {
 		return nil, err
 	}
 	found := faults{lost: lost.Clone(), disputed: refset.Set{}, trees: new(tree.Memo)}
 	if readData {
-		opened := &contents{service: s, mend: s.mend, doubted: doubted, taken: lost.Without(doubted), faults: found}
+		opened := &contents{service: s, mend: s.mend, suspect: suspect, taken: lost.Without(suspect), faults: found}
 		if err := eachBackup(ctx, state, atOnce, opened.open); err != nil {
 			return nil, err
 		}

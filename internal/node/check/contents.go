@@ -28,8 +28,8 @@ const (
 type contents struct {
 	*service
 	mend func(context.Context, []vault.Pointer) (bad, misnamed refset.Set, err error)
-	// doubted chunks are mended even if they open.
-	doubted refset.Set
+	// suspect chunks are mended even if they open.
+	suspect refset.Set
 
 	spare atomic.Int32 // reads
 
@@ -123,7 +123,7 @@ func (c *contents) openChunks(ctx context.Context, pointers []vault.Pointer) err
 // fetchTree mends a tree's own chunks as it meets them, since the walk cannot go on without them.
 func (c *contents) fetchTree(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 	plains, err := c.Chunks(ctx, pointers)
-	if vault.KindOf(err) != vault.Damaged && !slices.ContainsFunc(pointers, c.doubts) {
+	if vault.KindOf(err) != vault.Damaged && !slices.ContainsFunc(pointers, c.suspects) {
 		return plains, err
 	}
 	if err := c.examine(ctx, pointers); err != nil {
@@ -132,13 +132,13 @@ func (c *contents) fetchTree(ctx context.Context, pointers []vault.Pointer) ([][
 	return c.Chunks(ctx, pointers)
 }
 
-func (c *contents) doubts(p vault.Pointer) bool { return c.doubted.Has(p.Ref) }
+func (c *contents) suspects(p vault.Pointer) bool { return c.suspect.Has(p.Ref) }
 
 // examine mends what it can of the chunks that are wrong, and notes the rest.
 func (c *contents) examine(ctx context.Context, pointers []vault.Pointer) error {
 	var wrong, others []vault.Pointer
 	for _, p := range pointers {
-		if c.doubts(p) {
+		if c.suspects(p) {
 			wrong = append(wrong, p)
 		} else {
 			others = append(others, p)
@@ -180,7 +180,7 @@ func (c *contents) sift(ctx context.Context, pointers []vault.Pointer, wrong *[]
 }
 
 func (s *service) mend(ctx context.Context, pointers []vault.Pointer) (bad, misnamed refset.Set, err error) {
-	return s.Packs.Mend(ctx, pointers, func(p *vault.Pointer, sealed []byte) bool {
+	return s.Repair.Mend(ctx, pointers, func(p *vault.Pointer, sealed []byte) bool {
 		_, err := s.Codec.Open(nil, &p.Key, sealed)
 		return err == nil
 	})

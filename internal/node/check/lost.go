@@ -14,21 +14,21 @@ import (
 // repairPatience is how long a check waits for repairs before it gives up as Unavailable.
 const repairPatience = 30 * time.Second
 
-// verify is Packs.Verify, but waits until a repair has brought back, or given up on, what the site
+// verify is Repair.Verify, but waits until a repair has brought back, or given up on, what the site
 // lacks. A backup must not be marked damaged for chunks that are on their way.
-func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (lost, doubted refset.Set, err error) {
-	if lost, doubted, err = s.Packs.Verify(ctx, refs, readData); err != nil || len(lost) == 0 {
-		return lost, doubted, err
+func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (lost, suspect refset.Set, err error) {
+	if lost, suspect, err = s.Repair.Verify(ctx, refs, readData); err != nil || len(lost) == 0 {
+		return lost, suspect, err
 	}
 	err = retry.For(ctx, repairPatience, func() error {
-		still, _, err := s.Packs.Verify(ctx, lost, readData)
+		still, _, err := s.Repair.Verify(ctx, lost, readData)
 		if err != nil {
 			return err
 		}
 		lost = still
-		return s.goneForGood(ctx, lost.Without(doubted))
+		return s.goneForGood(ctx, lost.Without(suspect))
 	})
-	return lost, doubted, err
+	return lost, suspect, err
 }
 
 // goneForGood asks for one chunk of each pack as a client would, which fails while a repair is due.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// packBytes is where a pack takes no further chunk.
-	packBytes = 4 << 20
+	// FullBytes is where a pack takes no further chunk.
+	FullBytes = 4 << 20
 	// An append this large gets packs of its own.
 	ownPackBytes = 512 << 10
 	// maxFlushBytes bounds the chunks that a node is sending, and again those that it is receiving.
@@ -133,7 +133,7 @@ func (s *Service) admit(chunks []pack.Chunk) (total int, _ error) {
 
 // appendOwn cuts the chunks into packs of even size.
 func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
-	target := total / max(1, (total+packBytes/2)/packBytes)
+	target := total / max(1, (total+FullBytes/2)/FullBytes)
 	for len(chunks) > 0 {
 		count, size := 0, 0
 		for ; count < min(len(chunks), vault.MaxSlots) && size <= target; count++ {
@@ -151,7 +151,7 @@ func (s *Service) appendShared(chunks []pack.Chunk, pending *Pending) {
 	g := &s.shared
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.open == nil || g.open.bytes >= packBytes || len(g.open.chunks)+len(chunks) > vault.MaxSlots {
+	if g.open == nil || g.open.bytes >= FullBytes || len(g.open.chunks)+len(chunks) > vault.MaxSlots {
 		p, wait := s.newPack(s.BatchCell()), time.Duration(0)
 		if g.flushing > 0 {
 			wait = sharedGap - time.Since(g.lastStart)

@@ -3,12 +3,16 @@ package packs
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 const (
@@ -28,7 +32,7 @@ func (s *Service) Complete(ctx context.Context, ids iter.Seq[vault.PackID]) erro
 	all.SetLimit(urgentPulls)
 	seen := map[vault.PackID]bool{}
 	for id := range ids {
-		if seen[id] || s.record(id) != nil {
+		if seen[id] || s.Record(id) != nil {
 			continue
 		}
 		seen[id] = true
@@ -70,4 +74,47 @@ func (s *Service) reindex(ctx context.Context, id vault.PackID, slots refset.Slo
 		chunks = chunks[1:]
 	}
 	return s.config.Reindex(ctx, ids, refs)
+}
+
+// Pull copies from the twin one of this cell's packs that this site lacks, without its reclaimed
+// slots. It gives NotFound if the twin lacks it too, and Damaged if chunks are lost there; the rest
+// is then copied all the same.
+func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
+	if s.Record(id) != nil {
+		return nil
+	}
+	theirs, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: id[:]})
+	if err != nil {
+		return err
+	}
+	cost := min(weight(int(theirs.Bytes), int(theirs.Slots)), maxPullBytes)
+	if err := s.pulling.Acquire(ctx, cost); err != nil {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	defer s.pulling.Release(cost)
+	w := &shard.Want{Pack: id, Slots: theirs.KeptSlots()}
+	slots, chunks, err := s.RecoverChunks(ctx, w)
+	if err != nil {
+		return err
+	}
+	lost := slices.Clone(w.Slots).AndNot(slots)
+	if !lost.Empty() {
+		request := &DescribeRequest{Pack: id[:], Uncopied: lost.Append(nil)}
+		if _, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), request); err != nil {
+			return err
+		}
+	}
+	if len(chunks) > 0 {
+		record := &packdir.Pack{Id: id[:], Slots: theirs.Slots, Trimmed: packdir.EncodeSlots(theirs.AllSlots().AndNot(slots))}
+		if _, err := s.place(ctx, record, chunks, pack.Sum(0, chunks)); err != nil {
+			return err
+		}
+		if err := s.reindex(ctx, id, slots, chunks); err != nil {
+			return err
+		}
+	}
+	if !lost.Empty() {
+		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, lost.Len())
+	}
+	return nil
 }

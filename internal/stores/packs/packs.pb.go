@@ -260,388 +260,6 @@ func (x *ReadReply) GetLost() []uint32 {
 	return nil
 }
 
-// VerifyRequest asks a cell which of some refs it cannot read.
-type VerifyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded refset, as is the reply's.
-	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
-	ReadData      bool   `protobuf:"varint,2,opt,name=read_data,json=readData,proto3" json:"read_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VerifyRequest) Reset() {
-	*x = VerifyRequest{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VerifyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VerifyRequest) ProtoMessage() {}
-
-func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
-func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *VerifyRequest) GetRefs() []byte {
-	if x != nil {
-		return x.Refs
-	}
-	return nil
-}
-
-func (x *VerifyRequest) GetReadData() bool {
-	if x != nil {
-		return x.ReadData
-	}
-	return false
-}
-
-type VerifyReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lost          []byte                 `protobuf:"bytes,1,opt,name=lost,proto3" json:"lost,omitempty"`
-	Doubted       []byte                 `protobuf:"bytes,2,opt,name=doubted,proto3" json:"doubted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VerifyReply) Reset() {
-	*x = VerifyReply{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VerifyReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VerifyReply) ProtoMessage() {}
-
-func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
-func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *VerifyReply) GetLost() []byte {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *VerifyReply) GetDoubted() []byte {
-	if x != nil {
-		return x.Doubted
-	}
-	return nil
-}
-
-// MendRequest gives a cell the right bytes of some slots of a pack, as StoreRequest does. Without
-// any, it says that the slots hold wrong ones.
-type MendRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Pack   []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	Ids    []byte                 `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
-	Sealed [][]byte               `protobuf:"bytes,3,rep,name=sealed,proto3" json:"sealed,omitempty"`
-	Sum    uint32                 `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
-	// As refset.Slots.Append writes them.
-	Slots         []byte `protobuf:"bytes,5,opt,name=slots,proto3" json:"slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MendRequest) Reset() {
-	*x = MendRequest{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MendRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MendRequest) ProtoMessage() {}
-
-func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
-func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *MendRequest) GetPack() []byte {
-	if x != nil {
-		return x.Pack
-	}
-	return nil
-}
-
-func (x *MendRequest) GetIds() []byte {
-	if x != nil {
-		return x.Ids
-	}
-	return nil
-}
-
-func (x *MendRequest) GetSealed() [][]byte {
-	if x != nil {
-		return x.Sealed
-	}
-	return nil
-}
-
-func (x *MendRequest) GetSum() uint32 {
-	if x != nil {
-		return x.Sum
-	}
-	return 0
-}
-
-func (x *MendRequest) GetSlots() []byte {
-	if x != nil {
-		return x.Slots
-	}
-	return nil
-}
-
-// CompactRequest asks a node to drop all that is dead once it has applied an index of the log.
-type CompactRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CompactRequest) Reset() {
-	*x = CompactRequest{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CompactRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CompactRequest) ProtoMessage() {}
-
-func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
-func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *CompactRequest) GetApplied() uint64 {
-	if x != nil {
-		return x.Applied
-	}
-	return 0
-}
-
-type CompactReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CompactReply) Reset() {
-	*x = CompactReply{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CompactReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CompactReply) ProtoMessage() {}
-
-func (x *CompactReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CompactReply.ProtoReflect.Descriptor instead.
-func (*CompactReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{8}
-}
-
-// HealthRequest asks a node about its disk, once it has applied an index of the log.
-type HealthRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HealthRequest) Reset() {
-	*x = HealthRequest{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HealthRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HealthRequest) ProtoMessage() {}
-
-func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
-func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *HealthRequest) GetApplied() uint64 {
-	if x != nil {
-		return x.Applied
-	}
-	return 0
-}
-
-type HealthReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Packs of which it should have a shard and has not; a bounded number, 16 bytes each.
-	Missing []byte `protobuf:"bytes,1,opt,name=missing,proto3" json:"missing,omitempty"`
-	// How many more there are.
-	Unlisted uint64 `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
-	// False until it has compared its disk with the directory.
-	Audited           bool  `protobuf:"varint,3,opt,name=audited,proto3" json:"audited,omitempty"`
-	OldestDeadByteAge int64 `protobuf:"varint,4,opt,name=oldest_dead_byte_age,json=oldestDeadByteAge,proto3" json:"oldest_dead_byte_age,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *HealthReply) Reset() {
-	*x = HealthReply{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HealthReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HealthReply) ProtoMessage() {}
-
-func (x *HealthReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HealthReply.ProtoReflect.Descriptor instead.
-func (*HealthReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *HealthReply) GetMissing() []byte {
-	if x != nil {
-		return x.Missing
-	}
-	return nil
-}
-
-func (x *HealthReply) GetUnlisted() uint64 {
-	if x != nil {
-		return x.Unlisted
-	}
-	return 0
-}
-
-func (x *HealthReply) GetAudited() bool {
-	if x != nil {
-		return x.Audited
-	}
-	return false
-}
-
-func (x *HealthReply) GetOldestDeadByteAge() int64 {
-	if x != nil {
-		return x.OldestDeadByteAge
-	}
-	return 0
-}
-
 // DescribeRequest asks the twin for its record of a pack.
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -654,7 +272,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[11]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +284,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[11]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +297,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{11}
+	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DescribeRequest) GetPack() []byte {
@@ -706,7 +324,7 @@ type SizeRequest struct {
 
 func (x *SizeRequest) Reset() {
 	*x = SizeRequest{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[12]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +336,7 @@ func (x *SizeRequest) String() string {
 func (*SizeRequest) ProtoMessage() {}
 
 func (x *SizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[12]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +349,7 @@ func (x *SizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRequest.ProtoReflect.Descriptor instead.
 func (*SizeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{12}
+	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SizeRequest) GetRefs() []byte {
@@ -750,7 +368,7 @@ type SizeReply struct {
 
 func (x *SizeReply) Reset() {
 	*x = SizeReply{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[13]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +380,7 @@ func (x *SizeReply) String() string {
 func (*SizeReply) ProtoMessage() {}
 
 func (x *SizeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[13]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +393,7 @@ func (x *SizeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeReply.ProtoReflect.Descriptor instead.
 func (*SizeReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{13}
+	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SizeReply) GetBytes() uint64 {
@@ -795,7 +413,7 @@ type PiecesRequest struct {
 
 func (x *PiecesRequest) Reset() {
 	*x = PiecesRequest{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[14]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +425,7 @@ func (x *PiecesRequest) String() string {
 func (*PiecesRequest) ProtoMessage() {}
 
 func (x *PiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[14]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +438,7 @@ func (x *PiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PiecesRequest.ProtoReflect.Descriptor instead.
 func (*PiecesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{14}
+	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PiecesRequest) GetRef() []byte {
@@ -839,7 +457,7 @@ type PiecesReply struct {
 
 func (x *PiecesReply) Reset() {
 	*x = PiecesReply{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[15]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +469,7 @@ func (x *PiecesReply) String() string {
 func (*PiecesReply) ProtoMessage() {}
 
 func (x *PiecesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[15]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +482,7 @@ func (x *PiecesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PiecesReply.ProtoReflect.Descriptor instead.
 func (*PiecesReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{15}
+	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PiecesReply) GetShards() [][]byte {
@@ -883,7 +501,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[16]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +513,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_packs_packs_proto_msgTypes[16]
+	mi := &file_internal_stores_packs_packs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +526,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{16}
+	return file_internal_stores_packs_packs_proto_rawDescGZIP(), []int{9}
 }
 
 var File_internal_stores_packs_packs_proto protoreflect.FileDescriptor
@@ -932,29 +550,7 @@ const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\tReadReply\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x16\n" +
 	"\x06sealed\x18\x02 \x03(\fR\x06sealed\x12\x12\n" +
-	"\x04lost\x18\x03 \x03(\rR\x04lost\"@\n" +
-	"\rVerifyRequest\x12\x12\n" +
-	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x1b\n" +
-	"\tread_data\x18\x02 \x01(\bR\breadData\";\n" +
-	"\vVerifyReply\x12\x12\n" +
-	"\x04lost\x18\x01 \x01(\fR\x04lost\x12\x18\n" +
-	"\adoubted\x18\x02 \x01(\fR\adoubted\"s\n" +
-	"\vMendRequest\x12\x12\n" +
-	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
-	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x16\n" +
-	"\x06sealed\x18\x03 \x03(\fR\x06sealed\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x14\n" +
-	"\x05slots\x18\x05 \x01(\fR\x05slots\"*\n" +
-	"\x0eCompactRequest\x12\x18\n" +
-	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\x0e\n" +
-	"\fCompactReply\")\n" +
-	"\rHealthRequest\x12\x18\n" +
-	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\x8e\x01\n" +
-	"\vHealthReply\x12\x18\n" +
-	"\amissing\x18\x01 \x01(\fR\amissing\x12\x1a\n" +
-	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12\x18\n" +
-	"\aaudited\x18\x03 \x01(\bR\aaudited\x12/\n" +
-	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\"A\n" +
+	"\x04lost\x18\x03 \x03(\rR\x04lost\"A\n" +
 	"\x0fDescribeRequest\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x1a\n" +
 	"\buncopied\x18\x02 \x01(\fR\buncopied\"!\n" +
@@ -980,25 +576,18 @@ func file_internal_stores_packs_packs_proto_rawDescGZIP() []byte {
 	return file_internal_stores_packs_packs_proto_rawDescData
 }
 
-var file_internal_stores_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_stores_packs_packs_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_stores_packs_packs_proto_goTypes = []any{
 	(*StoreRequest)(nil),    // 0: lockvault.packs.StoreRequest
 	(*StoreReply)(nil),      // 1: lockvault.packs.StoreReply
 	(*ReadRequest)(nil),     // 2: lockvault.packs.ReadRequest
 	(*ReadReply)(nil),       // 3: lockvault.packs.ReadReply
-	(*VerifyRequest)(nil),   // 4: lockvault.packs.VerifyRequest
-	(*VerifyReply)(nil),     // 5: lockvault.packs.VerifyReply
-	(*MendRequest)(nil),     // 6: lockvault.packs.MendRequest
-	(*CompactRequest)(nil),  // 7: lockvault.packs.CompactRequest
-	(*CompactReply)(nil),    // 8: lockvault.packs.CompactReply
-	(*HealthRequest)(nil),   // 9: lockvault.packs.HealthRequest
-	(*HealthReply)(nil),     // 10: lockvault.packs.HealthReply
-	(*DescribeRequest)(nil), // 11: lockvault.packs.DescribeRequest
-	(*SizeRequest)(nil),     // 12: lockvault.packs.SizeRequest
-	(*SizeReply)(nil),       // 13: lockvault.packs.SizeReply
-	(*PiecesRequest)(nil),   // 14: lockvault.packs.PiecesRequest
-	(*PiecesReply)(nil),     // 15: lockvault.packs.PiecesReply
-	(*Notice)(nil),          // 16: lockvault.packs.Notice
+	(*DescribeRequest)(nil), // 4: lockvault.packs.DescribeRequest
+	(*SizeRequest)(nil),     // 5: lockvault.packs.SizeRequest
+	(*SizeReply)(nil),       // 6: lockvault.packs.SizeReply
+	(*PiecesRequest)(nil),   // 7: lockvault.packs.PiecesRequest
+	(*PiecesReply)(nil),     // 8: lockvault.packs.PiecesReply
+	(*Notice)(nil),          // 9: lockvault.packs.Notice
 }
 var file_internal_stores_packs_packs_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -1019,7 +608,7 @@ func file_internal_stores_packs_packs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_packs_packs_proto_rawDesc), len(file_internal_stores_packs_packs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,7 +47,7 @@ func (s *Service) servePieces(ctx context.Context, _ *vault.Identity, request *P
 		return nil, err
 	}
 	w := &shard.Want{Pack: ref.Pack, Slots: refset.Slots(nil).With(ref.Slot)}
-	if err := s.gather(ctx, []*shard.Want{w}, shard.Enough); err != nil {
+	if err := s.Gather(ctx, []*shard.Want{w}, shard.Enough); err != nil {
 		return nil, err
 	}
 	if !w.Complete() && w.Silent > 0 {

@@ -82,7 +82,7 @@ func (s *Service) readSite(ctx context.Context, into *pack.Buffer, refs []vault.
 			for i, at := range places {
 				part[i] = refs[at]
 			}
-			found, err := s.readCell(ctx, s.self.SiteID(), cell, part, priority)
+			found, err := s.ReadCell(ctx, s.self.SiteID(), cell, part, priority)
 			for i := range found {
 				chunks[places[i]] = found[i]
 			}
@@ -92,8 +92,8 @@ func (s *Service) readSite(ctx context.Context, into *pack.Buffer, refs []vault.
 	return chunks, all.Wait()
 }
 
-// readCell reads refs of one cell at one site.
-func (s *Service) readCell(ctx context.Context, at vault.Site, cell vault.CellID, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
+// ReadCell reads refs of one cell at one site.
+func (s *Service) ReadCell(ctx context.Context, at vault.Site, cell vault.CellID, refs []vault.Ref, priority Priority) ([]pack.Chunk, error) {
 	if at == s.self.SiteID() && cell == s.self.CellID() {
 		return s.readHere(ctx, nil, refs, priority)
 	}
@@ -105,7 +105,7 @@ func (s *Service) readCell(ctx context.Context, at vault.Site, cell vault.CellID
 		if err != nil {
 			return nil, vault.Errorf(vault.Unavailable, "reading from cell %d: %v", cell, err)
 		}
-		found, _, err := unflatten(reply.Ids, reply.Sealed)
+		found, _, err := Unflatten(reply.Ids, reply.Sealed)
 		if err != nil || len(found) > len(part) || len(reply.Lost) > 0 && int(slices.Max(reply.Lost)) >= len(found) {
 			return nil, vault.Errorf(vault.Failed, "reading from cell %d: malformed reply", cell)
 		}
@@ -132,7 +132,7 @@ func (s *Service) serveRead(ctx context.Context, _ *vault.Identity, request *Rea
 			reply.Lost = append(reply.Lost, uint32(count))
 		}
 	}
-	reply.Ids, reply.Sealed = flatten(chunks[:count])
+	reply.Ids, reply.Sealed = Flatten(chunks[:count])
 	return reply, nil
 }
 
@@ -169,7 +169,7 @@ func (s *Service) readHere(ctx context.Context, into *pack.Buffer, refs []vault.
 			worthKeeping[i] = s.widen(w)
 		}
 	}
-	if err := s.gather(ctx, wants, shard.Enough); err != nil {
+	if err := s.Gather(ctx, wants, shard.Enough); err != nil {
 		return nil, err
 	}
 	if priority < Background {
@@ -221,7 +221,7 @@ func wantsAt(refs []vault.Ref, places []int32) (wants []*shard.Want) {
 func (s *Service) widen(w *shard.Want) bool {
 	second, repeat := s.cache.note(w.Pack, w.Slots)
 	if second {
-		if p := s.record(w.Pack); p != nil && p.Bytes <= smallPackBytes && !p.Lost {
+		if p := s.Record(w.Pack); p != nil && p.Bytes <= smallPackBytes && !p.Lost {
 			w.Slots = p.AllSlots()
 			return true
 		}
@@ -229,11 +229,11 @@ func (s *Service) widen(w *shard.Want) bool {
 	return repeat
 }
 
-// gather fetches the wants until each slot is either in hand or lost. Reclaimed slots are taken out.
-func (s *Service) gather(ctx context.Context, wants []*shard.Want, depth shard.Depth) error {
-	asked := slotsAsked(wants)
+// Gather fetches the wants until each slot is either in hand or lost. Reclaimed slots are taken out.
+func (s *Service) Gather(ctx context.Context, wants []*shard.Want, depth shard.Depth) error {
+	asked := SlotsAsked(wants)
 	// This replica may not know a new pack, or where a shard has moved. It is asked first all the same.
-	short, err := s.fetchOnce(ctx, wants, asked, depth)
+	short, err := s.FetchOnce(ctx, wants, asked, depth)
 	if err != nil || len(short) == 0 {
 		return err
 	}
@@ -241,10 +241,10 @@ func (s *Service) gather(ctx context.Context, wants []*shard.Want, depth shard.D
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return err
 		}
-		if short, err = s.fetchOnce(ctx, short, asked, depth); err != nil {
+		if short, err = s.FetchOnce(ctx, short, asked, depth); err != nil {
 			return err
 		}
-		if short = slices.DeleteFunc(short, s.beyondHope); len(short) > 0 {
+		if short = slices.DeleteFunc(short, s.Exhausted); len(short) > 0 {
 			return vault.Errorf(vault.Unavailable, "reading pack %s: too few of its nodes answer", short[0].Pack)
 		}
 		return nil
@@ -255,7 +255,8 @@ func (s *Service) gather(ctx context.Context, wants []*shard.Want, depth shard.D
 	return nil
 }
 
-func slotsAsked(wants []*shard.Want) map[*shard.Want]refset.Slots {
+// SlotsAsked notes the wants' slots, which a fetch narrows down.
+func SlotsAsked(wants []*shard.Want) map[*shard.Want]refset.Slots {
 	asked := make(map[*shard.Want]refset.Slots, len(wants))
 	for _, w := range wants {
 		asked[w] = w.Slots
@@ -263,8 +264,8 @@ func slotsAsked(wants []*shard.Want) map[*shard.Want]refset.Slots {
 	return asked
 }
 
-// fetchOnce returns the wants that are not all in hand.
-func (s *Service) fetchOnce(ctx context.Context, wants []*shard.Want, asked map[*shard.Want]refset.Slots, depth shard.Depth) (short []*shard.Want, err error) {
+// FetchOnce returns the wants that are not all in hand.
+func (s *Service) FetchOnce(ctx context.Context, wants []*shard.Want, asked map[*shard.Want]refset.Slots, depth shard.Depth) (short []*shard.Want, err error) {
 	for part := range slices.Chunk(wants, packsPerView) {
 		s.config.Log.View(func(r kv.Reader) {
 			for _, w := range part {
@@ -294,15 +295,15 @@ func (s *Service) fetchOnce(ctx context.Context, wants []*shard.Want, asked map[
 	return short, nil
 }
 
-// beyondHope reports whether asking again could bring none of the slots that are lacking.
-func (s *Service) beyondHope(w *shard.Want) bool {
+// Exhausted reports whether asking again could bring none of the slots that are lacking.
+func (s *Service) Exhausted(w *shard.Want) bool {
 	for slot := range w.Slots.All() {
 		if w.Shards.Holding(slot) < vault.DataShards && !w.Lost(slot) {
 			return false
 		}
 	}
 	// Shards that moved during the read may have left their old nodes since.
-	p, read := s.located(w.Pack), w.Pack
+	p, read := s.Located(w.Pack), w.Pack
 	if w.In != nil {
 		read = w.In.PackID()
 	}

@@ -1,8 +1,7 @@
 // Package packs stores chunks at both sites and reads them back from one.
 //
 // A pack is in a site's directory only once all six of its shards are durable there, each on a
-// node of its own. Bytes leave a disk only when the log says that nothing can use them again:
-// their slots are trimmed, or their shard is behind the fence and has no place.
+// node of its own. Package repair looks after it from then on.
 package packs
 
 import (
@@ -19,7 +18,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/base/yield"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -28,12 +26,6 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
-
-// Index is this site's copy of the chunk index.
-type Index interface {
-	Duplicates(ctx context.Context) refset.Set
-	Drop(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
-}
 
 // Config is what a Service needs.
 type Config struct {
@@ -45,7 +37,6 @@ type Config struct {
 	Dir    string
 	Clock  *clock.Wall
 	Logger *slog.Logger
-	Index  Index
 	// Clients is the node's meter. Without one, the service has its own.
 	Clients *yield.Meter
 	// Capacity bounds the bytes of shards on this node. Zero leaves it to the disk.
@@ -75,13 +66,7 @@ type Service struct {
 	clients            *yield.Meter
 	cache              cache
 
-	doubted, swept, trimmed wake.Bell
-	lossChanged, thinned    wake.Bell
-	placed                  atomic.Bool // a pack was registered or moved since the last audit
-	shrunk                  atomic.Bool // or trimmed
-	health                  health
-	waived                  waivers
-	dead                    deadClock
+	onDamage atomic.Pointer[func()]
 
 	sizes *batch.Batcher[refset.Set, uint64]
 }
@@ -92,14 +77,11 @@ func New(config Config) (*Service, error) {
 		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: cmp.Or(config.Clients, yield.NewMeter()),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		pulling: semaphore.NewWeighted(maxPullBytes),
-		doubted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(), lossChanged: wake.NewBell(), thinned: wake.NewBell(),
 	}
-	s.notices.Interval, s.waived.packs = noticeGap, map[vault.PackID]waiver{}
-	s.doubtDisk()
-	s.dead.load(config)
+	s.notices.Interval = noticeGap
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
-		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.doubtDisk, Clients: s.clients,
+		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.noteDamage, Clients: s.clients,
 	})
 	if err != nil {
 		return nil, err
@@ -109,64 +91,36 @@ func New(config Config) (*Service, error) {
 	storeMethod.Borrow(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
 	holdMethod.Handle(config.Server, s.serveHold)
-	verifyMethod.Handle(config.Server, s.serveVerify)
 	s.sizes = batch.New(sizeLimits, s.measure)
 	sizeMethod.Handle(config.Server, s.serveSize)
-	compactMethod.Handle(config.Server, s.serveCompact)
-	healthMethod.Handle(config.Server, s.serveHealth)
-	mendMethod.Handle(config.Server, s.serveMend)
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
-	listMethod.Handle(config.Server, s.serveList)
-	config.Log.Watch(rsm.Packdir, s.see)
-	config.Log.Lead(s.keepTrimmed)
-	config.Log.Lead(s.keepLossesKnown)
-	config.Log.Lead(s.keepMerged)
+	config.Log.Watch(rsm.Packdir, func(event []byte) {
+		if len(event) > 0 && event[0] == packdir.SlotsMended {
+			s.cache.empty()
+		}
+	})
 	return s, nil
 }
 
-// Run repairs, compacts and scrubs until ctx ends. Call it once the node has caught up.
-func (s *Service) Run(ctx context.Context) error {
-	var jobs sync.WaitGroup
-	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed} {
-		jobs.Go(func() { job(ctx) })
-	}
-	jobs.Wait()
-	return nil
-}
+// Disk returns this node's shards.
+func (s *Service) Disk() *shard.Store { return s.store }
 
-// see runs inside the log, so it only passes events on.
-func (s *Service) see(event []byte) {
-	switch {
-	case len(event) == 0:
-		s.doubtDisk()
-		s.swept.Ring()
-		s.trimmed.Ring()
-	case event[0] == packdir.CycleApplied:
-		s.swept.Ring()
-		s.thinned.Ring()
-	case event[0] == packdir.LossChanged:
-		s.lossChanged.Ring()
-	case event[0] == packdir.SlotsTrimmed:
-		s.shrunk.Store(true)
-		s.thinned.Ring()
-		s.trimmed.Ring()
-	case event[0] == packdir.SlotsMended:
-		s.cache.empty()
-	case event[0] == packdir.ShardsPlaced:
-		s.placed.Store(true)
-		// The disk may have been swapped between the shard's write and its registration.
-		if id, index, mine := packdir.PlacedOn(event, s.self.NodeID()); mine && !s.store.Has(shard.Key{Pack: id, Index: uint8(index)}) {
-			s.doubtDisk()
-		}
+// Cell returns the way to the shards of all the cell's nodes.
+func (s *Service) Cell() *shard.Cell { return s.cell }
+
+// OnDamage has see called, which must not block, whenever one of this node's shards is found damaged.
+func (s *Service) OnDamage(see func()) { s.onDamage.Store(&see) }
+
+func (s *Service) noteDamage() {
+	if see := s.onDamage.Load(); see != nil {
+		(*see)()
 	}
 }
 
-// warn logs a failure of background work, which is tried again later.
-func (s *Service) warn(ctx context.Context, what string, err error) {
-	if err != nil && ctx.Err() == nil {
-		s.config.Logger.Warn(what, "error", err)
-	}
+// EnterBackground waits until a large read that no client waits for may run. leave ends its turn.
+func (s *Service) EnterBackground(ctx context.Context) (leave func(), err error) {
+	return s.gate.enter(ctx, Background, mostCost)
 }
 
 // Close fails the writes under way and closes the files.

@@ -28,7 +28,7 @@ var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.Role
 // Size returns the sealed bytes of the refs' chunks, from their packs' tables. Lost ones count for nothing.
 func (s *Service) Size(ctx context.Context, refs refset.Set) (uint64, error) {
 	var total atomic.Uint64
-	_, err := s.inParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
+	_, err := s.InParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
 		reply, err := sizeMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), &SizeRequest{Refs: part})
 		if err != nil {
 			return vault.Errorf(vault.Unavailable, "measuring chunks in cell %d: %v", cell, err)
@@ -68,7 +68,7 @@ func (s *Service) measure(sets []refset.Set) ([]uint64, error) {
 		for i, id := range ids {
 			wants[i] = &shard.Want{Pack: id, Slots: all[id]}
 		}
-		if err := s.gather(ctx, wants, shard.IDsOnly); err != nil {
+		if err := s.Gather(ctx, wants, shard.IDsOnly); err != nil {
 			return nil, err
 		}
 		for _, w := range wants {

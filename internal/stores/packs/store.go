@@ -66,14 +66,14 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 	ctx, cancel := context.WithTimeout(s.life, flushTimeout)
 	defer cancel()
 	request := &StoreRequest{Pack: p.id[:], Sum: p.sum}
-	request.Ids, request.Sealed = flatten(p.chunks)
+	request.Ids, request.Sealed = Flatten(p.chunks)
 	var replies [vault.Sites]*StoreReply
 	both, ctx := errgroup.WithContext(ctx)
 	for at := range vault.Site(vault.Sites) {
 		both.Go(func() error {
 			err := retry.For(ctx, storePatience, func() (err error) {
 				if at == s.self.SiteID() && p.id.Cell() == s.self.CellID() {
-					replies[at], err = s.storeHere(ctx, p.id, p.chunks, p.sum)
+					replies[at], err = s.StoreHere(ctx, p.id, p.chunks, p.sum)
 				} else {
 					replies[at], err = storeMethod.Call(ctx, s.config.Peers.Cell(at, p.id.Cell()), request)
 				}
@@ -98,7 +98,8 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 	return vault.Cycles{vault.Cycle(replies[0].Cycle), vault.Cycle(replies[1].Cycle)}, nil
 }
 
-func flatten(chunks []pack.Chunk) (ids []byte, sealed [][]byte) {
+// Flatten returns chunks as a message holds them.
+func Flatten(chunks []pack.Chunk) (ids []byte, sealed [][]byte) {
 	ids, sealed = make([]byte, 0, len(chunks)*idBytes), make([][]byte, len(chunks))
 	for i := range chunks {
 		ids, sealed[i] = append(ids, chunks[i].ID[:]...), chunks[i].Sealed
@@ -106,7 +107,8 @@ func flatten(chunks []pack.Chunk) (ids []byte, sealed [][]byte) {
 	return ids, sealed
 }
 
-func unflatten(ids []byte, sealed [][]byte) (chunks []pack.Chunk, bytes int, err error) {
+// Unflatten undoes Flatten, and counts the sealed bytes.
+func Unflatten(ids []byte, sealed [][]byte) (chunks []pack.Chunk, bytes int, err error) {
 	if len(sealed) == 0 || len(ids) != len(sealed)*idBytes {
 		return nil, 0, vault.Errorf(vault.Invalid, "%d chunks came with %d bytes of IDs", len(sealed), len(ids))
 	}
@@ -125,7 +127,7 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *St
 	if err != nil || id.Cell() != s.self.CellID() || len(request.Sealed) > vault.MaxSlots {
 		return nil, vault.Errorf(vault.Invalid, "pack %x is malformed, or not this cell's", request.Pack)
 	}
-	chunks, bytes, err := unflatten(request.Ids, request.Sealed)
+	chunks, bytes, err := Unflatten(request.Ids, request.Sealed)
 	if err != nil {
 		return nil, err
 	}
@@ -134,11 +136,11 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *St
 		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
 	}
 	defer s.receiving.Release(weight(bytes, len(chunks)))
-	return s.storeHere(ctx, id, chunks, request.Sum)
+	return s.StoreHere(ctx, id, chunks, request.Sum)
 }
 
-// storeHere codes a pack over this cell and registers it. It may be repeated.
-func (s *Service) storeHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+// StoreHere codes a pack over this cell and registers it. It may be repeated.
+func (s *Service) StoreHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
 	return s.place(ctx, packdir.NewPack(id, len(chunks)), chunks, sum)
 }
 
@@ -164,7 +166,7 @@ func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []
 	id := record.PackID()
 	// Read in this order, begun is before any registration of the pack, so removing it fences this write.
 	begun := s.config.Log.Applied()
-	if known := s.record(id); known != nil {
+	if known := s.Record(id); known != nil {
 		return &StoreReply{Cycle: known.Registered, FreeBytes: s.cell.Free()}, nil
 	}
 	nodes, err := s.cell.Write(ctx, id, record.AllSlots().AndNot(record.TrimmedSlots()), chunks, sum, begun)
@@ -177,10 +179,4 @@ func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []
 		return nil, err
 	}
 	return &StoreReply{Cycle: result.Cycle, FreeBytes: s.cell.Free()}, nil
-}
-
-// record returns this replica's record of a pack, or nil.
-func (s *Service) record(id vault.PackID) (p *packdir.Pack) {
-	s.config.Log.View(func(r kv.Reader) { p = packdir.Get(r, id) })
-	return p
 }

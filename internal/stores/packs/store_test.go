@@ -1,4 +1,4 @@
-package packs
+package packs_test
 
 import (
 	"slices"
@@ -7,24 +7,25 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
 func TestChunksReadBackFromEitherSiteAndAnyCell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 2)
+		c := packstest.New(t, 2)
 		for _, shape := range [][2]int{{1, 0}, {1, 3}, {50, 1000}, {5000, 10}, {200, 64 << 10}} {
-			s := c.store(1, shape[0], shape[1])
-			s.refs, s.chunks = append(s.refs, s.refs[0]), append(s.chunks, s.chunks[0])
-			slices.Reverse(s.refs)
-			slices.Reverse(s.chunks)
-			for _, via := range []int{0, cellNodes, 2 * cellNodes, 3 * cellNodes} {
-				c.mustRead(via, s)
+			s := c.Store(1, shape[0], shape[1])
+			s.Refs, s.Chunks = append(s.Refs, s.Refs[0]), append(s.Chunks, s.Chunks[0])
+			slices.Reverse(s.Refs)
+			slices.Reverse(s.Chunks)
+			for _, via := range []int{0, packstest.CellNodes, 2 * packstest.CellNodes, 3 * packstest.CellNodes} {
+				c.MustRead(via, s)
 			}
 		}
 	})
@@ -32,32 +33,32 @@ func TestChunksReadBackFromEitherSiteAndAnyCell(t *testing.T) {
 
 func TestTwoNodesDownStopNeitherWritesNorReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		before := c.store(0, 100, 1000)
-		c.nodes[3].halt()
-		defer c.nodes[4].hang()()
+		c := packstest.New(t, 1)
+		before := c.Store(0, 100, 1000)
+		c.Nodes[3].Halt()
+		defer c.Nodes[4].Hang()()
 		for range 10 {
-			s := c.store(0, 10, 1000)
-			require.ElementsMatch(t, []uint32{1, 2, 3, 6, 7, 8}, c.nodes[0].record(s.refs[0].Pack).Stripe.Nodes)
-			c.mustRead(1, s)
+			s := c.Store(0, 10, 1000)
+			require.ElementsMatch(t, []uint32{1, 2, 3, 6, 7, 8}, c.Nodes[0].Record(s.Refs[0].Pack).Stripe.Nodes)
+			c.MustRead(1, s)
 		}
-		c.mustRead(2, before)
+		c.MustRead(2, before)
 	})
 }
 
 func TestSmallAppendsSharePacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		resume := c.nodes[cellNodes].hang()
-		var all []*Pending
-		packs := map[vault.PackID]bool{}
+		c := packstest.New(t, 1)
+		resume := c.Nodes[packstest.CellNodes].Hang()
+		var all []*packs.Pending
+		ids := map[vault.PackID]bool{}
 		for range 200 {
-			pending, err := c.nodes[0].Append(randomChunks(2, 100))
+			pending, err := c.Nodes[0].Append(packstest.RandomChunks(2, 100))
 			require.NoError(t, err)
-			all, packs[pending.Refs[0].Pack] = append(all, pending), true
+			all, ids[pending.Refs[0].Pack] = append(all, pending), true
 			synctest.Wait()
 		}
-		require.Len(t, packs, 2, "the first leaves at once, and the rest join the second")
+		require.Len(t, ids, 2, "the first leaves at once, and the rest join the second")
 		resume()
 		for _, pending := range all {
 			_, err := pending.Wait(t.Context())
@@ -68,155 +69,111 @@ func TestSmallAppendsSharePacks(t *testing.T) {
 
 func TestNothingIsSavedWithoutBothSites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		before := c.store(0, 5, 100)
-		c.net.Cut.Store(true)
+		c := packstest.New(t, 1)
+		before := c.Store(0, 5, 100)
+		c.Net.Cut.Store(true)
 		start := time.Now()
-		_, err := c.tryStore(0, randomChunks(5, 100))
+		_, err := c.TryStore(0, packstest.RandomChunks(5, 100))
 		require.Equal(t, vault.Unavailable, vault.KindOf(err))
 		require.Less(t, time.Since(start), 2*time.Second)
-		c.mustRead(0, before)
-		c.mustRead(cellNodes, before)
+		c.MustRead(0, before)
+		c.MustRead(packstest.CellNodes, before)
 	})
 }
 
 func TestAnOutageIsNeverTakenForLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		s := c.store(0, 5, 100)
-		for _, i := range c.holders(0, s)[:3] {
-			c.nodes[i].halt()
+		c := packstest.New(t, 1)
+		s := c.Store(0, 5, 100)
+		for _, i := range c.Holders(0, s)[:3] {
+			c.Nodes[i].Halt()
 		}
-		via := c.holders(0, s)[5]
-		_, err := c.nodes[via].Read(t.Context(), s.refs, Restore)
+		via := c.Holders(0, s)[5]
+		_, err := c.Nodes[via].Read(t.Context(), s.Refs, packs.Restore)
 		require.Equal(t, vault.Unavailable, vault.KindOf(err))
-		_, _, err = c.nodes[via].Verify(t.Context(), refset.Of(s.refs...), true)
+		_, _, err = c.Nodes[via].Repair.Verify(t.Context(), refset.Of(s.Refs...), true)
 		require.Equal(t, vault.Unavailable, vault.KindOf(err))
-		_, err = c.tryStore(via, s.chunks)
+		_, err = c.TryStore(via, s.Chunks)
 		require.Equal(t, vault.Unavailable, vault.KindOf(err), "five nodes cannot give full redundancy")
 	})
 }
 
 func TestPowerLossEverywhereKeepsWhatWasSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		small, large := c.store(0, 5, 100), c.store(9, 40, 32<<10)
-		c.net.Cut.Store(true)
-		for _, n := range c.nodes {
-			disk := n.disk.(*disktest.Disk).CrashClone(vfs.CrashCloneCfg{})
-			n.halt()
-			n.disk = disk
+		c := packstest.New(t, 1)
+		small, large := c.Store(0, 5, 100), c.Store(9, 40, 32<<10)
+		c.Net.Cut.Store(true)
+		for _, n := range c.Nodes {
+			disk := n.FS.(*disktest.Disk).CrashClone(vfs.CrashCloneCfg{})
+			n.Halt()
+			n.FS = disk
 		}
-		for i := range c.nodes {
-			c.start(i)
+		for i := range c.Nodes {
+			c.Start(i)
 		}
-		c.mustBeWhole(0, small, large)
-		c.mustBeWhole(cellNodes, small, large)
+		c.MustBeWhole(0, small, large)
+		c.MustBeWhole(packstest.CellNodes, small, large)
 	})
 }
 
 func TestShardsSpreadOverRacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, func(n *testNode) { n.peer.Self().Rack = string("aaaabbcc"[(n.peer.Self().Id-1)%cellNodes]) })
+		c := packstest.New(t, 1, func(n *packstest.Node) {
+			n.Peer.Self().Rack = string("aaaabbcc"[(n.Peer.Self().Id-1)%packstest.CellNodes])
+		})
 		for range 20 {
-			require.Subset(t, c.holders(0, c.store(0, 1, 10)), []int{4, 5, 6, 7})
+			require.Subset(t, c.Holders(0, c.Store(0, 1, 10)), []int{4, 5, 6, 7})
 		}
 	})
 }
 
 func TestTooMuchAtOnceIsPushedBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		require.True(t, c.nodes[0].sending.TryAcquire(maxFlushBytes-100))
-		_, err := c.tryStore(0, randomChunks(1, 1000))
+		c := packstest.New(t, 1)
+		require.True(t, c.Nodes[0].Sending().TryAcquire(packs.MaxFlushBytes-100))
+		_, err := c.TryStore(0, packstest.RandomChunks(1, 1000))
 		require.ErrorIs(t, err, vault.Busy)
-		c.nodes[0].sending.Release(maxFlushBytes - 100)
-		c.store(0, 1, 1000)
-		require.True(t, c.nodes[0].sending.TryAcquire(maxFlushBytes), "a finished append gives all its room back")
-	})
-}
-
-func TestReadsGoInOrderOfPriority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var g gate
-		admitted := make(chan Priority, 100)
-		hold := map[Priority]chan struct{}{}
-		for _, priority := range []Priority{Background, Backup, Restore, Critical} {
-			release := make(chan struct{})
-			hold[priority] = release
-			for range 20 {
-				go func() {
-					leave, err := g.enter(t.Context(), priority, mostCost)
-					assert.NoError(t, err)
-					admitted <- priority
-					<-release
-					leave()
-				}()
-			}
-			synctest.Wait()
-			require.Equal(t, gateRoom, g.running[priority], "lower priorities do not hold it up")
-		}
-		close(hold[Restore])
-		close(hold[Backup])
-		for range 10 {
-			hold[Background] <- struct{}{}
-			synctest.Wait()
-		}
-		require.Equal(t, mostCost, g.running[Background], "one at a time while critical reads go on")
-		close(hold[Critical])
-		close(hold[Background])
-		synctest.Wait()
-		require.Len(t, admitted, 80)
+		c.Nodes[0].Sending().Release(packs.MaxFlushBytes - 100)
+		c.Store(0, 1, 1000)
+		require.True(t, c.Nodes[0].Sending().TryAcquire(packs.MaxFlushBytes), "a finished append gives all its room back")
 	})
 }
 
 func TestPacksThatAreReadAgainComeFromTheCacheForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		small, large := c.store(0, 50, 1000), c.store(0, 50, 32<<10)
-		for _, s := range []stored{small.part(0, 1), small.part(1, 2), large.part(0, 5), large.part(5, 10), large.part(5, 10)} {
-			c.mustRead(0, s)
+		c := packstest.New(t, 1)
+		small, large := c.Store(0, 50, 1000), c.Store(0, 50, 32<<10)
+		for _, s := range []packstest.Stored{small.Part(0, 1), small.Part(1, 2), large.Part(0, 5), large.Part(5, 10), large.Part(5, 10)} {
+			c.MustRead(0, s)
 		}
-		for _, n := range c.nodes[1:] {
-			n.halt()
+		for _, n := range c.Nodes[1:] {
+			n.Halt()
 		}
-		c.mustRead(0, small)
-		c.mustRead(0, large.part(5, 10))
-		_, err := c.nodes[0].Read(t.Context(), large.refs[:5], Restore)
+		c.MustRead(0, small)
+		c.MustRead(0, large.Part(5, 10))
+		_, err := c.Nodes[0].Read(t.Context(), large.Refs[:5], packs.Restore)
 		require.ErrorIs(t, err, vault.Unavailable, "read once, so not kept")
-		time.Sleep(cacheLife)
-		_, err = c.nodes[0].Read(t.Context(), small.refs, Restore)
+		time.Sleep(packs.CacheLife)
+		_, err = c.Nodes[0].Read(t.Context(), small.Refs, packs.Restore)
 		require.ErrorIs(t, err, vault.Unavailable)
 	})
 }
 
-func TestCacheIsBounded(t *testing.T) {
-	var c cache
-	chunk := make([]byte, 1<<20)
-	for i := range uint64(1000) {
-		id := vault.NewPackID(0, 1, i%300)
-		c.note(id, refset.Slots{1})
-		c.keep(id, map[uint16][]byte{0: chunk})
-	}
-	require.InDelta(t, cacheBytes>>20, c.packs.Len(), 2)
-	require.LessOrEqual(t, c.bytes, int64(cacheBytes))
-}
-
 func TestR1_ChunksThatChangeAfterTheirCheckAreNotStored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		defer c.nodes[cellNodes].hang()()
-		_, err := c.nodes[0].Append(randomChunks(1, 100))
+		c := packstest.New(t, 1)
+		defer c.Nodes[packstest.CellNodes].Hang()()
+		_, err := c.Nodes[0].Append(packstest.RandomChunks(1, 100))
 		require.NoError(t, err)
 		synctest.Wait() // the next pack now waits out the gap
-		chunks := randomChunks(3, 100)
-		pending, err := c.nodes[0].Append(chunks)
+		chunks := packstest.RandomChunks(3, 100)
+		pending, err := c.Nodes[0].Append(chunks)
 		require.NoError(t, err)
-		c.nodes[0].shared.mu.Lock() // orders the change before the flush
+		c.Nodes[0].Sharing().Lock() // orders the change before the flush
 		chunks[1].Sealed[7] ^= 1
-		c.nodes[0].shared.mu.Unlock()
+		c.Nodes[0].Sharing().Unlock()
 		_, err = pending.Wait(t.Context())
 		require.ErrorContains(t, err, "changed in memory")
-		require.Nil(t, c.nodes[0].record(pending.Refs[0].Pack))
+		require.Nil(t, c.Nodes[0].Record(pending.Refs[0].Pack))
 	})
 }

@@ -92,7 +92,7 @@ func (s *Store) Compact(ctx context.Context, keep Cuts, effort Effort) (clean bo
 	var unwiped []*plan
 	both.Go(func() error {
 		for some := range slices.Chunk(wipes, segmentsPerJournal) {
-			if !s.awaitLull(ctx, awaited, 1) {
+			if !s.giveWay(ctx, awaited, 1) {
 				return errInterrupted
 			}
 			unwiped = append(unwiped, s.wipeSegments(some, keep)...)
@@ -128,7 +128,7 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
 				// Under load, all the rewriters together copy no more than one would.
 				share := 1 + float64((workers-1)*min(plans[i-1].staying, segmentBytes))/segmentBytes
-				if !s.awaitLull(ctx, awaited, share) {
+				if !s.giveWay(ctx, awaited, share) {
 					return errInterrupted
 				}
 				if err := s.rewriteSegment(plans[i-1], keep); err != nil {
@@ -142,9 +142,9 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 	return cmp.Or(folder.Sync(s.FS, s.Dir), err)
 }
 
-// awaitLull lets restores and backups go first, and reports whether the compaction should go on.
+// giveWay lets restores and backups go first, and reports whether the compaction should go on.
 // One that nobody waits for gives way to one that somebody does.
-func (s *Store) awaitLull(ctx context.Context, awaited bool, weight float64) bool {
+func (s *Store) giveWay(ctx context.Context, awaited bool, weight float64) bool {
 	wanted := func() bool { return ctx.Err() == nil && (awaited || s.hurried.Load() == 0) }
 	if s.Clients != nil {
 		s.Clients.AwaitLull(ctx, weight, func() bool { return wanted() && s.Space().Free > 0 })

@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"context"
@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/retry"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -19,58 +17,32 @@ import (
 )
 
 const (
-	verifyPartBytes = 64 << 10
-	verifyParts     = 8 // at once
-
 	// A node reads all of its shards when it starts, and again after each scrubRest.
 	scrubRest = 7 * 24 * time.Hour
 )
 
-var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("packs.verify", vault.RoleNode)
+var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("repair.verify", vault.RoleNode)
 
 // Verify returns the refs that this site cannot give back. It reads the packs' tables, and with
 // readData every piece of the refs on all six shards; nodes repair the damage that this finds.
 // It also returns the refs that only Mend can put right: their bytes are known to be wrong, or their pieces disagree.
-func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (lost, doubted refset.Set, err error) {
+func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (lost, suspect refset.Set, err error) {
 	var mu sync.Mutex
-	lost, doubted = refset.Set{}, refset.Set{}
-	strays, err := s.inParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
+	lost, suspect = refset.Set{}, refset.Set{}
+	strays, err := s.packs.InParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
 		reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), &VerifyRequest{Refs: part, ReadData: readData})
 		if err != nil {
 			return vault.Errorf(vault.Unavailable, "checking cell %d: %v", cell, err)
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		return errors.Join(lost.MergeEncoded(reply.Lost), doubted.MergeEncoded(reply.Doubted))
+		return errors.Join(lost.MergeEncoded(reply.Lost), suspect.MergeEncoded(reply.Suspect))
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	lost.Merge(strays)
-	return lost, doubted, nil
-}
-
-// inParts gives ask each cell's refs in encoded parts, several at once. It returns the refs of cells that do not exist.
-func (s *Service) inParts(ctx context.Context, refs refset.Set, ask func(context.Context, vault.CellID, []byte) error) (refset.Set, error) {
-	byCell, strays := map[vault.CellID]refset.Set{}, refset.Set{}
-	for id, slots := range refs {
-		if int(id.Cell()) >= len(s.config.Peers.Map().Cells) {
-			strays[id] = slices.Clone(slots)
-			continue
-		}
-		if byCell[id.Cell()] == nil {
-			byCell[id.Cell()] = refset.Set{}
-		}
-		byCell[id.Cell()][id] = slots
-	}
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(verifyParts)
-	for cell, set := range byCell {
-		for _, part := range set.EncodeParts(verifyPartBytes) {
-			all.Go(func() error { return ask(ctx, cell, part) })
-		}
-	}
-	return strays, all.Wait()
+	return lost, suspect, nil
 }
 
 func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *VerifyRequest) (*VerifyReply, error) {
@@ -81,33 +53,33 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.Complete(ctx, maps.Keys(refs)); err != nil {
+	if err := s.packs.Complete(ctx, maps.Keys(refs)); err != nil {
 		return nil, err
 	}
-	depth, lost, doubted := shard.IDsOnly, refs.Clone(), refset.Set{}
+	depth, lost, suspect := shard.IDsOnly, refs.Clone(), refset.Set{}
 	if request.ReadData {
 		depth = shard.Everything
 	}
 	var known []*packdir.Pack
 	for _, id := range refs.Packs() {
-		if p := s.record(id); p != nil {
+		if p := s.packs.Record(id); p != nil {
 			known = append(known, p)
 		}
 	}
 	var mu sync.Mutex
-	err = inBatches(ctx, slices.Values(known), request.ReadData, func(packs []*packdir.Pack) error {
-		leave, err := s.gate.enter(ctx, Background, mostCost)
+	err = inBatches(ctx, slices.Values(known), request.ReadData, func(records []*packdir.Pack) error {
+		leave, err := s.packs.EnterBackground(ctx)
 		if err != nil {
 			return err
 		}
 		defer leave()
-		wants := wantsOf(packs, func(p *packdir.Pack) refset.Slots { return p.KeptSlots().And(refs[p.PackID()]) })
-		if err := s.gather(ctx, wants, depth); err != nil {
+		wants := wantsOf(records, func(p *packdir.Pack) refset.Slots { return p.KeptSlots().And(refs[p.PackID()]) })
+		if err := s.packs.Gather(ctx, wants, depth); err != nil {
 			return err
 		}
 		sound, odd := refset.Set{}, refset.Set{}
 		for i, w := range wants {
-			wrong := packs[i].SpoiltSlots().And(w.Slots)
+			wrong := records[i].SpoiltSlots().And(w.Slots)
 			w.Shards.List(func(slot uint16, _ vault.ChunkID, _ int) {
 				if !wrong.Has(slot) {
 					sound.Add(vault.Ref{Pack: w.Pack, Slot: slot})
@@ -123,16 +95,16 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 		mu.Lock()
 		defer mu.Unlock()
 		lost.Subtract(sound)
-		doubted.Merge(odd)
+		suspect.Merge(odd)
 		return nil
 	})
-	return &VerifyReply{Lost: lost.Encode(), Doubted: doubted.Encode()}, err
+	return &VerifyReply{Lost: lost.Encode(), Suspect: suspect.Encode()}, err
 }
 
 func (s *Service) keepScrubbed(ctx context.Context) {
 	for live := true; live; live = retry.Sleep(ctx, scrubRest) {
 		s.warn(ctx, "scrubbing failed", s.store.Scrub(ctx, func(id vault.PackID) (needed refset.Slots) {
-			if p := s.record(id); p.GetStripe() != nil {
+			if p := s.packs.Record(id); p.GetStripe() != nil {
 				needed, _ = s.waived.needed(p)
 			}
 			return needed

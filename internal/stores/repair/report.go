@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"context"
@@ -25,34 +25,34 @@ const (
 	maxDeadScanned = 1024
 )
 
-var healthMethod = wire.NewMethod[HealthRequest, HealthReply]("packs.health", vault.RoleNode)
+var healthMethod = wire.NewMethod[HealthRequest, HealthReply]("repair.health", vault.RoleNode)
 
 // health is what the last audit found, less what was repaired since.
 type health struct {
-	// doubts counts the signs that the disk may lack something.
-	doubts atomic.Uint64
+	// rescans counts the signs that the disk may lack something.
+	rescans atomic.Uint64
 
 	mu                 sync.Mutex
 	missing            map[vault.PackID]struct{}
 	stranded           bool
-	answered, mapKnown uint64 // the doubts and the map's version that the audit covers
+	answered, mapKnown uint64 // the rescans and the map's version that the audit covers
 }
 
-func (s *Service) doubtDisk() {
-	s.health.doubts.Add(1)
-	s.doubted.Ring()
+func (s *Service) rescan() {
+	s.health.rescans.Add(1)
+	s.rescanWanted.Ring()
 }
 
-func (h *health) set(found findings, doubts, mapVersion uint64) {
+func (h *health) set(found findings, rescans, mapVersion uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.missing, h.stranded, h.answered, h.mapKnown = maps.Clone(found.missing), found.stranded > 0, doubts, mapVersion
+	h.missing, h.stranded, h.answered, h.mapKnown = maps.Clone(found.missing), found.stranded > 0, rescans, mapVersion
 }
 
-func (h *health) current(doubts, mapVersion uint64) bool {
+func (h *health) current(rescans, mapVersion uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.answered == doubts && h.mapKnown == mapVersion
+	return h.answered == rescans && h.mapKnown == mapVersion
 }
 
 func (h *health) repaired(id vault.PackID) {
@@ -66,7 +66,7 @@ func (s *Service) ownHealth(list int) *HealthReply {
 	h := &s.health
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	reply := &HealthReply{Audited: h.answered == h.doubts.Load(), Unlisted: uint64(len(h.missing)), OldestDeadByteAge: int64(s.dead.age())}
+	reply := &HealthReply{Audited: h.answered == h.rescans.Load(), Unlisted: uint64(len(h.missing)), OldestDeadByteAge: int64(s.dead.age())}
 	for id := range h.missing {
 		if list--; list < 0 {
 			break

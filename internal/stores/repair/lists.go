@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 // new, may have lost the end of its log, or may have heard last from a deposed leader.
 const lossRepeat = time.Minute
 
-var listMethod = wire.NewMethod[packdir.Listing, Notice]("packs.list", vault.RoleNode)
+var listMethod = wire.NewMethod[packdir.Listing, Empty]("repair.list", vault.RoleNode)
 
 // keepLossesKnown is the leader's job. It tells every cell of the site, this one included, which of
 // this cell's slots are lost, so that no backup inherits them (R3).
@@ -61,14 +61,14 @@ func (s *Service) announce(ctx context.Context, parts []*packdir.Listing) error 
 	return all.Wait()
 }
 
-func (s *Service) serveList(ctx context.Context, _ *vault.Identity, part *packdir.Listing) (*Notice, error) {
+func (s *Service) serveList(ctx context.Context, _ *vault.Identity, part *packdir.Listing) (*Empty, error) {
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	listed := false
 	if s.config.Log.View(func(r kv.Reader) { listed = part.Applied(r) }); listed {
-		return &Notice{}, nil
+		return &Empty{}, nil
 	}
 	_, err := (&packdir.Command{Listing: part}).Propose(ctx, s.config.Log)
-	return &Notice{}, err
+	return &Empty{}, err
 }

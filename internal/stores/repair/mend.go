@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"context"
@@ -10,9 +10,10 @@ import (
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/packs"
 )
 
-var mendMethod = wire.NewMethod[MendRequest, Notice]("packs.mend", vault.RoleNode)
+var mendMethod = wire.NewMethod[MendRequest, Empty]("repair.mend", vault.RoleNode)
 
 // Mend gives all six shards at this site the bytes of whichever site's copy of each chunk opens. A
 // chunk that it cannot put right is logged as spoilt, which keeps backups from claiming it. No
@@ -49,11 +50,11 @@ func (s *Service) mendPack(
 	for i := range pointers {
 		refs[i] = pointers[i].Ref
 	}
-	ours, err := s.readCell(ctx, here, id.Cell(), refs, Background)
+	ours, err := s.packs.ReadCell(ctx, here, id.Cell(), refs, packs.Background)
 	if err != nil {
 		return nil, err
 	}
-	theirs, err := s.readCell(ctx, here.Other(), id.Cell(), refs, Background)
+	theirs, err := s.packs.ReadCell(ctx, here.Other(), id.Cell(), refs, packs.Background)
 	if err != nil {
 		theirs = make([]pack.Chunk, len(refs)) // the next check asks again
 	}
@@ -83,7 +84,7 @@ func (s *Service) mendPack(
 	cell := s.config.Peers.Cell(here, id.Cell())
 	if len(chunks) > 0 {
 		request := &MendRequest{Pack: id[:], Slots: mended.Append(nil), Sum: pack.Sum(0, chunks)}
-		request.Ids, request.Sealed = flatten(chunks)
+		request.Ids, request.Sealed = packs.Flatten(chunks)
 		_, err := mendMethod.Call(ctx, cell, request)
 		if s.warn(ctx, "replacing wrong bytes failed", err); err == nil {
 			bad, wrong = bad.AndNot(mended), wrong.AndNot(mended)
@@ -97,7 +98,7 @@ func (s *Service) mendPack(
 	return bad, nil
 }
 
-func (s *Service) serveMend(ctx context.Context, _ *vault.Identity, request *MendRequest) (*Notice, error) {
+func (s *Service) serveMend(ctx context.Context, _ *vault.Identity, request *MendRequest) (*Empty, error) {
 	id, err := vault.ID16[vault.PackID](request.Pack)
 	if err != nil {
 		return nil, err
@@ -114,11 +115,11 @@ func (s *Service) serveMend(ctx context.Context, _ *vault.Identity, request *Men
 	mark := &packdir.MarkSpoilt{Pack: id[:], Slots: request.Slots, Mended: len(request.Sealed) > 0}
 	s.config.Logger.Warn("a pack had wrong bytes under good checksums", "pack", id.String(), "chunks", slots.Len(), "mended", mark.Mended)
 	_, err = (&packdir.Command{MarkSpoilt: mark}).Propose(ctx, s.config.Log)
-	return &Notice{}, err
+	return &Empty{}, err
 }
 
 func (s *Service) patch(ctx context.Context, id vault.PackID, slots refset.Slots, request *MendRequest) error {
-	chunks, _, err := unflatten(request.Ids, request.Sealed)
+	chunks, _, err := packs.Unflatten(request.Ids, request.Sealed)
 	if err != nil || len(chunks) != slots.Len() {
 		return vault.Errorf(vault.Invalid, "mending pack %s: malformed request", id)
 	}
@@ -139,5 +140,5 @@ func (s *Service) patch(ctx context.Context, id vault.PackID, slots refset.Slots
 	if pack.Sum(0, chunks) != request.Sum {
 		return vault.Errorf(vault.Failed, "mending pack %s: the chunks changed in memory after they were checked", id)
 	}
-	return s.cell.Patch(ctx, stored.Stripe.Nodes, patches, begun)
+	return s.packs.Cell().Patch(ctx, stored.Stripe.Nodes, patches, begun)
 }

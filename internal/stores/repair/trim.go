@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"context"
@@ -28,7 +28,7 @@ const (
 
 // inBatches runs work on bounded batches of packs, several at once, and carries on past failures.
 // withData says that work reads the chunks and not only the tables.
-func inBatches(ctx context.Context, packs iter.Seq[*packdir.Pack], withData bool, work func([]*packdir.Pack) error) error {
+func inBatches(ctx context.Context, records iter.Seq[*packdir.Pack], withData bool, work func([]*packdir.Pack) error) error {
 	var (
 		all          errgroup.Group
 		batch        []*packdir.Pack
@@ -41,7 +41,7 @@ func inBatches(ctx context.Context, packs iter.Seq[*packdir.Pack], withData bool
 		}
 		batch, slots, bytes = nil, 0, 0
 	}
-	for p := range packs {
+	for p := range records {
 		if ctx.Err() != nil {
 			_ = all.Wait()
 			return vault.Errorf(vault.Unavailable, "upkeep of packs stopped: %v", context.Cause(ctx))
@@ -55,9 +55,9 @@ func inBatches(ctx context.Context, packs iter.Seq[*packdir.Pack], withData bool
 	return all.Wait()
 }
 
-func wantsOf(packs []*packdir.Pack, slots func(*packdir.Pack) refset.Slots) []*shard.Want {
-	wants := make([]*shard.Want, len(packs))
-	for i, p := range packs {
+func wantsOf(records []*packdir.Pack, slots func(*packdir.Pack) refset.Slots) []*shard.Want {
+	wants := make([]*shard.Want, len(records))
+	for i, p := range records {
 		wants[i] = &shard.Want{Pack: p.PackID(), Slots: slots(p)}
 	}
 	return wants
@@ -79,12 +79,12 @@ func (s *Service) keepTrimmed(ctx context.Context, _ uint64) {
 func (s *Service) trim(ctx context.Context) error {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	return inBatches(ctx, packdir.Dead(state), false, func(packs []*packdir.Pack) error { return s.trimBatch(ctx, packs) })
+	return inBatches(ctx, packdir.Dead(state), false, func(records []*packdir.Pack) error { return s.trimBatch(ctx, records) })
 }
 
-func (s *Service) trimBatch(ctx context.Context, packs []*packdir.Pack) error {
-	wants := wantsOf(packs, (*packdir.Pack).AllSlots)
-	if err := s.gather(ctx, wants, shard.IDsOnly); err != nil {
+func (s *Service) trimBatch(ctx context.Context, records []*packdir.Pack) error {
+	wants := wantsOf(records, (*packdir.Pack).AllSlots)
+	if err := s.packs.Gather(ctx, wants, shard.IDsOnly); err != nil {
 		return err
 	}
 	var (
@@ -92,7 +92,7 @@ func (s *Service) trimBatch(ctx context.Context, packs []*packdir.Pack) error {
 		refs []vault.Ref
 	)
 	command := &packdir.Trim{}
-	for i, p := range packs {
+	for i, p := range records {
 		reclaimed, trimmed := p.ReclaimedSlots(), &packdir.Trimmed{Pack: p.Id, Slots: p.Reclaimed}
 		wants[i].Shards.List(func(slot uint16, id vault.ChunkID, length int) {
 			if !reclaimed.Has(slot) {
@@ -108,20 +108,4 @@ func (s *Service) trimBatch(ctx context.Context, packs []*packdir.Pack) error {
 	}
 	_, err := (&packdir.Command{Trim: command}).Propose(ctx, s.config.Log)
 	return err
-}
-
-// Table returns, by slot, the chunk IDs of one of this cell's packs, for rebuilding the index.
-// A slot that is reclaimed or lost has a zero ID.
-func (s *Service) Table(ctx context.Context, p *packdir.Pack) ([]vault.ChunkID, error) {
-	w := &shard.Want{Pack: p.PackID(), Slots: p.KeptSlots()}
-	if err := s.gather(ctx, []*shard.Want{w}, shard.IDsOnly); err != nil {
-		return nil, err
-	}
-	ids := make([]vault.ChunkID, p.Slots)
-	w.Shards.List(func(slot uint16, id vault.ChunkID, _ int) {
-		if int(slot) < len(ids) {
-			ids[slot] = id
-		}
-	})
-	return ids, nil
 }

@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"cmp"
@@ -16,12 +16,13 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 const (
 	// A pack is small if it has under a quarter of the bytes and of the slots that it could.
-	smallBytes, smallSlots = packBytes / 4, vault.MaxSlots / 4
+	smallBytes, smallSlots = packs.FullBytes / 4, vault.MaxSlots / 4
 	// leastMerged packs are worth a merge even if the result is still small.
 	leastMerged = 16
 	// maxSmallPacks bounds one round of merging.
@@ -60,7 +61,7 @@ func (s *Service) planMerges() (groups [][]*packdir.Pack) {
 	var group []*packdir.Pack
 	bytes, slots := uint64(0), 0
 	for _, p := range bySource(state, small) {
-		if bytes >= packBytes || slots+p.KeptSlots().Len() > vault.MaxSlots {
+		if bytes >= packs.FullBytes || slots+p.KeptSlots().Len() > vault.MaxSlots {
 			groups, group, bytes, slots = append(groups, group), nil, 0, 0
 		}
 		group, bytes, slots = append(group, p), bytes+p.Bytes, slots+p.KeptSlots().Len()
@@ -102,7 +103,7 @@ func bySource(state kv.Reader, packs []*packdir.Pack) []*packdir.Pack {
 
 func (s *Service) mergeAll(ctx context.Context, groups [][]*packdir.Pack) error {
 	// The old shards stay until a rewrite pays, so merging needs room to spare.
-	roomy := func() bool { space := s.store.Space(); return space.Free > space.Used/8+packBytes }
+	roomy := func() bool { space := s.store.Space(); return space.Free > space.Used/8+packs.FullBytes }
 	var all errgroup.Group
 	all.SetLimit(batchWorkers)
 	for _, group := range groups {
@@ -125,11 +126,11 @@ func (s *Service) merge(ctx context.Context, group []*packdir.Pack) error {
 	}
 	release()
 	wants := wantsOf(members, (*packdir.Pack).KeptSlots)
-	leave, err := s.gate.enter(ctx, Background, mostCost)
+	leave, err := s.packs.EnterBackground(ctx)
 	if err != nil {
 		return err
 	}
-	err = s.gather(ctx, wants, shard.Enough)
+	err = s.packs.Gather(ctx, wants, shard.Enough)
 	if leave(); err != nil {
 		return err
 	}
@@ -147,25 +148,11 @@ func (s *Service) merge(ctx context.Context, group []*packdir.Pack) error {
 	}
 	id, begun := vault.NewPackID(s.self.CellID(), s.config.Clock.Now().UnixMilli(), rand.Uint64()), s.config.Log.Applied()
 	command.Pack = &packdir.Pack{Id: id[:], Slots: uint32(len(chunks))}
-	nodes, err := s.cell.Write(ctx, id, command.Pack.AllSlots(), chunks, sum, begun)
+	nodes, err := s.packs.Cell().Write(ctx, id, command.Pack.AllSlots(), chunks, sum, begun)
 	if err != nil {
 		return err
 	}
 	command.Pack.Stripe = &packdir.Stripe{Nodes: nodes, DataShards: vault.DataShards, ParityShards: vault.ParityShards, Begun: begun}
 	_, err = (&packdir.Command{Merge: command}).Propose(ctx, s.config.Log)
 	return err
-}
-
-// located returns this replica's record of the pack that has another's shards, or nil.
-func (s *Service) located(id vault.PackID) (p *packdir.Pack) {
-	s.config.Log.View(func(r kv.Reader) { p = packdir.Locate(r, packdir.Get(r, id)) })
-	return p
-}
-
-// refsOf is packdir.RefsOf on this replica.
-func (s *Service) refsOf(id vault.PackID, slots refset.Slots) (refs []vault.Ref) {
-	if !slots.Empty() {
-		s.config.Log.View(func(r kv.Reader) { refs = packdir.RefsOf(r, id, slots) })
-	}
-	return refs
 }

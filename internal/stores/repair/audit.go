@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ const (
 	auditIdle = 10 * time.Minute
 	// deadGrace is how long a node may be silent before its shards are rebuilt elsewhere.
 	deadGrace = 10 * time.Second
-	// stallGrace is how long others wait for a pack's chosen heir, which may be full, before they step in.
+	// stallGrace is how long others wait for a pack's chosen successor, which may be full, before they step in.
 	stallGrace = 30 * time.Second
 	// maxJobs bounds the repairs that one audit lists.
 	maxJobs = 1 << 16
@@ -48,18 +48,18 @@ func (r *roster) refresh(peers site.Peers) bool {
 	return changed
 }
 
-// heirs orders the nodes that could take one of the pack's shards. Every node finds the same order.
-func (r *roster) heirs(p *packdir.Pack) (heirs []uint32) {
+// successors orders the nodes that could take one of the pack's shards. Every node finds the same order.
+func (r *roster) successors(p *packdir.Pack) (successors []uint32) {
 	for node, alive := range r.keeping {
 		if alive && !slices.Contains(p.Stripe.Nodes, node) {
-			heirs = append(heirs, node)
+			successors = append(successors, node)
 		}
 	}
 	key := binary.BigEndian.Uint64(p.Id[8:])
-	slices.SortFunc(heirs, func(a, b uint32) int {
+	slices.SortFunc(successors, func(a, b uint32) int {
 		return cmp.Compare(site.Rendezvous(key, uint64(a)), site.Rendezvous(key, uint64(b)))
 	})
-	return heirs
+	return successors
 }
 
 // job is a shard that this node should rebuild: its own, or one that it takes over.
@@ -110,7 +110,7 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 				todo.index = own // to see whether it is still lost; one of any three nodes is alive
 			}
 		} else if len(stranded) > 0 {
-			if rank := slices.Index(r.heirs(p), s.self.Id); rank >= 0 && (rank < len(stranded) || stepIn) {
+			if rank := slices.Index(r.successors(p), s.self.Id); rank >= 0 && (rank < len(stranded) || stepIn) {
 				todo.index = stranded[rank%len(stranded)]
 			}
 		}
@@ -134,18 +134,18 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		last                  findings
 		lastFull, lastHeadway time.Time
 	)
-	for live := true; live; live = s.doubted.WaitFor(ctx, auditTick) {
-		doubts, version := s.health.doubts.Load(), s.config.Peers.Map().Version
+	for live := true; live; live = s.rescanWanted.WaitFor(ctx, auditTick) {
+		rescans, version := s.health.rescans.Load(), s.config.Peers.Map().Version
 		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= auditIdle || s.lostMayBeTrimmed()
 		anyGone := len(members.keeping) < len(s.config.Peers.Members())
-		if placed := s.placed.Swap(false); !changed && !full && !s.waived.anyDue() && s.health.current(doubts, version) &&
+		if placed := s.placed.Swap(false); !changed && !full && !s.waived.anyDue() && s.health.current(rescans, version) &&
 			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone) {
 			continue
 		}
 		start := time.Now()
 		found := s.audit(&members, !changed && last.stranded > 0 && time.Since(lastHeadway) > stallGrace, full)
 		scan := time.Since(start)
-		s.health.set(found, doubts, version)
+		s.health.set(found, rescans, version)
 		if changed || found.stranded != last.stranded {
 			lastHeadway = start
 		}
@@ -155,7 +155,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		if len(found.jobs) > 0 {
 			err := s.repair(ctx, found.jobs)
 			if s.warn(ctx, "repairing shards failed", err); err == nil {
-				s.doubted.Ring()
+				s.rescanWanted.Ring()
 				continue
 			}
 		}

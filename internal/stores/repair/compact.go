@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"context"
@@ -25,10 +25,12 @@ const (
 	restFactor = 30
 	// orphanAge is how long a shard may wait for its place before its writer is made to start again.
 	orphanAge = 3 * time.Second
-	strayPoll = 20 * time.Millisecond
+	// compactPatience is how long a node that is alive is asked again.
+	compactPatience = 2 * time.Second
+	strayPoll       = 20 * time.Millisecond
 )
 
-var compactMethod = wire.NewMethod[CompactRequest, CompactReply]("packs.compact", vault.RoleNode)
+var compactMethod = wire.NewMethod[CompactRequest, CompactReply]("repair.compact", vault.RoleNode)
 
 // Compact returns once this cell, at this site, has dropped the index entries and the bytes of
 // all slots reclaimed so far. A node that is down drops its part when it returns.
@@ -42,7 +44,7 @@ func (s *Service) Compact(ctx context.Context) error {
 	var all errgroup.Group
 	for _, node := range s.config.Peers.Members() {
 		all.Go(func() error {
-			return retry.For(ctx, 2*readPatience, func() error {
+			return retry.For(ctx, compactPatience, func() error {
 				if !s.config.Peers.Alive(node.NodeID()) {
 					return nil
 				}
@@ -91,7 +93,7 @@ func (s *Service) compactDisk(ctx context.Context, effort shard.Effort) (scan ti
 	found := s.findDead(s.store.List())
 	scan = time.Since(start)
 	if effort > shard.Routine {
-		found.strays = s.outwait(ctx, found.strays)
+		found.strays = s.awaitPlaces(ctx, found.strays)
 	}
 	fence := &packdir.Fence{}
 	for _, h := range found.strays {
@@ -124,7 +126,7 @@ func (s *Service) confirm(ctx context.Context, cuts shard.Cuts) (shard.Cuts, err
 	}
 	confirmed := make(shard.Cuts, len(cuts))
 	for _, cut := range cuts {
-		s.addCut(confirmed, s.record(cut.Of.Pack), cut.Of)
+		s.addCut(confirmed, s.packs.Record(cut.Of.Pack), cut.Of)
 	}
 	return confirmed, nil
 }
@@ -138,12 +140,12 @@ func (s *Service) addCut(cuts shard.Cuts, p *packdir.Pack, h shard.Held) {
 	}
 }
 
-// outwait returns the strays that have no place by the time they are all old enough to be given up.
-func (s *Service) outwait(ctx context.Context, strays []shard.Held) []shard.Held {
+// awaitPlaces returns the strays that have no place by the time they are all old enough to be given up.
+func (s *Service) awaitPlaces(ctx context.Context, strays []shard.Held) []shard.Held {
 	start := time.Now()
 	young := func(h shard.Held) bool { return h.Age+time.Since(start) < orphanAge }
 	for slices.ContainsFunc(strays, young) && retry.Sleep(ctx, strayPoll) {
-		strays = slices.DeleteFunc(strays, func(h shard.Held) bool { return s.isMine(s.record(h.Pack), h) })
+		strays = slices.DeleteFunc(strays, func(h shard.Held) bool { return s.isMine(s.packs.Record(h.Pack), h) })
 	}
 	return strays
 }

@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"context"
@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // waivers names the slots that this node's shards may lack: nobody can read them, and the twin does not
@@ -80,18 +78,6 @@ func (w *waivers) prune(state kv.Reader, self uint32) {
 	})
 }
 
-// twinKeeps returns the slots of a pack that the twin has not reclaimed, and whether it has the pack.
-func (s *Service) twinKeeps(ctx context.Context, id vault.PackID) (kept refset.Slots, has bool, err error) {
-	theirs, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: id[:]})
-	if err == nil {
-		return theirs.KeptSlots(), true, nil
-	}
-	if vault.KindOf(err) == vault.NotFound {
-		err = nil
-	}
-	return nil, false, err
-}
-
 // judge reports whether slots that neither site gave make the pack lost, and waives them if not.
 // A mark that is there stays, since it may be the one that noteUncopied made.
 func (s *Service) judge(ctx context.Context, p *packdir.Pack, missing refset.Slots) (lost bool, err error) {
@@ -99,8 +85,8 @@ func (s *Service) judge(ctx context.Context, p *packdir.Pack, missing refset.Slo
 		return true, nil
 	}
 	kept, hasAll := refset.Set{}, true
-	for id, slots := range refset.Of(s.refsOf(p.PackID(), missing)...) {
-		theirs, has, err := s.twinKeeps(ctx, id)
+	for id, slots := range refset.Of(s.packs.RefsOf(p.PackID(), missing)...) {
+		theirs, has, err := s.packs.TwinKeeps(ctx, id)
 		if err != nil {
 			return false, err
 		}
@@ -113,34 +99,9 @@ func (s *Service) judge(ctx context.Context, p *packdir.Pack, missing refset.Slo
 		return false, nil
 	}
 	// The pack may have got there after the read.
-	arrived, err := s.twinReads(ctx, kept)
+	arrived, err := s.packs.TwinReads(ctx, kept)
 	if arrived {
 		err = vault.Errorf(vault.Unavailable, "repairing pack %s: it has only just reached the other site", p.PackID())
 	}
 	return true, err
-}
-
-// twinReads reports whether the twin can read any of the refs.
-func (s *Service) twinReads(ctx context.Context, refs refset.Set) (bool, error) {
-	chunks, err := s.readCell(ctx, s.self.SiteID().Other(), s.self.CellID(), slices.Collect(refs.All()), Background)
-	return slices.ContainsFunc(chunks, func(c pack.Chunk) bool { return c.Sealed != nil }), err
-}
-
-func (s *Service) markLost(ctx context.Context, id vault.PackID, count int) error {
-	s.config.Logger.Warn("recording whether a pack has chunks that neither site can read", "pack", id.String(), "lost", count)
-	_, err := (&packdir.Command{MarkLost: &packdir.MarkLost{Pack: id[:], Found: count == 0}}).Propose(ctx, s.config.Log)
-	return err
-}
-
-// noteUncopied marks a pack for slots that the twin could not copy from here. The twin's record will show
-// them as reclaimed, and they must not be taken for dead.
-func (s *Service) noteUncopied(ctx context.Context, p *packdir.Pack, encoded []byte) error {
-	if len(encoded) == 0 || p.Lost {
-		return nil
-	}
-	slots, _, err := refset.Slots(nil).Read(encoded)
-	if slots = slots.And(p.KeptSlots()); err != nil || slots.Empty() {
-		return err
-	}
-	return s.markLost(ctx, p.PackID(), slots.Len())
 }

@@ -1,4 +1,4 @@
-package packs
+package repair
 
 import (
 	"errors"
@@ -24,8 +24,8 @@ type deadClock struct {
 }
 
 // load leaves the date zero if the file is absent or spoilt; the first compaction then wipes them.
-func (d *deadClock) load(config Config) {
-	d.fs, d.path, d.clock = config.FS, config.FS.PathJoin(config.Dir, "dead-since"), config.Clock
+func (d *deadClock) load(files vfs.FS, dir string, wall *clock.Wall) {
+	d.fs, d.path, d.clock = files, files.PathJoin(dir, "dead-since"), wall
 	if file, err := d.fs.Open(d.path); err == nil {
 		raw, _ := io.ReadAll(io.LimitReader(file, 64))
 		d.since, _ = time.Parse(time.RFC3339Nano, string(raw))

@@ -1,0 +1,25 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+const (
+	DeadGrace   = deadGrace
+	AuditTick   = auditTick
+	AuditIdle   = auditIdle
+	OrphanAge   = orphanAge
+	LeastMerged = leastMerged
+)
+
+func (s *Service) CompactDisk(ctx context.Context, effort shard.Effort) (time.Duration, error) {
+	return s.compactDisk(ctx, effort)
+}
+
+func (s *Service) ServeMend(ctx context.Context, from *vault.Identity, request *MendRequest) (*Empty, error) {
+	return s.serveMend(ctx, from, request)
+}

@@ -1,0 +1,37 @@
+package repair_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/tools/packstest"
+)
+
+func TestR3_EveryCellOfTheSiteHearsOfALossAndOfItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 2)
+		hit, spared := c.Store(0, 4, 100), c.Store(0, 4, 100)
+		requireListed := func(s packstest.Stored, want bool) {
+			t.Helper()
+			time.Sleep(100 * time.Millisecond)
+			for _, n := range c.Nodes {
+				n.Log.View(func(r kv.Reader) {
+					require.Equal(t, want && n.Peer.Self().Site == 0, packdir.ReachesLoss(r, refset.Of(s.Refs[1]).Encode()), n.Peer.Self().Name)
+				})
+			}
+		}
+		for _, mended := range []bool{false, true} {
+			mark := &packdir.MarkSpoilt{Pack: hit.Refs[1].Pack[:], Slots: refset.Slots(nil).With(hit.Refs[1].Slot).Append(nil), Mended: mended}
+			_, err := (&packdir.Command{MarkSpoilt: mark}).Propose(t.Context(), &c.Nodes[0].Log)
+			require.NoError(t, err)
+			requireListed(hit, !mended)
+			requireListed(spared, false)
+		}
+	})
+}

@@ -1,0 +1,121 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+const (
+	// rebuilders bounds the packs of one batch that are being coded or written at once.
+	rebuilders = 64
+)
+
+// repair rebuilds the jobs' shards on this node.
+func (s *Service) repair(ctx context.Context, jobs []job) error {
+	records, indexes := make([]*packdir.Pack, len(jobs)), make(map[*packdir.Pack]int, len(jobs))
+	urgent := false // some pack has no shard to spare at this site
+	for i, j := range jobs {
+		urgent = urgent || j.gone >= vault.ParityShards
+		records[i], indexes[j.pack] = j.pack, j.index
+	}
+	return inBatches(ctx, slices.Values(records), true, func(batch []*packdir.Pack) error {
+		if began := time.Now(); !urgent {
+			defer func() { s.clients.Rest(ctx, batchWorkers*time.Since(began)) }()
+		}
+		// A node that came back during a long repair keeps the shards that have not moved yet.
+		batch = slices.DeleteFunc(batch, func(p *packdir.Pack) bool { return s.isBack(p.Stripe.Nodes[indexes[p]]) })
+		return s.repairBatch(ctx, batch, indexes)
+	})
+}
+
+func (s *Service) isBack(id uint32) bool {
+	return id != s.self.Id && s.config.Peers.Alive(vault.NodeID(id)) &&
+		slices.ContainsFunc(s.config.Peers.Members(), func(n *site.Node) bool { return n.Id == id && !n.Leaving })
+}
+
+func (s *Service) repairBatch(ctx context.Context, records []*packdir.Pack, indexes map[*packdir.Pack]int) error {
+	wants := wantsOf(records, (*packdir.Pack).KeptSlots)
+	leave, err := s.packs.EnterBackground(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = s.packs.FetchOnce(ctx, wants, packs.SlotsAsked(wants), shard.Enough)
+	if leave(); err != nil {
+		return err
+	}
+	relocate := &packdir.Relocate{To: s.self.Id, Begun: s.config.Log.Applied()}
+	var all errgroup.Group
+	all.SetLimit(rebuilders)
+	rebuilt := make([]bool, len(records))
+	for i, p := range records {
+		all.Go(func() (err error) {
+			rebuilt[i], err = s.rebuild(ctx, p, wants[i], indexes[p], relocate.Begun)
+			return err
+		})
+	}
+	err = all.Wait()
+	for i, p := range records {
+		if from := p.Stripe.Nodes[indexes[p]]; rebuilt[i] && from != s.self.Id {
+			relocate.Moves = append(relocate.Moves, &packdir.Move{Pack: p.Id, Shard: uint32(indexes[p]), From: from})
+		}
+	}
+	if len(relocate.Moves) > 0 {
+		_, logErr := (&packdir.Command{Relocate: relocate}).Propose(ctx, s.config.Log)
+		err = errors.Join(err, logErr)
+	}
+	return err
+}
+
+// rebuild stores one shard with every slot that either site can give, and reports whether it did.
+func (s *Service) rebuild(ctx context.Context, p *packdir.Pack, w *shard.Want, index int, begun uint64) (bool, error) {
+	if w.Nodes == nil || w.Slots.Empty() || w.In != nil {
+		return false, nil // it was reclaimed or merged meanwhile
+	}
+	slots, chunks, err := s.packs.RecoverChunks(ctx, w)
+	if err != nil {
+		return false, err
+	}
+	missing, lost := slices.Clone(w.Slots).AndNot(slots), false
+	if missing.Empty() {
+		s.waived.grant(w.Pack, nil, true)
+	} else {
+		// The slots may have been reclaimed, or the shards moved, without this replica knowing.
+		if err := s.config.Log.Barrier(ctx); err != nil {
+			return false, err
+		}
+		if p = s.packs.Record(w.Pack); p == nil || p.KeptSlots().Len() != w.Slots.Len() || !s.packs.Exhausted(w) {
+			return false, vault.Errorf(vault.Unavailable, "repairing pack %s: too few of its nodes answer", w.Pack)
+		}
+		if lost, err = s.judge(ctx, p, missing); err != nil {
+			return false, err
+		}
+	}
+	if lost != p.Lost {
+		if err := s.packs.MarkLost(ctx, w.Pack, missing.Len()); err != nil {
+			return false, err
+		}
+	}
+	// A second look at a pack that lacks slots may find nothing to add.
+	here, again := w.Shards[index], w.Nodes[index] == s.self.Id && (p.Lost || !missing.Empty())
+	if len(chunks) == 0 || again && here != nil && here.Slots.Len() == len(chunks) && s.store.Has(shard.Key{Pack: w.Pack, Index: uint8(index)}) {
+		return false, nil
+	}
+	if err := s.store.Put(ctx, pack.Split(nil, w.Pack, slots, chunks)[index], begun, true); err != nil {
+		return false, err
+	}
+	if !lost {
+		s.health.repaired(w.Pack)
+	}
+	return true, nil
+}

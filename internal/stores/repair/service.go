@@ -1,0 +1,133 @@
+// Package repair looks after stored packs. It rebuilds lost shards, mends wrong bytes, merges small
+// packs, and takes dead bytes off the disks.
+//
+// Bytes leave a disk only when the log says that nothing can use them again: their slots are
+// trimmed, or their shard is behind the fence and has no place.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/base/yield"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+// Index is this site's copy of the chunk index.
+type Index interface {
+	Duplicates(ctx context.Context) refset.Set
+	Drop(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Clock  *clock.Wall
+	Logger *slog.Logger
+	Packs  *packs.Service
+	Index  Index
+}
+
+// Service is one node's part in the upkeep of packs.
+type Service struct {
+	config  Config
+	self    *site.Node
+	packs   *packs.Service
+	store   *shard.Store
+	clients *yield.Meter
+	// life ends at Close.
+	life context.Context
+	stop context.CancelFunc
+
+	rescanWanted, swept, trimmed wake.Bell
+	lossChanged, thinned         wake.Bell
+	placed                       atomic.Bool // a pack was registered or moved since the last audit
+	shrunk                       atomic.Bool // or trimmed
+	health                       health
+	waived                       waivers
+	dead                         deadClock
+}
+
+// New registers the service's methods and the leader's jobs.
+func New(config Config) *Service {
+	s := &Service{
+		config: config, self: config.Peers.Self(), packs: config.Packs, store: config.Packs.Disk(), clients: config.Packs.Disk().Clients,
+		rescanWanted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(), lossChanged: wake.NewBell(), thinned: wake.NewBell(),
+	}
+	s.life, s.stop = context.WithCancel(context.Background())
+	s.waived.packs = map[vault.PackID]waiver{}
+	s.dead.load(s.store.FS, s.store.Dir, config.Clock)
+	s.packs.OnDamage(s.rescan)
+	s.rescan()
+	config.Log.Watch(rsm.Packdir, s.see)
+	verifyMethod.Handle(config.Server, s.serveVerify)
+	compactMethod.Handle(config.Server, s.serveCompact)
+	healthMethod.Handle(config.Server, s.serveHealth)
+	mendMethod.Handle(config.Server, s.serveMend)
+	listMethod.Handle(config.Server, s.serveList)
+	config.Log.Lead(s.keepTrimmed)
+	config.Log.Lead(s.keepLossesKnown)
+	config.Log.Lead(s.keepMerged)
+	return s
+}
+
+// Run repairs, compacts and scrubs until ctx ends. Call it once the node has caught up.
+func (s *Service) Run(ctx context.Context) error {
+	var jobs sync.WaitGroup
+	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed} {
+		jobs.Go(func() { job(ctx) })
+	}
+	jobs.Wait()
+	return nil
+}
+
+// see runs inside the log, so it only passes events on.
+func (s *Service) see(event []byte) {
+	switch {
+	case len(event) == 0:
+		s.rescan()
+		s.swept.Ring()
+		s.trimmed.Ring()
+	case event[0] == packdir.CycleApplied:
+		s.swept.Ring()
+		s.thinned.Ring()
+	case event[0] == packdir.LossChanged:
+		s.lossChanged.Ring()
+	case event[0] == packdir.SlotsTrimmed:
+		s.shrunk.Store(true)
+		s.thinned.Ring()
+		s.trimmed.Ring()
+	case event[0] == packdir.ShardsPlaced:
+		s.placed.Store(true)
+		// The disk may have been swapped between the shard's write and its registration.
+		if id, index, mine := packdir.PlacedOn(event, s.self.NodeID()); mine && !s.store.Has(shard.Key{Pack: id, Index: uint8(index)}) {
+			s.rescan()
+		}
+	}
+}
+
+// warn logs a failure of background work, which is tried again later.
+func (s *Service) warn(ctx context.Context, what string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn(what, "error", err)
+	}
+}
+
+// Close ends the leader's jobs.
+func (s *Service) Close() error {
+	s.stop()
+	return nil
+}
