@@ -18,7 +18,7 @@ func (a *app) benchCycleCommand() *cobra.Command {
 		Long: `Generates one site's pack directories and refsets in memory, with no chunk bytes behind
 them, and runs two cycles through the real mark, exchange and sweep code. It then checks
 that exactly the unreachable slots were reclaimed. It needs no cluster, and about 3 GB of
-memory for each billion slots.
+memory for each billion slots, or with --dir about 400 MB of disk.
 
 With --small the store is shaped like one that "bench night" has aged. That needs about 2 GB for
 each ten million slots, so the default is then 25 million.`,
@@ -33,12 +33,15 @@ each ten million slots, so the default is then 25 million.`,
 				return err
 			}
 			return a.print(r, func(w io.Writer) {
-				show.Printf(w, "%s in %s, %s and %s; generated, with no chunk bytes and logs in memory.\n",
+				show.Printf(w, "%s in %s, %s and %s; generated, with no chunk bytes and no replication.\n",
 					show.Count(r.Slots, "slot"), show.Count(r.Packs, "pack"), show.Count(r.Backups, "backup"), show.Count(r.Cells, "cell"))
-				row := func(name string, t cycle.Timing) []string {
-					return []string{name, fmt.Sprintf("%.3f s", t.Seconds), fmt.Sprint(t.Pairs), fmt.Sprint(t.LogEntries)}
+				if r.StateBytes > 0 {
+					show.Printf(w, "Their records take %s on disk.\n", show.Bytes(r.StateBytes))
 				}
-				show.Table(w, []string{"CYCLE", "TIME", "PAIRS MARKED", "LOG ENTRIES"}, [][]string{row("cold", r.Cold), row("warm", r.Warm)})
+				row := func(name string, t cycle.Timing) []string {
+					return []string{name, fmt.Sprintf("%.3f s", t.Seconds), fmt.Sprint(t.Pairs), fmt.Sprint(t.LogEntries), show.Bytes(t.Memory)}
+				}
+				show.Table(w, []string{"CYCLE", "TIME", "PAIRS MARKED", "LOG ENTRIES", "PEAK MEMORY"}, [][]string{row("cold", r.Cold), row("warm", r.Warm)})
 				show.Printf(w, "Reclaimed exactly the %s that no backup reaches.\n", show.Count(r.Reclaimed, "slot"))
 			})
 		},
@@ -46,6 +49,7 @@ each ten million slots, so the default is then 25 million.`,
 	cmd.Flags().Uint64Var(&options.Slots, "slots", 2_000_000_000, "slots to generate")
 	cmd.Flags().BoolVar(&options.Small, "small", false, "generate many small backups instead of large ones")
 	cmd.Flags().IntVar(&options.Cells, "cells", 50, "cells in the site")
+	cmd.Flags().StringVar(&options.Dir, "dir", "", "keep the records on disk, in this folder, instead of in memory")
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the generated store")
 	return cmd
 }

@@ -21,7 +21,7 @@ type sharedLog struct {
 	voters   []vault.NodeID
 
 	mu       sync.RWMutex
-	store    kv.Mem
+	state    State
 	index    uint64
 	watchers [256][]func([]byte)
 }
@@ -32,12 +32,12 @@ type replica struct {
 	self vault.NodeID
 }
 
-func (l *sharedLog) Propose(_ context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
+func (l *sharedLog) Propose(_ context.Context, machine rsm.Machine, command []byte) (result []byte, err error) {
 	var events [][]byte
 	l.mu.Lock()
 	l.index++
 	at := &rsm.Entry{Index: l.index, Term: 1, Site: l.site, Cell: l.cell, Emit: func(e []byte) { events = append(events, bytes.Clone(e)) }}
-	result, err := l.machines[machine](&l.store, at, command)
+	l.state.Write(l.index, func(store kv.Writer) { result, err = l.machines[machine](store, at, command) })
 	watchers := l.watchers[machine]
 	l.mu.Unlock()
 	for _, event := range events {
@@ -51,13 +51,13 @@ func (l *sharedLog) Propose(_ context.Context, machine rsm.Machine, command []by
 func (l *sharedLog) View(read func(kv.Reader)) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	read(&l.store)
+	l.state.Read(read)
 }
 
 func (l *sharedLog) Snapshot() (kv.Reader, func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.store.Clone(), func() {}
+	return l.state.Snapshot()
 }
 
 func (l *sharedLog) Applied() uint64 {

@@ -42,7 +42,7 @@ func New(ctx context.Context, cells, nodesPerCell int, machines map[rsm.Machine]
 	for cell := range cells {
 		net.Map.Cells = append(net.Map.Cells, &site.Cell{})
 		for s := range vault.Site(vault.Sites) {
-			shared := &sharedLog{machines: machines, site: s, cell: vault.CellID(cell), leader: vault.NodeID(len(net.Nodes) + 1)}
+			shared := &sharedLog{state: new(memory), machines: machines, site: s, cell: vault.CellID(cell), leader: vault.NodeID(len(net.Nodes) + 1)}
 			for range nodesPerCell {
 				id := uint32(len(net.Nodes) + 1)
 				self := &site.Node{Id: id, Name: fmt.Sprint("node-", id), Address: "testnet", Site: uint32(s), Cell: uint32(cell)}

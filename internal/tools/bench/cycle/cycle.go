@@ -1,14 +1,18 @@
 // Package cycle times cleanup cycles over a generated site, and checks every slot afterwards.
 //
 // Marking, the exchange of marks and the sweep are the real code. The cells are
-// in one process, their logs are in memory, and no chunk bytes lie behind the slots.
+// in one process, their logs are not replicated, and no chunk bytes lie behind the slots.
 package cycle
 
 import (
 	"context"
 	"hash/maphash"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -33,6 +37,8 @@ type Options struct {
 	Seed  uint64
 	// Small gives the store a backup for every dozen slots, and not for every 7,700.
 	Small bool
+	// Dir, if set, is where the cells keep their state and marks for the run, as nodes do. Otherwise those are in memory.
+	Dir string
 }
 
 // Result is what was generated, and what two cycles took.
@@ -42,6 +48,8 @@ type Result struct {
 	Packs     uint64 `json:"packs"`
 	Backups   uint64 `json:"backups"`
 	Reclaimed uint64 `json:"reclaimed_slots"`
+	// StateBytes is what the cells' state took on disk, if it was there.
+	StateBytes uint64 `json:"state_bytes"`
 	// Cold is the first cycle of new leaders, which read every refset. Warm is the next.
 	Cold Timing `json:"cold"`
 	Warm Timing `json:"warm"`
@@ -53,6 +61,8 @@ type Timing struct {
 	// Pairs counts the (backup, pack) pairs that marking read.
 	Pairs      uint64 `json:"pairs_marked"`
 	LogEntries uint64 `json:"log_entries"`
+	// Memory is the peak of the whole process, which holds every cell's leader.
+	Memory uint64 `json:"memory_bytes"`
 }
 
 // Run generates a site and cleans it up. It fails unless exactly the garbage was reclaimed.
@@ -75,13 +85,31 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 			nodes, b.logs = append(nodes, node), append(b.logs, node.Log)
 		}
 	}
+	var files vfs.FS
+	if options.Dir != "" {
+		dir, err := os.MkdirTemp(options.Dir, "cycle")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(dir)
+		files, options.Dir = vfs.Default, dir
+		for _, node := range nodes {
+			store, err := openOnDisk(filepath.Join(dir, node.Self().Name))
+			if err != nil {
+				return nil, err
+			}
+			defer store.Close()
+			node.KeepIn(store)
+		}
+		defer cancel() // before the stores close
+	}
 	if err := b.generate(ctx, options.Slots); err != nil {
 		return nil, err
 	}
 	for _, node := range nodes {
 		service, err := cleanup.New(cleanup.Config{
 			Peers: node, Server: node, Log: node.Log, Clock: new(clock.Wall), Logger: slog.New(slog.DiscardHandler),
-			Twin: noBytes{}, Packs: noBytes{},
+			Twin: noBytes{}, Packs: noBytes{}, FS: files, Dir: filepath.Join(options.Dir, node.Self().Name+"-marks"),
 		})
 		if err != nil {
 			return nil, err
@@ -89,6 +117,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		b.services = append(b.services, service)
 	}
 	result := &Result{Cells: options.Cells, Slots: b.slots.Load(), Packs: b.packs.Load(), Backups: b.backups.Load(), Reclaimed: b.garbage.Load()}
+	if files != nil {
+		result.StateBytes = bytesUnder(options.Dir)
+	}
 	for _, timing := range []*Timing{&result.Cold, &result.Warm} {
 		if err := b.time(ctx, timing); err != nil {
 			return nil, err
@@ -104,9 +135,12 @@ type bench struct {
 
 func (b *bench) time(ctx context.Context, timing *Timing) error {
 	pairs, entries := b.work()
-	began := time.Now()
-	err := b.services[0].Cycles(ctx, east, 1)
-	timing.Seconds = time.Since(began).Seconds()
+	var err error
+	timing.Memory = peakMemory(func() {
+		began := time.Now()
+		err = b.services[0].Cycles(ctx, east, 1)
+		timing.Seconds = time.Since(began).Seconds()
+	})
 	timing.Pairs, timing.LogEntries = b.work()
 	timing.Pairs -= pairs
 	timing.LogEntries -= entries

@@ -9,7 +9,7 @@ import (
 )
 
 func TestTwoCyclesReclaimExactlyTheGarbage(t *testing.T) {
-	for _, options := range []Options{{Slots: 5_000_000, Cells: 5, Seed: 1}, {Slots: 100_000, Cells: 5, Seed: 1, Small: true}} {
+	for _, options := range []Options{{Slots: 5_000_000, Cells: 5, Seed: 1}, {Slots: 100_000, Cells: 5, Seed: 1, Small: true}, {Slots: 500_000, Cells: 2, Dir: t.TempDir()}} {
 		result, err := Run(t.Context(), options)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, result.Slots, options.Slots)

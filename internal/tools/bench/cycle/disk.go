@@ -1,0 +1,74 @@
+package cycle
+
+import (
+	"context"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/cell/state"
+	"github.com/lockvault/lockvault/internal/log/kv"
+)
+
+// onDisk is a node's own store, as a testnet.State.
+type onDisk struct{ *state.Store }
+
+func openOnDisk(dir string) (onDisk, error) {
+	store, err := state.Open(state.Config{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler), Uses: catalog.Uses()})
+	return onDisk{store}, err
+}
+
+func (d onDisk) Write(index uint64, change func(kv.Writer)) {
+	w := d.Begin()
+	change(w)
+	w.Index = index
+	w.Commit(0)
+}
+
+func (d onDisk) Read(look func(kv.Reader)) {
+	v := d.Acquire()
+	defer v.Release()
+	look(v)
+}
+
+func (d onDisk) Snapshot() (kv.Reader, func()) {
+	v := d.Acquire()
+	return v, v.Release
+}
+
+func bytesUnder(dir string) (total uint64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil { // or it has just been compacted away
+				total += uint64(info.Size())
+			}
+		}
+		return nil
+	})
+	return total
+}
+
+// peakMemory returns the most that the Go runtime held of the system's memory during work.
+func peakMemory(work func()) uint64 {
+	debug.FreeOSMemory()
+	ctx, stop := context.WithCancel(context.Background())
+	peak := make(chan uint64)
+	go func() {
+		samples, most := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}, uint64(0)
+		for live := true; live; live = retry.Sleep(ctx, 20*time.Millisecond) {
+			metrics.Read(samples)
+			most = max(most, samples[0].Value.Uint64()-samples[1].Value.Uint64())
+		}
+		peak <- most
+	}()
+	work()
+	stop()
+	return <-peak
+}
