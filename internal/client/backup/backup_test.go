@@ -459,34 +459,47 @@ func TestOnlyACommitInDoubtIsUnknown(t *testing.T) {
 	}
 }
 
+// onBothPaths runs a test with each of the calls that commit a backup.
+func onBothPaths(t *testing.T, test func(t *testing.T, commit string)) {
+	for _, commit := range []string{api.Commit.Name, api.Save.Name} {
+		t.Run(commit, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, commit) }) })
+	}
+}
+
 func TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onBothPaths(t, func(t *testing.T, commit string) {
 		g, refusals := newGateway(t, 1024), []error{vault.Unknown, vault.Stale}
-		g.takesSaves = true
+		g.takesSaves = commit == api.Save.Name
 		g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) (err error) {
 			if method == api.Abort.Name {
 				time.Sleep(2 * farewell)
 			}
-			if method == api.Save.Name && len(refusals) > 0 {
+			if method == commit && len(refusals) > 0 {
 				err, refusals = refusals[0], refusals[1:]
 				return err
 			}
 			return serve()
 		}
-		g.backUp(newFolder(2, 100))
-		require.Len(t, g.backups, 1)
+		if g.takesSaves {
+			g.backUp(newFolder(2, 100))
+			require.Len(t, g.backups, 1)
+			return
+		}
+		_, err := g.stream(t.Context(), strings.NewReader("dump"))
+		require.Equal(t, vault.Stale, vault.KindOf(err), "the refusal is known to be final")
+		require.Empty(t, g.backups)
 	})
 }
 
 func TestACommitInDoubtIsSettledWhenTheAbortFindsItMade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onBothPaths(t, func(t *testing.T, commit string) {
 		g, commits := newGateway(t, 1024), 0
-		g.takesSaves = true
+		g.takesSaves = commit == api.Save.Name
 		g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) error {
 			switch method {
 			case api.Abort.Name:
 				return vault.Errorf(vault.Failed, "it has been committed")
-			case api.Save.Name:
+			case commit:
 				if commits++; commits == 1 { // its gateway dies before it answers
 					return errors.Join(vault.Unknown, serve())
 				} else if commits == 2 { // the next lags, and has another parent in mind
