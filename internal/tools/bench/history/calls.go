@@ -25,6 +25,7 @@ func (r *run) call(ctx context.Context, e *Event, request func(context.Context) 
 	if r.now()-e.Start >= hangLimit {
 		e.Answer = hung
 	}
+	e.Killed = e.Killed || errors.Is(ctx.Err(), context.Canceled)
 	r.add(e, err)
 	return err
 }
