@@ -139,22 +139,27 @@ func (r request) intend(ctx context.Context, progress catalog.Progress) error {
 	if err != nil {
 		return r.refuseOnceImpatient(ctx, in, err)
 	}
-	r.complete(in, here, here)
+	if err := r.complete(in, here, here); err != nil {
+		return r.refuseOnceImpatient(ctx, in, err)
+	}
 	refusal := view(r.Service, func(state kv.Reader) *catalog.Refusal { return catalog.Check(state, progress.Backup, in) })
 	if refusal != nil {
 		return r.refuse(ctx, in, refusal)
 	}
 	there, err := r.probeTwin(ctx, probe)
+	if err == nil {
+		err = r.complete(in, here, there)
+	}
 	if err != nil {
 		return r.refuseOnceImpatient(ctx, in, err)
 	}
-	r.complete(in, here, there)
 	_, err = r.propose(ctx, &catalog.Command{Id: r.Id, Op: &catalog.Command_Intend{Intend: in}})
 	return err
 }
 
-// complete fills in all of an intent that depends on the date.
-func (r request) complete(in *catalog.Intent, here, there *Reading) {
+// complete fills in all of an intent that depends on the date. It fails for an erasure that a site
+// would refuse only because a change to the holds on sources is still on its way there.
+func (r request) complete(in *catalog.Intent, here, there *Reading) error {
 	r.stamp(in, here, there)
 	in.Lock = catalog.NewPeriod(in.Date, r.Lock)
 	if in.Hold != nil {
@@ -162,7 +167,11 @@ func (r request) complete(in *catalog.Intent, here, there *Reading) {
 	}
 	if in.Action == catalog.Action_ERASE {
 		in.BytesGoneBy = in.Date + time.Duration(r.settings().CompactionDeadline).Milliseconds()
+		if min(here.HoldsRevision, there.HoldsRevision) < in.HoldsRevision {
+			return errors.New("its cell has yet to learn of a change to the holds on sources")
+		}
 	}
+	return nil
 }
 
 // refuseOnceImpatient returns cause, so that the step is repeated, until it is time to give up.

@@ -119,7 +119,7 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 		return nil, err
 	}
 	date := view(s, func(r kv.Reader) int64 { return catalog.Steady(r, dates[len(dates)/2]) })
-	return &Reading{Date: date, Reached: dates[len(dates)-majority]}, nil
+	return &Reading{Date: date, Reached: dates[len(dates)-majority], HoldsRevision: view(s, catalog.GetSourceHolds).GetRevision()}, nil
 }
 
 func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *ProbeRequest) (*Reading, error) {

@@ -127,7 +127,9 @@ type Reading struct {
 	// Their median clock, steadied against wild jumps.
 	Date int64 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
 	// Most of them have read this or later.
-	Reached       int64 `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`
+	Reached int64 `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`
+	// The cell has logged the holds on sources up to this revision.
+	HoldsRevision uint64 `protobuf:"varint,3,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *Reading) GetDate() int64 {
 func (x *Reading) GetReached() int64 {
 	if x != nil {
 		return x.Reached
+	}
+	return 0
+}
+
+func (x *Reading) GetHoldsRevision() uint64 {
+	if x != nil {
+		return x.HoldsRevision
 	}
 	return 0
 }
@@ -435,10 +444,11 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\":\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06quorum\x18\x01 \x01(\bR\x06quorum\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\bR\x04tick\"7\n" +
+	"\x04tick\x18\x02 \x01(\bR\x04tick\"^\n" +
 	"\aReading\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
-	"\areached\x18\x02 \x01(\x03R\areached\"\x1f\n" +
+	"\areached\x18\x02 \x01(\x03R\areached\x12%\n" +
+	"\x0eholds_revision\x18\x03 \x01(\x04R\rholdsRevision\"\x1f\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x19\n" +
 	"\aSubject\x12\x0e\n" +

@@ -63,6 +63,7 @@ func (m *Reading) CloneVT() *Reading {
 	r := new(Reading)
 	r.Date = m.Date
 	r.Reached = m.Reached
+	r.HoldsRevision = m.HoldsRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -320,6 +321,11 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldsRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldsRevision))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Reached != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reached))
@@ -646,6 +652,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.Reached != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reached))
+	}
+	if m.HoldsRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldsRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -975,6 +984,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reached |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsRevision", wireType)
+			}
+			m.HoldsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldsRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1801,6 +1829,25 @@ func (m *Reading) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reached |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsRevision", wireType)
+			}
+			m.HoldsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldsRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
