@@ -93,7 +93,7 @@ func TestRoles(t *testing.T) {
 				if strings.Contains(whoMayCall[call], letter) {
 					want = vault.Invalid
 				}
-				err := pool.At(node.Address, node.NodeID()).Call(t.Context(), call, malformed{}, malformed{})
+				err := pool.At(node.Address, node.NodeID()).Call(t.Context(), wire.Spec{Name: call}, malformed{}, malformed{})
 				assert.Equal(t, want, vault.KindOf(err), "%s with role %s: %v", call, letter, err)
 			}
 			pool.Close()

@@ -6,7 +6,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
-	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -15,32 +14,23 @@ import (
 // A cell that has started without its twin may be on old disks, and must restore all the same (R16).
 // So it looks for the twin before each answer, and gives none that would confirm something.
 
-// needsTwin holds the calls that begin a change, or that one is decided on.
-var needsTwin = map[string]bool{
-	api.Hello.Name: true, api.Save.Name: true, api.Begin.Name: true,
-	api.Lock.Name: true, api.PlaceHold.Name: true, api.Release.Name: true, api.Erase.Name: true,
-	api.Search.Name: true, api.Redact.Name: true, api.OpenCase.Name: true, api.ChangeCase.Name: true,
-}
-
 // wary is the Registrar of the services that answer clients.
 type wary struct{ *node }
 
 func (w wary) Register(route wire.Route) {
-	// Reads and leases go on with a restore that has been opened.
-	asksAnew := route.Roles != vault.RoleNode && route.Name != api.Read.Name && route.Name != api.Lease.Name
-	if serve := route.Serve; asksAnew || route.Name == enrol.FindMethod {
+	if serve := route.Serve; route.Roles != vault.RoleNode && !route.Is(wire.Leased) || route.Is(wire.ForClient) {
 		route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
 			if w.rebuild.Stage() >= rebuild.Stage_OPEN {
 				return serve(ctx, from, request)
 			}
 			alone, err := w.rebuild.Vouch(ctx)
 			if err == nil {
-				err = w.enrol.Admit(from, route.Name) // the twin may have told of a revocation
+				err = w.enrol.Admit(from, route.Spec) // the twin may have told of a revocation
 			}
 			if err != nil {
 				return nil, err
 			}
-			if alone && needsTwin[route.Name] {
+			if alone && route.Is(wire.NeedsTwin) {
 				return nil, w.errAlone("can change or confirm nothing")
 			}
 			reply, err := serve(ctx, from, request)

@@ -2,11 +2,11 @@ package node
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/peers"
 )
 
@@ -14,16 +14,7 @@ import (
 const probeFile = "probe"
 
 func (n *node) slowness() *peers.Slowness {
-	return &peers.Slowness{Prompt: prompt, TryDisk: n.tryDisk, OnSlow: n.noteSlow}
-}
-
-// prompt picks the calls to a cellmate that wait for nothing but its link and its disk.
-func prompt(method string) bool {
-	switch method {
-	case "cell.Exchange", "shard.put", "shard.get", "keys.store", "keys.fetch":
-		return true
-	}
-	return false
+	return &peers.Slowness{TryDisk: n.tryDisk, OnSlow: n.noteSlow}
 }
 
 // tryDisk grows a file and syncs it, as the log and the shards do. A disk that fails is not a slow one.
@@ -53,14 +44,13 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 }
 
 // turnsAway reports whether a call should go to another node of the cell, since this one is slow.
-func (n *node) turnsAway(from *vault.Identity, method string) bool {
+func (n *node) turnsAway(from *vault.Identity, method wire.Spec) bool {
 	if !n.peers.Aside() {
 		return false
 	}
-	family, _, _ := strings.Cut(method, ".")
 	if !from.Has(vault.RoleNode) {
-		return family == "upload" || family == "restore"
+		return method.Is(wire.Upload | wire.Restore)
 	}
 	// The twin knows of it too. Other cells do not, and find out by being refused.
-	return n.peers.Map().Node(from.Node).GetCell() != n.peers.Self().Cell && (method == "packs.store" || method == "index.rows")
+	return method.Is(wire.AnyMember) && n.peers.Map().Node(from.Node).GetCell() != n.peers.Self().Cell
 }

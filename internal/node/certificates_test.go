@@ -29,7 +29,7 @@ func (c *cluster) moveDate(by time.Duration, also func(*site.Map)) {
 	also(next)
 	pool := wire.NewPool(wire.PoolConfig{Network: &c.network, TLS: through.Trust.ClientTLS(through.Credential), Identify: pki.Identify})
 	defer pool.Close()
-	propose := wire.NewMethod[settings.Command, settings.Outcome]("settings.propose", vault.RoleNode)
+	propose := wire.NewMethod[settings.Command, settings.Outcome]("settings.propose", vault.RoleNode, wire.Ordinary)
 	_, err := propose.Call(c.t.Context(), pool.At(through.Self().Address, through.ID), &settings.Command{Map: next})
 	require.NoError(c.t, err)
 	c.secrets.Map = next

@@ -94,7 +94,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 		return err
 	}
 	n.server = wire.NewServer(wire.ServerConfig{
-		TLS: accepting, Identify: pki.Identify, Admit: n.admit, Logger: n.logger, Reads: api.Restores, ClientBytes: host.ClientBytes,
+		TLS: accepting, Identify: pki.Identify, Admit: n.admit, Logger: n.logger, ClientBytes: host.ClientBytes,
 	})
 	n.identity, n.retired = identity, make(chan struct{})
 	known, err := n.knownMap()

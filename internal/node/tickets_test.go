@@ -44,7 +44,7 @@ func TestASitesSessionsOutliveItsNodesButNotTheWholeSite(t *testing.T) {
 			_, err := api.GetMap.Call(t.Context(), pool.At(east[3].config.Self().Address, east[3].config.ID), new(api.GetMapRequest))
 			require.NoError(t, err)
 		}
-		ask := wire.NewMethod[tickets.Keys, tickets.Keys]("tickets.ask", vault.RoleNode)
+		ask := wire.NewMethod[tickets.Keys, tickets.Keys]("tickets.ask", vault.RoleNode, wire.Ordinary)
 		far := wire.NewPool(wire.PoolConfig{Network: &c.network, TLS: user.Trust.ClientTLS(west[0].config.Credential), Identify: pki.Identify})
 		defer far.Close()
 		_, err = ask.Call(t.Context(), far.At(east[0].config.Self().Address, 0), new(tickets.Keys))

@@ -93,7 +93,7 @@ func (r Route) Harmless() Route {
 }
 
 // Call implements wire.Caller.
-func (r Route) Call(ctx context.Context, method string, request, reply wire.Message) error {
+func (r Route) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	return r.Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, reply) })
 }
 

@@ -25,9 +25,9 @@ import (
 )
 
 var (
-	exchangeMethod = wire.NewMethod[Envelope, Envelope]("cell.Exchange", vault.RoleNode)
-	pollMethod     = wire.NewMethod[Standing, Standing]("cell.Poll", vault.RoleNode)
-	snapshotMethod = wire.NewMethod[Piece, Receipt]("cell.Snapshot", vault.RoleNode)
+	exchangeMethod = wire.NewMethod[Envelope, Envelope]("cell.Exchange", vault.RoleNode, wire.AnyStage|wire.Prompt)
+	pollMethod     = wire.NewMethod[Standing, Standing]("cell.Poll", vault.RoleNode, wire.AnyStage)
+	snapshotMethod = wire.NewMethod[Piece, Receipt]("cell.Snapshot", vault.RoleNode, wire.AnyStage)
 
 	errStopped = vault.Errorf(vault.Unavailable, "this node's replica of the cell's log is not running")
 )

@@ -156,7 +156,7 @@ type route struct {
 	to   *host
 }
 
-func (r route) Call(ctx context.Context, method string, request, reply wire.Message) error {
+func (r route) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	c, target := r.from.cluster, r.to.process.Load()
 	c.calls.Add(1)
 	if target == nil {
@@ -167,7 +167,7 @@ func (r route) Call(ctx context.Context, method string, request, reply wire.Mess
 		return r.from.host.process.Load() != r.from || r.to.process.Load() != target || r.from.host.side.Load() != r.to.side.Load() || noisy()
 	}
 	serve := func() (wire.Message, error) {
-		handler := target.routes[method]
+		handler := target.routes[method.Name]
 		received := handler.NewRequest()
 		if err := received.UnmarshalVTUnsafe(marshal(request)); err != nil {
 			return nil, err

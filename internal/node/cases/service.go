@@ -36,11 +36,11 @@ const (
 )
 
 var (
-	mergeCall     = wire.NewMethod[api.Case, api.Case]("cases.merge", vault.RoleNode)
-	shareCall     = wire.NewMethod[ShareRequest, Share]("cases.review", vault.RoleNode)
-	stillOpenCall = wire.NewMethod[api.ListRequest, api.CasesReply]("cases.still-open", vault.RoleNode)
-	holdsCall     = wire.NewMethod[SealedHolds, api.Empty]("cases.holds", vault.RoleNode)
-	redactCall    = wire.NewMethod[api.RedactRequest, api.ChangeReply]("cases.redact", vault.RoleNode)
+	mergeCall     = wire.NewMethod[api.Case, api.Case]("cases.merge", vault.RoleNode, wire.Ordinary)
+	shareCall     = wire.NewMethod[ShareRequest, Share]("cases.review", vault.RoleNode, wire.Ordinary)
+	stillOpenCall = wire.NewMethod[api.ListRequest, api.CasesReply]("cases.still-open", vault.RoleNode, wire.Ordinary)
+	holdsCall     = wire.NewMethod[SealedHolds, api.Empty]("cases.holds", vault.RoleNode, wire.Ordinary)
+	redactCall    = wire.NewMethod[api.RedactRequest, api.ChangeReply]("cases.redact", vault.RoleNode, wire.Ordinary)
 )
 
 // Opener opens backups with this site's keys and packs, and stores a copy's key and root. A gateway is one.

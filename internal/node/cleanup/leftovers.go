@@ -14,7 +14,7 @@ import (
 
 const allSources = "*"
 
-var releaseMethod = wire.NewMethod[ReleaseRequest, Empty]("cleanup.release", vault.RoleNode)
+var releaseMethod = wire.NewMethod[ReleaseRequest, Empty]("cleanup.release", vault.RoleNode, wire.Ordinary)
 
 func (s *Service) countLeftovers() (counts catalog.LeftoverCounts) {
 	s.Log.View(func(r kv.Reader) { counts = catalog.CountLeftovers(r, s.Clock.Now().UnixMilli()) })

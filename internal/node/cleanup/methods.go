@@ -13,12 +13,12 @@ import (
 
 // Any node of a cell takes these calls, and all may be repeated.
 var (
-	runMethod     = wire.NewMethod[RunRequest, Empty]("cleanup.run", vault.RoleNode)
-	sweepMethod   = wire.NewMethod[SweepRequest, Empty]("cleanup.sweep", vault.RoleNode)
-	marksMethod   = wire.NewMethod[MarksRequest, MarksReply]("cleanup.marks", vault.RoleNode)
-	surveyMethod  = wire.NewMethod[Empty, Survey]("cleanup.survey", vault.RoleNode)
-	expireMethod  = wire.NewMethod[Empty, Survey]("cleanup.expire", vault.RoleNode)
-	compactMethod = wire.NewMethod[Empty, Survey]("cleanup.compact", vault.RoleNode)
+	runMethod     = wire.NewMethod[RunRequest, Empty]("cleanup.run", vault.RoleNode, wire.Ordinary)
+	sweepMethod   = wire.NewMethod[SweepRequest, Empty]("cleanup.sweep", vault.RoleNode, wire.Ordinary)
+	marksMethod   = wire.NewMethod[MarksRequest, MarksReply]("cleanup.marks", vault.RoleNode, wire.Ordinary)
+	surveyMethod  = wire.NewMethod[Empty, Survey]("cleanup.survey", vault.RoleNode, wire.Ordinary)
+	expireMethod  = wire.NewMethod[Empty, Survey]("cleanup.expire", vault.RoleNode, wire.Ordinary)
+	compactMethod = wire.NewMethod[Empty, Survey]("cleanup.compact", vault.RoleNode, wire.Ordinary)
 )
 
 func (s *Service) register() {

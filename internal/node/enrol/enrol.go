@@ -30,12 +30,9 @@ const (
 // callPatience bounds one client's call.
 const callPatience = 30 * time.Second
 
-// FindMethod names the call by which a node reads the registry for a client.
-const FindMethod = "enrol.find"
-
 var (
-	logRecords  = wire.NewMethod[api.CredentialList, api.Empty]("enrol.log", vault.RoleNode)
-	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList](FindMethod, vault.RoleNode)
+	logRecords  = wire.NewMethod[api.CredentialList, api.Empty]("enrol.log", vault.RoleNode, wire.Ordinary)
+	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList]("enrol.find", vault.RoleNode, wire.ForClient)
 )
 
 // Config is what the service needs. The log must run Apply as rsm.Enrol.

@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
@@ -161,15 +162,15 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 		revoked, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: "laptop"})
 		require.NoError(t, err)
 		require.Len(t, revoked.Credentials, 2)
-		require.NoError(t, s.Admit(other, ""))
+		require.NoError(t, s.Admit(other, wire.Spec{}))
 		for range 700 {
 			for _, id := range []*vault.Identity{first, renewed, token} {
-				require.ErrorIs(t, s.Admit(id, ""), vault.Denied)
+				require.ErrorIs(t, s.Admit(id, wire.Spec{}), vault.Denied)
 			}
 			time.Sleep(day)
 		}
 		require.Empty(t, f.current.Load().Credentials.Revoked)
-		require.ErrorContains(t, s.Admit(other, ""), "expired")
+		require.ErrorContains(t, s.Admit(other, wire.Spec{}), "expired")
 	})
 }
 
@@ -194,19 +195,19 @@ func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 			for range 2 {
 				require.NoError(t, revoke("bob"))
 				for _, id := range before {
-					require.ErrorIs(t, s.Admit(id, ""), vault.Denied)
+					require.ErrorIs(t, s.Admit(id, wire.Spec{}), vault.Denied)
 				}
 				again := f.issue("bob", 0)
-				require.NoError(t, s.Admit(again, ""), "the name can be given out again")
+				require.NoError(t, s.Admit(again, wire.Spec{}), "the name can be given out again")
 				before = append(before, again)
 			}
-			require.NoError(t, s.Admit(offline("bobby", time.Now()), ""))
+			require.NoError(t, s.Admit(offline("bobby", time.Now()), wire.Spec{}))
 
 			unknown := offline("eve", time.Now())
 			require.ErrorIs(t, revoke("eve"), vault.NotFound, "it may be a slip of the keyboard")
-			require.ErrorIs(t, s.Admit(unknown, ""), vault.Denied)
+			require.ErrorIs(t, s.Admit(unknown, wire.Spec{}), vault.Denied)
 			if time.Sleep(time.Millisecond); offset <= 0 {
-				require.NoError(t, s.Admit(offline("eve", time.Now()), ""))
+				require.NoError(t, s.Admit(offline("eve", time.Now()), wire.Spec{}))
 			}
 		})
 	}
@@ -229,9 +230,9 @@ func (f *fixture) recovery(through *Service, life time.Duration) *vault.Identity
 
 // reads asks as a client would, which tries again when a node is busy.
 func reads(s *Service, id *vault.Identity) error {
-	_ = s.Admit(id, api.Read.Name)
+	_ = s.Admit(id, api.Read.Spec)
 	synctest.Wait()
-	return s.Admit(id, api.Read.Name)
+	return s.Admit(id, api.Read.Spec)
 }
 
 func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
@@ -249,14 +250,14 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		brief, revoked, lasting := f.recovery(west, time.Minute), f.recovery(west, day), f.recovery(west, day)
 		require.NoError(t, reads(westToo, brief))
 		require.ErrorIs(t, reads(east, brief), vault.Unavailable)
-		for _, method := range []string{api.Begin.Name, api.Put.Name, api.Commit.Name, api.RenewCredential.Name} {
+		for _, method := range []wire.Spec{api.Begin.Spec, api.Put.Spec, api.Commit.Spec, api.RenewCredential.Spec} {
 			require.ErrorIs(t, west.Admit(brief, method), vault.Denied)
 		}
 
 		require.NoError(t, reads(westToo, revoked))
 		_, err = west.revoke(t.Context(), admin, &api.RevokeRequest{Match: revoked.Serial, Recovery: true})
 		require.NoError(t, err)
-		require.Error(t, westToo.Admit(revoked, api.Read.Name), "no lease outlasts the command")
+		require.Error(t, westToo.Admit(revoked, api.Read.Spec), "no lease outlasts the command")
 		require.ErrorIs(t, reads(westToo, revoked), vault.Denied)
 
 		f.clock.SetOffset(10 * site.Year)
@@ -272,7 +273,7 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		require.ErrorIs(t, reads(east, brief), vault.Denied)
 		_, err = east.revoke(t.Context(), admin, &api.RevokeRequest{Match: "web"})
 		require.NoError(t, err)
-		require.ErrorIs(t, east.Admit(lasting, api.Read.Name), vault.Denied)
+		require.ErrorIs(t, east.Admit(lasting, api.Read.Spec), vault.Denied)
 		require.Empty(t, westToo.running())
 	})
 }
@@ -299,7 +300,7 @@ func TestClocksTenYearsOffExpireNobodyWhoRenews(t *testing.T) {
 			id := f.issue("laptop", 0)
 			for range 12 {
 				time.Sleep(100 * day)
-				require.NoError(t, f.services[1].Admit(id, ""))
+				require.NoError(t, f.services[1].Admit(id, wire.Spec{}))
 				if pki.RenewalDue(id, f.current.Load().Credentials.Date) {
 					reply, err := f.services[1].renew(t.Context(), id, newKey())
 					require.NoError(t, err)

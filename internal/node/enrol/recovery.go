@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // A recovery credential restores one source while a site is down. The map and the cluster's date then stand
@@ -22,12 +23,6 @@ const (
 	// countStep is the most run time that a change of leader leaves uncounted.
 	countStep = 10 * time.Second
 )
-
-// recoveryMethods are all that a recovery credential may call, beside those of a restore.
-var recoveryMethods = []string{
-	api.Enrol.Name, api.GetMap.Name, api.Doubt.Name, api.Removed.Name,
-	api.List.Name, api.GetDetails.Name, api.FindStream.Name, api.Find.Name, api.CasesIn.Name,
-}
 
 func (s *Service) makeRecovery(record *api.Credential, seconds int64) error {
 	if seconds < 0 || seconds > int64(maxRecoveryLife/time.Second) {
@@ -54,8 +49,8 @@ type lease struct {
 }
 
 // admitRecovery cannot wait for the record, so without a lease it has the caller try again.
-func (s *Service) admitRecovery(from *vault.Identity, method string) error {
-	if !api.Restores(method) && !slices.Contains(recoveryMethods, method) {
+func (s *Service) admitRecovery(from *vault.Identity, method wire.Spec) error {
+	if !method.Is(wire.Recovery) {
 		return vault.Errorf(vault.Denied, "the recovery credential for %q can only list and restore backups: enrol again once both sites are up", from.Name)
 	}
 	s.leases.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 )
 
 // Admit refuses the calls of a credential that is revoked, or expired by the cluster's date.
-func (s *Service) Admit(from *vault.Identity, method string) error {
+func (s *Service) Admit(from *vault.Identity, method wire.Spec) error {
 	if from.Has(vault.RoleNode) {
 		return nil
 	}

@@ -30,7 +30,7 @@ const (
 	maxAborts   = 256
 )
 
-var sightingsCall = wire.NewMethod[SightingsRequest, Sightings]("gateway.sightings", vault.RoleNode)
+var sightingsCall = wire.NewMethod[SightingsRequest, Sightings]("gateway.sightings", vault.RoleNode, wire.Ordinary)
 
 // visit is a client's last call about an upload.
 type visit struct {

@@ -45,7 +45,7 @@ func (c gatedCaller) Stopped() bool { return wire.Stopped(c.to) }
 
 func (c gatedCaller) Slow() bool { return wire.Slow(c.to) }
 
-func (c gatedCaller) Call(ctx context.Context, method string, request, reply wire.Message) error {
+func (c gatedCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	if c.service.Stage() < Stage_OPEN {
 		return vault.Errorf(vault.Unavailable, "it has not been reached since this cell started")
 	}

@@ -18,9 +18,6 @@ import (
 // A twin that has no leader cannot say what is current. But all that any of its nodes has applied
 // was committed, and an ID only moves forward. So a cell that must serve alone first adopts that.
 
-// HearsayFamily starts the names of the calls that a node answers from its own disk, at any stage.
-const HearsayFamily = "hearsay"
-
 const (
 	// hearsayPatience is how long a node that answers pings is given to say how far it is.
 	hearsayPatience = 10 * time.Second
@@ -29,13 +26,13 @@ const (
 )
 
 var (
-	appliedCall  = wire.NewMethod[Nothing, Standing](HearsayFamily+".applied", vault.RoleNode)
+	appliedCall  = wire.NewMethod[Nothing, Standing]("hearsay.applied", vault.RoleNode, wire.AnyStage)
 	hearsayCalls = calls{
-		outline:   wire.NewMethod[Nothing, Outline](HearsayFamily+".outline", vault.RoleNode),
-		trail:     wire.NewMethod[TrailRequest, CopyReply](HearsayFamily+".trail", vault.RoleNode),
-		summaries: wire.NewMethod[Page, Page](HearsayFamily+".summaries", vault.RoleNode),
-		copies:    wire.NewMethod[CopyRequest, CopyReply](HearsayFamily+".copy", vault.RoleNode),
-		registry:  wire.NewMethod[RegistryRequest, RegistryReply](HearsayFamily+".registry", vault.RoleNode),
+		outline:   wire.NewMethod[Nothing, Outline]("hearsay.outline", vault.RoleNode, wire.AnyStage),
+		trail:     wire.NewMethod[TrailRequest, CopyReply]("hearsay.trail", vault.RoleNode, wire.AnyStage),
+		summaries: wire.NewMethod[Page, Page]("hearsay.summaries", vault.RoleNode, wire.AnyStage),
+		copies:    wire.NewMethod[CopyRequest, CopyReply]("hearsay.copy", vault.RoleNode, wire.AnyStage),
+		registry:  wire.NewMethod[RegistryRequest, RegistryReply]("hearsay.registry", vault.RoleNode, wire.AnyStage),
 	}
 )
 

@@ -9,9 +9,6 @@ import (
 	"github.com/lockvault/lockvault/internal/log/kv"
 )
 
-// EndedMethod is the one call, besides that for the map, which a retired node may make.
-const EndedMethod = "rebuild.ended"
-
 // TwinComplete returns nil if this cell could be made again from its twin.
 func (s *Service) TwinComplete(ctx context.Context) error {
 	return s.Complete(ctx, s.Peers.Self().SiteID().Other(), s.Peers.Self().CellID())

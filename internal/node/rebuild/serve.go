@@ -28,22 +28,22 @@ const (
 
 // Calls within a site.
 var (
-	standingCall = wire.NewMethod[StandingRequest, Standing]("rebuild.standing", vault.RoleNode)
-	cycleCall    = wire.NewMethod[CycleRequest, CycleReply]("rebuild.cycle", vault.RoleNode)
-	lackCall     = wire.NewMethod[packdir.Lack, Nothing]("rebuild.lack", vault.RoleNode)
-	pullCall     = wire.NewMethod[Page, Nothing]("rebuild.pull", vault.RoleNode)
+	standingCall = wire.NewMethod[StandingRequest, Standing]("rebuild.standing", vault.RoleNode, wire.OnceJoined)
+	cycleCall    = wire.NewMethod[CycleRequest, CycleReply]("rebuild.cycle", vault.RoleNode, wire.OnceJoined)
+	lackCall     = wire.NewMethod[packdir.Lack, Nothing]("rebuild.lack", vault.RoleNode, wire.OnceJoined)
+	pullCall     = wire.NewMethod[Page, Nothing]("rebuild.pull", vault.RoleNode, wire.OnceJoined)
 )
 
 // Calls from a cell to its twin. A cell answers them at any stage, since both may start at once.
 var (
-	outlineCall   = wire.NewMethod[Nothing, Outline]("rebuild.outline", vault.RoleNode)
-	trailCall     = wire.NewMethod[TrailRequest, CopyReply]("rebuild.trail", vault.RoleNode)
-	abandonCall   = wire.NewMethod[Page, Nothing]("rebuild.abandon", vault.RoleNode)
-	summariesCall = wire.NewMethod[Page, Page]("rebuild.summaries", vault.RoleNode)
-	copyCall      = wire.NewMethod[CopyRequest, CopyReply]("rebuild.copy", vault.RoleNode)
-	registryCall  = wire.NewMethod[RegistryRequest, RegistryReply]("rebuild.registry", vault.RoleNode)
-	endedCall     = wire.NewMethod[Page, Page](EndedMethod, vault.RoleNode)
-	packsCall     = wire.NewMethod[Page, Page]("rebuild.packs", vault.RoleNode)
+	outlineCall   = wire.NewMethod[Nothing, Outline]("rebuild.outline", vault.RoleNode, wire.OnceJoined)
+	trailCall     = wire.NewMethod[TrailRequest, CopyReply]("rebuild.trail", vault.RoleNode, wire.OnceJoined)
+	abandonCall   = wire.NewMethod[Page, Nothing]("rebuild.abandon", vault.RoleNode, wire.OnceJoined)
+	summariesCall = wire.NewMethod[Page, Page]("rebuild.summaries", vault.RoleNode, wire.OnceJoined)
+	copyCall      = wire.NewMethod[CopyRequest, CopyReply]("rebuild.copy", vault.RoleNode, wire.OnceJoined)
+	registryCall  = wire.NewMethod[RegistryRequest, RegistryReply]("rebuild.registry", vault.RoleNode, wire.OnceJoined)
+	endedCall     = wire.NewMethod[Page, Page]("rebuild.ended", vault.RoleNode, wire.OnceJoined|wire.FromRetired)
+	packsCall     = wire.NewMethod[Page, Page]("rebuild.packs", vault.RoleNode, wire.OnceJoined)
 )
 
 // registries are the machines whose commands merge in any order.

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-var swapDisks = wire.NewMethod[api.Disks, api.Disks]("status.disks", vault.RoleNode)
+var swapDisks = wire.NewMethod[api.Disks, api.Disks]("status.disks", vault.RoleNode, wire.AnyStage)
 
 // Introduce tells the node's cellmates where its data is, so that they can name the disk when it is down, and learns the same of them.
 func (s *Service) Introduce(ctx context.Context) {

@@ -25,9 +25,9 @@ const (
 
 // A node should admit these, and api.Status, before it has caught up: they tell nothing of the data.
 var (
-	askNode = wire.NewMethod[api.StatusRequest, api.NodeReport]("status.node", vault.RoleNode)
-	askCell = wire.NewMethod[api.StatusRequest, api.CellStatus]("status.cell", vault.RoleNode)
-	ping    = wire.NewMethod[api.Empty, api.Empty]("status.ping", vault.RoleNode)
+	askNode = wire.NewMethod[api.StatusRequest, api.NodeReport]("status.node", vault.RoleNode, wire.AnyStage)
+	askCell = wire.NewMethod[api.StatusRequest, api.CellStatus]("status.cell", vault.RoleNode, wire.AnyStage)
+	ping    = wire.NewMethod[api.Empty, api.Empty]("status.ping", vault.RoleNode, wire.AnyStage)
 )
 
 // Config is what the service needs.

@@ -28,8 +28,8 @@ const (
 )
 
 var (
-	askMethod  = wire.NewMethod[Keys, Keys]("tickets.ask", vault.RoleNode)
-	swapMethod = wire.NewMethod[Keys, Keys]("tickets.swap", vault.RoleNode)
+	askMethod  = wire.NewMethod[Keys, Keys]("tickets.ask", vault.RoleNode, wire.Ordinary)
+	swapMethod = wire.NewMethod[Keys, Keys]("tickets.swap", vault.RoleNode, wire.Ordinary)
 )
 
 // Service keeps one node's keys.

@@ -9,24 +9,24 @@ import (
 
 // The calls about erasure requests. None of them returns a file's content.
 var (
-	OpenCase   = wire.NewMethod[Case, Case]("case.open", vault.RoleCompliance)
-	ChangeCase = wire.NewMethod[CaseChange, Case]("case.change", vault.RoleCompliance)
+	OpenCase   = wire.NewMethod[Case, Case]("case.open", vault.RoleCompliance, wire.NeedsTwin)
+	ChangeCase = wire.NewMethod[CaseChange, Case]("case.change", vault.RoleCompliance, wire.NeedsTwin)
 	// ListCases shows a single case only to RoleCompliance.
-	ListCases = wire.NewMethod[CasesRequest, CasesReply]("case.list", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin)
-	Search    = wire.NewMethod[SearchRequest, SearchReply]("case.search", vault.RoleCompliance)
-	Redact    = wire.NewMethod[RedactRequest, ChangeReply]("backup.redact", vault.RoleCompliance)
+	ListCases = wire.NewMethod[CasesRequest, CasesReply]("case.list", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin, wire.Ordinary)
+	Search    = wire.NewMethod[SearchRequest, SearchReply]("case.search", vault.RoleCompliance, wire.NeedsTwin)
+	Redact    = wire.NewMethod[RedactRequest, ChangeReply]("backup.redact", vault.RoleCompliance, wire.NeedsTwin)
 )
 
 // Find searches one backup's names. A source may search only its own.
-var Find = wire.NewMethod[FindRequest, FindReply]("backup.find", vault.RoleSource|vault.RoleRestore|vault.RoleCompliance)
+var Find = wire.NewMethod[FindRequest, FindReply]("backup.find", vault.RoleSource|vault.RoleRestore|vault.RoleCompliance, wire.Recovery)
 
 // CasesIn tells someone who may restore a backup which open cases it bears on.
-var CasesIn = wire.NewMethod[CasesInRequest, CasesInReply]("backup.cases", vault.RoleSource|vault.RoleRestore)
+var CasesIn = wire.NewMethod[CasesInRequest, CasesInReply]("backup.cases", vault.RoleSource|vault.RoleRestore, wire.Recovery)
 
 // The calls about holds on whole sources. Any node takes them.
 var (
-	HoldSources = wire.NewMethod[SourceHoldChange, SourceHoldsReply]("source.hold", vault.RoleCompliance)
-	SourceHolds = wire.NewMethod[Empty, SourceHoldsReply]("source.holds", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin)
+	HoldSources = wire.NewMethod[SourceHoldChange, SourceHoldsReply]("source.hold", vault.RoleCompliance, wire.Ordinary)
+	SourceHolds = wire.NewMethod[Empty, SourceHoldsReply]("source.holds", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin, wire.Ordinary)
 )
 
 // Key is the same for equal links, and is no path.

@@ -9,18 +9,18 @@ import (
 const MaxListPage = 2000
 
 // List shows a source only its own backups.
-var List = wire.NewMethod[ListRequest, ListReply]("backup.list", vault.AnyUser)
+var List = wire.NewMethod[ListRequest, ListReply]("backup.list", vault.AnyUser, wire.Recovery|wire.NeedsLeader)
 
 // The calls that change a backup, at both sites.
 var (
-	Lock      = wire.NewMethod[ChangeRequest, ChangeReply]("backup.lock", vault.RoleCompliance)
-	PlaceHold = wire.NewMethod[ChangeRequest, ChangeReply]("backup.hold", vault.RoleCompliance)
-	Release   = wire.NewMethod[ChangeRequest, ChangeReply]("backup.release", vault.RoleCompliance)
-	Erase     = wire.NewMethod[ChangeRequest, ChangeReply]("backup.erase", vault.RoleCompliance)
+	Lock      = wire.NewMethod[ChangeRequest, ChangeReply]("backup.lock", vault.RoleCompliance, wire.NeedsTwin)
+	PlaceHold = wire.NewMethod[ChangeRequest, ChangeReply]("backup.hold", vault.RoleCompliance, wire.NeedsTwin)
+	Release   = wire.NewMethod[ChangeRequest, ChangeReply]("backup.release", vault.RoleCompliance, wire.NeedsTwin)
+	Erase     = wire.NewMethod[ChangeRequest, ChangeReply]("backup.erase", vault.RoleCompliance, wire.NeedsTwin)
 )
 
 // GetReceipt asks the backup's cell for the receipt of an earlier erasure.
-var GetReceipt = wire.NewMethod[ReceiptRequest, Receipt]("backup.receipt", vault.RoleCompliance|vault.RoleAuditor)
+var GetReceipt = wire.NewMethod[ReceiptRequest, Receipt]("backup.receipt", vault.RoleCompliance|vault.RoleAuditor, wire.Ordinary)
 
 // ReadTrail reads the audit trail.
-var ReadTrail = wire.NewMethod[TrailRequest, TrailReply]("audit.read", vault.RoleAuditor|vault.RoleCompliance)
+var ReadTrail = wire.NewMethod[TrailRequest, TrailReply]("audit.read", vault.RoleAuditor|vault.RoleCompliance, wire.Ordinary)

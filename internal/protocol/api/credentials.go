@@ -12,13 +12,13 @@ const MaxCredentialBatch = 1000
 
 // The calls that make and end credentials. Each may be repeated.
 var (
-	IssueCredentials = wire.NewMethod[IssueRequest, IssueReply]("credential.issue", vault.RoleAdmin)
-	Enrol            = wire.NewMethod[CertifyRequest, CertifyReply]("credential.enrol", vault.RoleInvited)
-	RenewCredential  = wire.NewMethod[CertifyRequest, CertifyReply]("credential.renew", vault.AnyUser)
+	IssueCredentials = wire.NewMethod[IssueRequest, IssueReply]("credential.issue", vault.RoleAdmin, wire.Ordinary)
+	Enrol            = wire.NewMethod[CertifyRequest, CertifyReply]("credential.enrol", vault.RoleInvited, wire.Recovery)
+	RenewCredential  = wire.NewMethod[CertifyRequest, CertifyReply]("credential.renew", vault.AnyUser, wire.Ordinary)
 	// RegisterCredential has the cluster record its caller, if it has not.
-	RegisterCredential = wire.NewMethod[Empty, Empty]("credential.register", vault.AnyUser)
-	ListCredentials    = wire.NewMethod[ListCredentialsRequest, CredentialList]("credential.list", vault.RoleAdmin|vault.RoleAuditor)
-	RevokeCredential   = wire.NewMethod[RevokeRequest, CredentialList]("credential.revoke", vault.RoleAdmin)
+	RegisterCredential = wire.NewMethod[Empty, Empty]("credential.register", vault.AnyUser, wire.Ordinary)
+	ListCredentials    = wire.NewMethod[ListCredentialsRequest, CredentialList]("credential.list", vault.RoleAdmin|vault.RoleAuditor, wire.Ordinary)
+	RevokeCredential   = wire.NewMethod[RevokeRequest, CredentialList]("credential.revoke", vault.RoleAdmin, wire.Ordinary)
 )
 
 // Left returns how much of the issuing site's run time the credential has left. It is 0 for nil.

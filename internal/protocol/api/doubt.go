@@ -6,4 +6,4 @@ import (
 )
 
 // Doubt has a node ping one that was silent. It is only a hint, and nobody waits for its answer.
-var Doubt = wire.NewMethod[DoubtRequest, Empty]("peers.doubt", vault.AnyUser|vault.RoleNode)
+var Doubt = wire.NewMethod[DoubtRequest, Empty]("peers.doubt", vault.AnyUser|vault.RoleNode, wire.AnyStage|wire.Recovery)

@@ -9,7 +9,7 @@ import (
 )
 
 // Status gathers every node's report. A source may not ask: one call wakes the whole cluster.
-var Status = wire.NewMethod[StatusRequest, StatusReply]("status.cluster", vault.AnyUser&^vault.RoleSource|vault.RoleNode)
+var Status = wire.NewMethod[StatusRequest, StatusReply]("status.cluster", vault.AnyUser&^vault.RoleSource|vault.RoleNode, wire.AnyStage)
 
 // Age moves the clocks in a cell's reports on by the time since they arrived.
 func (c *CellStatus) Age(arrived time.Time) {

@@ -6,4 +6,4 @@ import (
 )
 
 // GetMap asks any node for the cluster's shape and settings.
-var GetMap = wire.NewMethod[GetMapRequest, GetMapReply]("settings.map", vault.AnyUser|vault.RoleNode)
+var GetMap = wire.NewMethod[GetMapRequest, GetMapReply]("settings.map", vault.AnyUser|vault.RoleNode, wire.Recovery)

@@ -24,28 +24,23 @@ const Readers = vault.RoleSource | vault.RoleRestore
 
 // The calls that make a small backup.
 var (
-	Hello = wire.NewMethod[BeginRequest, BeginReply]("upload.hello", vault.RoleSource)
-	Save  = wire.NewMethod[SaveRequest, CommitReply]("upload.save", vault.RoleSource)
+	Hello = wire.NewMethod[BeginRequest, BeginReply]("upload.hello", vault.RoleSource, wire.Upload|wire.NeedsLeader|wire.NeedsTwin)
+	Save  = wire.NewMethod[SaveRequest, CommitReply]("upload.save", vault.RoleSource, wire.Upload|wire.NeedsTwin)
 )
 
 // The calls that make any other.
 var (
-	Begin  = wire.NewMethod[BeginRequest, BeginReply]("upload.begin", vault.RoleSource)
-	Query  = wire.NewMethod[QueryRequest, QueryReply]("upload.query", vault.RoleSource)
-	Put    = wire.NewMethod[PutRequest, PutReply]("upload.put", vault.RoleSource)
-	Renew  = wire.NewMethod[RenewRequest, RenewReply]("upload.renew", vault.RoleSource)
-	Commit = wire.NewMethod[CommitRequest, CommitReply]("upload.commit", vault.RoleSource)
-	Abort  = wire.NewMethod[AbortRequest, Empty]("upload.abort", vault.RoleSource)
+	Begin  = wire.NewMethod[BeginRequest, BeginReply]("upload.begin", vault.RoleSource, wire.Upload|wire.NeedsLeader|wire.NeedsTwin)
+	Query  = wire.NewMethod[QueryRequest, QueryReply]("upload.query", vault.RoleSource, wire.Upload)
+	Put    = wire.NewMethod[PutRequest, PutReply]("upload.put", vault.RoleSource, wire.Upload)
+	Renew  = wire.NewMethod[RenewRequest, RenewReply]("upload.renew", vault.RoleSource, wire.Upload)
+	Commit = wire.NewMethod[CommitRequest, CommitReply]("upload.commit", vault.RoleSource, wire.Upload)
+	Abort  = wire.NewMethod[AbortRequest, Empty]("upload.abort", vault.RoleSource, wire.Upload)
 )
 
 // The calls that read one.
 var (
-	Open  = wire.NewMethod[OpenRequest, OpenReply]("restore.open", Readers)
-	Lease = wire.NewMethod[LeaseRequest, LeaseReply]("restore.lease", Readers)
-	Read  = wire.NewMethod[ReadRequest, ReadReply]("restore.read", Readers)
+	Open  = wire.NewMethod[OpenRequest, OpenReply]("restore.open", Readers, wire.Restore|wire.Recovery|wire.NeedsLeader)
+	Lease = wire.NewMethod[LeaseRequest, LeaseReply]("restore.lease", Readers, wire.Restore|wire.Recovery|wire.NeedsLeader|wire.Leased)
+	Read  = wire.NewMethod[ReadRequest, ReadReply]("restore.read", Readers, wire.Restore|wire.Recovery|wire.NeedsLeader|wire.Leased)
 )
-
-// Restores reports whether a method is one of those that read a backup.
-func Restores(method string) bool {
-	return method == Read.Name || method == Open.Name || method == Lease.Name
-}

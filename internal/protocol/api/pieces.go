@@ -8,7 +8,7 @@ import (
 )
 
 // ServeRead is Read as a node answers it.
-var ServeRead = wire.NewMethod[ReadRequest, Chunks](Read.Name, Read.Roles)
+var ServeRead = wire.NewMethod[ReadRequest, Chunks](Read.Name, Read.Roles, Read.Traits)
 
 // Chunks encodes as a ReadReply. It saves joining the chunks before they are copied to the connection.
 type Chunks struct {

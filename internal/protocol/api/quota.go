@@ -7,6 +7,6 @@ import (
 
 // The calls about quotas. A source may ask only for its own usage.
 var (
-	SetQuota = wire.NewMethod[QuotaChange, Empty]("quota.set", vault.RoleAdmin)
-	GetUsage = wire.NewMethod[UsageRequest, Usage]("quota.usage", vault.RoleSource|vault.RoleAdmin|vault.RoleAuditor)
+	SetQuota = wire.NewMethod[QuotaChange, Empty]("quota.set", vault.RoleAdmin, wire.Ordinary)
+	GetUsage = wire.NewMethod[UsageRequest, Usage]("quota.usage", vault.RoleSource|vault.RoleAdmin|vault.RoleAuditor, wire.Ordinary)
 )

@@ -6,7 +6,7 @@ import (
 )
 
 // RecordRehearsal tells one site's cell 0 the result of a rehearsal. It may be repeated.
-var RecordRehearsal = wire.NewMethod[Rehearsal, Empty]("rehearsal.record", vault.RoleRestore)
+var RecordRehearsal = wire.NewMethod[Rehearsal, Empty]("rehearsal.record", vault.RoleRestore, wire.Ordinary)
 
 // Passed reports whether every source was read whole, and those that the deadline covers in time.
 func (r *Rehearsal) Passed() bool { return r.Failed == 0 && r.DueTook <= r.Deadline }

@@ -14,7 +14,7 @@ import (
 
 func TestBorrowedRequestIsReusedOnlyAfterSuccess(t *testing.T) {
 	server := wire.NewServer(wire.ServerConfig{
-		Logger: slog.New(slog.DiscardHandler), Admit: func(*vault.Identity, string) error { return nil },
+		Logger: slog.New(slog.DiscardHandler), Admit: func(*vault.Identity, wire.Spec) error { return nil },
 	})
 	var kept [][]byte
 	echo.Borrow(server, func(_ context.Context, _ *vault.Identity, request *blob) (*blob, error) {

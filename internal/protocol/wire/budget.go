@@ -50,11 +50,11 @@ func (b *budget) add(calls, bytes int) {
 }
 
 // budgetFor returns the budget that a call shares with those of other connections.
-func (s *Server) budgetFor(from *vault.Identity, method string) *budget {
+func (s *Server) budgetFor(from *vault.Identity, method Spec) *budget {
 	switch {
 	case from.Has(vault.RoleNode):
 		return &s.nodes
-	case s.config.Reads != nil && s.config.Reads(method):
+	case method.Is(Restore):
 		return &s.reads
 	}
 	return &s.clients

@@ -13,7 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-var swell = wire.NewMethod[blob, blob]("swell", vault.RoleSource)
+var swell = wire.NewMethod[blob, blob]("swell", vault.RoleSource, wire.Restore)
 
 func TestRepliesThatNobodyTakesStayWithinTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

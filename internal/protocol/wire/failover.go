@@ -35,7 +35,7 @@ func (f failover) Down() bool {
 	return true
 }
 
-func (f failover) Call(ctx context.Context, method string, request, reply Message) error {
+func (f failover) Call(ctx context.Context, method Spec, request, reply Message) error {
 	var (
 		tries    attempts
 		deferred []Caller
@@ -55,7 +55,7 @@ func (f failover) Call(ctx context.Context, method string, request, reply Messag
 		}
 	}
 	if len(f) == 0 {
-		return unanswered{vault.Errorf(vault.Unavailable, "%s: there is no node to ask", method)}
+		return unanswered{vault.Errorf(vault.Unavailable, "%s: there is no node to ask", method.Name)}
 	}
 	return tries.outcome()
 }

@@ -144,7 +144,7 @@ func (c *inbound) receiveCall(h header) error {
 	route, err := c.server.route(c.from, string(method))
 	var shared *budget
 	if err == nil {
-		if shared = c.server.budgetFor(c.from, route.Name); !shared.fits(h.size) {
+		if shared = c.server.budgetFor(c.from, route.Spec); !shared.fits(h.size) {
 			c.server.evictStalled()
 			err = errOverloaded
 		} else if !c.own.fits(h.size) {

@@ -34,7 +34,7 @@ type borrower struct {
 func (m Method[Request, Reply]) CallOnLoan(ctx context.Context, to Caller, request *Request) (*Reply, Loan, error) {
 	reply := new(Reply)
 	into := &borrower{Message: any(reply).(Message)}
-	if err := to.Call(ctx, m.Name, any(request).(Message), into); err != nil {
+	if err := to.Call(ctx, m.Spec, any(request).(Message), into); err != nil {
 		return nil, Loan{}, err
 	}
 	return reply, into.loan, nil

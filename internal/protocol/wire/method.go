@@ -31,14 +31,13 @@ type messagePointer[T any] interface {
 // Caller sends calls to one node, or to any node of a group. A call that fails leaves
 // reply empty, so that the next try can use it.
 type Caller interface {
-	Call(ctx context.Context, method string, request, reply Message) error
+	Call(ctx context.Context, method Spec, request, reply Message) error
 }
 
 // Route is one method as a server sees it.
 type Route struct {
-	Name       string
-	Roles      vault.Roles // the caller needs one of these
-	Borrows    bool        // see Method.Borrow
+	Spec
+	Borrows    bool // see Method.Borrow
 	NewRequest func() Message
 	Serve      func(ctx context.Context, from *vault.Identity, request Message) (Message, error)
 }
@@ -46,23 +45,20 @@ type Route struct {
 // Registrar takes routes. A server is one.
 type Registrar interface{ Register(Route) }
 
-// Method ties a call's name and roles to its message types.
-type Method[Request, Reply any] struct {
-	Name  string
-	Roles vault.Roles
-}
+// Method ties a call's name, roles and traits to its message types.
+type Method[Request, Reply any] struct{ Spec }
 
 // NewMethod declares a method. The name is part of the protocol and never changes.
 func NewMethod[Request, Reply any, _ messagePointer[Request], _ messagePointer[Reply]](
-	name string, roles vault.Roles,
+	name string, roles vault.Roles, traits Traits,
 ) Method[Request, Reply] {
-	return Method[Request, Reply]{Name: name, Roles: roles}
+	return Method[Request, Reply]{Spec{Name: name, Roles: roles, Traits: traits}}
 }
 
 // Call makes the call and waits for its reply.
 func (m Method[Request, Reply]) Call(ctx context.Context, to Caller, request *Request) (*Reply, error) {
 	reply := new(Reply)
-	if err := to.Call(ctx, m.Name, any(request).(Message), any(reply).(Message)); err != nil {
+	if err := to.Call(ctx, m.Spec, any(request).(Message), any(reply).(Message)); err != nil {
 		return nil, err
 	}
 	return reply, nil
@@ -87,8 +83,7 @@ func (m Method[Request, Reply]) Borrow(
 func (m Method[Request, Reply]) route(serve func(context.Context, *vault.Identity, *Request) (*Reply, error), borrows bool) Route {
 	return Route{
 		Borrows:    borrows,
-		Name:       m.Name,
-		Roles:      m.Roles,
+		Spec:       m.Spec,
 		NewRequest: func() Message { return any(new(Request)).(Message) },
 		Serve: func(ctx context.Context, from *vault.Identity, request Message) (Message, error) {
 			reply, err := serve(ctx, from, any(request).(*Request))

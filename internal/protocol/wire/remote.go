@@ -57,21 +57,21 @@ type Remote struct {
 }
 
 // Call implements Caller.
-func (r *Remote) Call(ctx context.Context, method string, request, reply Message) error {
+func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) error {
 	growStack()
-	got, err := r.send(ctx, method, request, borrows(reply))
+	got, err := r.send(ctx, method.Name, request, borrows(reply))
 	if errors.Is(err, errStale) {
-		got, err = r.send(ctx, method, request, borrows(reply))
+		got, err = r.send(ctx, method.Name, request, borrows(reply))
 	}
 	if err != nil {
 		return err
 	}
 	if len(got.bytes) >= bulkBytes {
-		r.pool.noteBulk(method)
+		r.pool.noteBulk(method.Name)
 	}
 	if err := got.decode(reply); err != nil {
 		reply.Reset()
-		return vault.Errorf(vault.Unknown, "%s: malformed reply from %s: %w", method, r.address, err)
+		return vault.Errorf(vault.Unknown, "%s: malformed reply from %s: %w", method.Name, r.address, err)
 	}
 	return nil
 }

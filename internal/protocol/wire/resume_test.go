@@ -130,7 +130,7 @@ func TestASessionResumesAtAnyNodeOfItsSiteButOnlyForItsOwnClient(t *testing.T) {
 
 func TestAResumedClientIsWhoItsCertificateSaid(t *testing.T) {
 	withSessions(t, func(t *testing.T, c *cluster, a *server, _ *visitor) {
-		who, seen := wire.NewMethod[blob, blob]("who", vault.AnyUser), []vault.Identity{}
+		who, seen := wire.NewMethod[blob, blob]("who", vault.AnyUser, wire.Ordinary), []vault.Identity{}
 		who.Handle(a, func(_ context.Context, from *vault.Identity, in *blob) (*blob, error) {
 			seen = append(seen, *from)
 			return in, nil

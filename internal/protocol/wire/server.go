@@ -29,7 +29,7 @@ const (
 type Identify = func(*x509.Certificate) (*vault.Identity, error)
 
 // Admit may refuse a call before its request is read. It must not block.
-type Admit = func(from *vault.Identity, method string) error
+type Admit = func(from *vault.Identity, method Spec) error
 
 // ServerConfig is what a Server needs.
 type ServerConfig struct {
@@ -37,9 +37,6 @@ type ServerConfig struct {
 	Identify Identify
 	Admit    Admit        // may be nil
 	Logger   *slog.Logger // may be nil
-	// Reads, if set, picks out the methods that restores call. They have a budget of their own,
-	// and must be safe to repeat: a large reply may be dropped for want of room.
-	Reads func(method string) bool
 	// ClientBytes, if not 0, replaces the default bound on clients' requests and replies in memory.
 	ClientBytes int64
 }
@@ -173,16 +170,16 @@ func (s *Server) Close() {
 
 // route finds a method's handler, if the caller may use it now.
 func (s *Server) route(from *vault.Identity, method string) (*Route, error) {
-	for _, admit := range *s.screens.Load() {
-		if err := admit(from, method); err != nil {
-			return nil, err
-		}
-	}
 	found, ok := s.routes.Load(method)
 	if !ok {
 		return nil, vault.Errorf(vault.Unavailable, "the node does not serve %q: it may run another release", method)
 	}
 	route := found.(*Route)
+	for _, admit := range *s.screens.Load() {
+		if err := admit(from, route.Spec); err != nil {
+			return nil, err
+		}
+	}
 	if !from.Has(route.Roles) {
 		return nil, vault.Errorf(vault.Denied, "the credential %q may not call %s", from.Name, method)
 	}
@@ -212,13 +209,13 @@ type local struct {
 	from   *vault.Identity
 }
 
-func (l local) Call(ctx context.Context, method string, request, reply Message) error {
-	route, err := l.server.route(l.from, method)
+func (l local) Call(ctx context.Context, method Spec, request, reply Message) error {
+	route, err := l.server.route(l.from, method.Name)
 	if err != nil {
 		return unanswered{err}
 	}
 	size := request.SizeVT()
-	if err := checkSize(method, size); err != nil {
+	if err := checkSize(method.Name, size); err != nil {
 		return err
 	}
 	body := route.newBody(size)
@@ -232,12 +229,12 @@ func (l local) Call(ctx context.Context, method string, request, reply Message) 
 	defer body.served()
 	defer spend(answer)
 	size = answer.SizeVT()
-	if err := checkSize(method, size); err != nil {
-		return unsendable(method, err)
+	if err := checkSize(method.Name, size); err != nil {
+		return unsendable(method.Name, err)
 	}
 	encoded := newBody(size, size >= loanBytes && borrows(reply))
 	if err := marshal(answer, encoded.bytes); err != nil {
-		return unsendable(method, err)
+		return unsendable(method.Name, err)
 	}
 	return encoded.decode(reply)
 }

@@ -29,10 +29,10 @@ func (b *blob) Reset()                                         { b.bytes = nil }
 func (b *blob) UnmarshalVTUnsafe(raw []byte) error             { b.bytes = raw; return nil }
 
 var (
-	echo  = wire.NewMethod[blob, blob]("echo", vault.RoleSource|vault.RoleNode)
-	sink  = wire.NewMethod[blob, blob]("sink", vault.RoleSource|vault.RoleNode)
-	block = wire.NewMethod[blob, blob]("block", vault.RoleSource|vault.RoleNode)
-	other = wire.NewMethod[blob, blob]("other", vault.RoleSource)
+	echo  = wire.NewMethod[blob, blob]("echo", vault.RoleSource|vault.RoleNode, wire.Ordinary)
+	sink  = wire.NewMethod[blob, blob]("sink", vault.RoleSource|vault.RoleNode, wire.Ordinary)
+	block = wire.NewMethod[blob, blob]("block", vault.RoleSource|vault.RoleNode, wire.Ordinary)
+	other = wire.NewMethod[blob, blob]("other", vault.RoleSource, wire.Ordinary)
 
 	source = vault.Identity{Name: "laptop", Roles: vault.RoleSource, Source: "laptop"}
 )
@@ -84,8 +84,8 @@ type server struct {
 func (c *cluster) serve(address string, id vault.NodeID) *server {
 	s := &server{release: make(chan struct{})}
 	s.Server = wire.NewServer(wire.ServerConfig{
-		TLS:   pki.Tickets{Node: id, Keys: &c.ticketKeys[siteOf(id)]}.Issue(c.trust.ServerTLS(c.credential(nodeIdentity(id)))),
-		Reads: func(method string) bool { return method == swell.Name }, ClientBytes: c.clientBytes,
+		TLS:         pki.Tickets{Node: id, Keys: &c.ticketKeys[siteOf(id)]}.Issue(c.trust.ServerTLS(c.credential(nodeIdentity(id)))),
+		ClientBytes: c.clientBytes,
 		Identify: func(cert *x509.Certificate) (*vault.Identity, error) {
 			if s.refuseCertificates.Load() {
 				return nil, errors.New("it is revoked")
@@ -196,7 +196,7 @@ func TestErrorsKeepTheirKindAndPanicsAreContained(t *testing.T) {
 func TestRolesAndScreensRefuseBeforeTheHandler(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
 		requireKind(t, vault.Denied, call(t, echo, c.pool(vault.Identity{Name: "x", Roles: vault.RoleAuditor}).At("a", 1)))
-		a.Screen(func(*vault.Identity, string) error { return vault.Errorf(vault.Unavailable, "not caught up") })
+		a.Screen(func(*vault.Identity, wire.Spec) error { return vault.Errorf(vault.Unavailable, "not caught up") })
 		requireKind(t, vault.Unavailable, call(t, echo, c.pool(source).At("a", 1)))
 		require.Zero(t, a.echoed.Load())
 	})
@@ -290,10 +290,10 @@ func (l *lent) Lend() (wire.Message, int32, []byte) { return &blob{}, 1, l.bytes
 func TestAPausedNodeSoonFailsACallThatIsStillBeingWritten(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, _ *server) {
 		to, large := c.pool(source).At("a", 1), &lent{blob{make([]byte, 4<<20)}}
-		require.NoError(t, to.Call(t.Context(), sink.Name, large, &blob{}))
+		require.NoError(t, to.Call(t.Context(), sink.Spec, large, &blob{}))
 		defer network.Pause("a")()
 		began := time.Now()
-		requireKind(t, vault.Unknown, to.Call(t.Context(), sink.Name, large, &blob{}))
+		requireKind(t, vault.Unknown, to.Call(t.Context(), sink.Spec, large, &blob{}))
 		require.LessOrEqual(t, time.Since(began), 1200*time.Millisecond)
 	})
 }

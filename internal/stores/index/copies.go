@@ -17,7 +17,7 @@ import (
 // maxContested bounds the entries with several copies that a node keeps track of. The daily purge finds the rest.
 const maxContested = 256 << 10
 
-var copiesMethod = wire.NewMethod[CopiesRequest, CopiesReply]("index.copies", vault.RoleNode)
+var copiesMethod = wire.NewMethod[CopiesRequest, CopiesReply]("index.copies", vault.RoleNode, wire.Ordinary)
 
 // noteCopies keeps track of an entry while it has several copies. The caller holds mu.
 func (s *store) noteCopies(id *vault.ChunkID, e entry) {

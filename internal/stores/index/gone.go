@@ -20,7 +20,7 @@ const (
 	goneCells     = 8 // asked at once
 )
 
-var goneMethod = wire.NewMethod[GoneRequest, GoneReply]("index.gone", vault.RoleNode)
+var goneMethod = wire.NewMethod[GoneRequest, GoneReply]("index.gone", vault.RoleNode, wire.Ordinary)
 
 // fate is what the pack directories say of some refs.
 type fate struct {

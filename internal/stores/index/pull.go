@@ -12,7 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-var pullMethod = wire.NewMethod[PullRequest, PullReply]("index.pull", vault.RoleNode)
+var pullMethod = wire.NewMethod[PullRequest, PullReply]("index.pull", vault.RoleNode, wire.Ordinary)
 
 // refill mends a gap from the other site's copy, and what that lacks too from the packs' tables.
 func (s *Service) refill(ctx context.Context, missed gap) error {

@@ -22,7 +22,7 @@ const (
 	packLife = 10 * time.Minute
 )
 
-var rebuildMethod = wire.NewMethod[RebuildRequest, RebuildReply]("index.rebuild", vault.RoleNode)
+var rebuildMethod = wire.NewMethod[RebuildRequest, RebuildReply]("index.rebuild", vault.RoleNode, wire.Ordinary)
 
 // Tables reads the chunk IDs of one of this cell's packs, by slot. A zero ID is not indexed.
 type Tables func(ctx context.Context, pack *packdir.Pack) ([]vault.ChunkID, error)

@@ -22,7 +22,7 @@ var (
 	farLimits  = batch.Limits{InFlight: 16, BatchWeight: maxRows / 4, QueueWeight: 1 << 20}
 )
 
-var rowsMethod = wire.NewMethod[Rows, Answers]("index.rows", vault.RoleNode)
+var rowsMethod = wire.NewMethod[Rows, Answers]("index.rows", vault.RoleNode, wire.AnyMember)
 
 // hop is the way to one owner for rows of one op.
 type hop struct {

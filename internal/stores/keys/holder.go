@@ -15,15 +15,15 @@ import (
 
 // What a node does with its own slots when another asks.
 var (
-	storeCall   = wire.NewMethod[Blob, Blob]("keys.store", vault.RoleNode)
-	fetchCall   = wire.NewMethod[Blob, Blob]("keys.fetch", vault.RoleNode)
-	destroyCall = wire.NewMethod[Blob, Blob]("keys.destroy", vault.RoleNode)
+	storeCall   = wire.NewMethod[Blob, Blob]("keys.store", vault.RoleNode, wire.Prompt)
+	fetchCall   = wire.NewMethod[Blob, Blob]("keys.fetch", vault.RoleNode, wire.Prompt)
+	destroyCall = wire.NewMethod[Blob, Blob]("keys.destroy", vault.RoleNode, wire.Ordinary)
 )
 
 // What a node does for the twin cell.
 var (
-	wrapCall   = wire.NewMethod[Blob, WrapReply]("keys.wrap", vault.RoleNode)
-	revealCall = wire.NewMethod[Blob, Blob]("keys.reveal", vault.RoleNode)
+	wrapCall   = wire.NewMethod[Blob, WrapReply]("keys.wrap", vault.RoleNode, wire.Ordinary)
+	revealCall = wire.NewMethod[Blob, Blob]("keys.reveal", vault.RoleNode, wire.Ordinary)
 )
 
 const (

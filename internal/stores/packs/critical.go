@@ -21,7 +21,7 @@ const (
 	holdShare   = 4
 )
 
-var holdMethod = wire.NewMethod[Notice, Notice]("packs.hold", vault.RoleNode)
+var holdMethod = wire.NewMethod[Notice, Notice]("packs.hold", vault.RoleNode, wire.Ordinary)
 
 // ExpectCritical holds other restores back for a moment, on all nodes of the cell: they share its disks.
 func (s *Service) ExpectCritical() {

@@ -13,7 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
-var piecesMethod = wire.NewMethod[PiecesRequest, PiecesReply]("packs.pieces", vault.RoleNode)
+var piecesMethod = wire.NewMethod[PiecesRequest, PiecesReply]("packs.pieces", vault.RoleNode, wire.Ordinary)
 
 // poolPieces is the last resort for a chunk that neither site can read: both code alike, so
 // four different pieces between them are enough. It leaves Sealed nil if there are fewer. The ref names the want's slot.

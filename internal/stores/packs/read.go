@@ -41,7 +41,7 @@ const (
 	priorities
 )
 
-var readMethod = wire.NewMethod[ReadRequest, ReadReply]("packs.read", vault.RoleNode)
+var readMethod = wire.NewMethod[ReadRequest, ReadReply]("packs.read", vault.RoleNode, wire.Ordinary)
 
 // Read returns the sealed chunks in order, from this site alone. The caller must not change them.
 // A chunk that is lost or long reclaimed is nil; one that is only out of reach, or awaits repair, makes the read Unavailable.

@@ -23,7 +23,7 @@ const (
 // sizeLimits weighs requests in packs.
 var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond, Enough: 24}
 
-var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.RoleNode)
+var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.RoleNode, wire.Ordinary)
 
 // Size returns the sealed bytes of the refs' chunks, from their packs' tables. Lost ones count for nothing.
 func (s *Service) Size(ctx context.Context, refs refset.Set) (uint64, error) {

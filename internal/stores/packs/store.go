@@ -25,7 +25,7 @@ const (
 	idBytes = len(vault.ChunkID{})
 )
 
-var storeMethod = wire.NewMethod[StoreRequest, StoreReply]("packs.store", vault.RoleNode)
+var storeMethod = wire.NewMethod[StoreRequest, StoreReply]("packs.store", vault.RoleNode, wire.AnyMember)
 
 // cellNews is how the last pack sent to a cell fared.
 type cellNews struct {

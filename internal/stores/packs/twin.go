@@ -17,7 +17,7 @@ import (
 // twinPatience is how long a read waits to hear whether the twin has a pack.
 const twinPatience = 3 * time.Second
 
-var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.describe", vault.RoleNode)
+var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.describe", vault.RoleNode, wire.Ordinary)
 
 // RecoverChunks joins what was fetched, and asks the twin for the rest.
 func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want) (slots refset.Slots, chunks []pack.Chunk, err error) {

@@ -72,7 +72,7 @@ func (c farCaller) Stopped() bool { return c.remote.Stopped() }
 
 func (c farCaller) Slow() bool { return c.remote.Slow() }
 
-func (c farCaller) Call(ctx context.Context, method string, request, reply wire.Message) error {
+func (c farCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	state := c.link.state.Load()
 	if state.outbound {
 		return errCut

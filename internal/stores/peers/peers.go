@@ -22,7 +22,7 @@ import (
 // freshFor is how long a sign of life spares a node from being pinged.
 const freshFor = 2 * time.Second
 
-var ping = wire.NewMethod[Ping, Ping]("peers.ping", vault.RoleNode)
+var ping = wire.NewMethod[Ping, Ping]("peers.ping", vault.RoleNode, wire.AnyStage)
 
 // Config is what Peers needs.
 type Config struct {
@@ -37,8 +37,6 @@ type Config struct {
 
 // Slowness is what it takes to find slow nodes, and to act on it.
 type Slowness struct {
-	// Prompt picks the calls to a cellmate whose lagging is a reason to probe it.
-	Prompt func(method string) bool
 	// TryDisk makes one small durable write.
 	TryDisk func()
 	// OnSlow is told when a node of this cell, perhaps this one, is set aside or taken back.
@@ -177,7 +175,7 @@ func (p *Peers) node(id vault.NodeID) *node {
 		if listed.Site != v.self.Site {
 			n.caller = farCaller{&p.link, remote}
 		} else if listed.Cell == v.self.Cell && p.slowness != nil {
-			n.mate, n.caller = true, &mateCaller{remote, p.slowness.Prompt, func() { p.lagged(id) }}
+			n.mate, n.caller = true, &mateCaller{remote, func() { p.lagged(id) }}
 		}
 		found, _ = v.nodes.LoadOrStore(id, n)
 	}
@@ -243,7 +241,7 @@ func (p *Peers) ProbeTwin(ctx context.Context) error {
 }
 
 // screen sees each incoming call, and takes it as news of its sender.
-func (p *Peers) screen(from *vault.Identity, _ string) error {
+func (p *Peers) screen(from *vault.Identity, _ wire.Spec) error {
 	if p.lateness.noteCall(); !from.Has(vault.RoleNode) || from.Node == p.identity.Node {
 		return nil
 	}

@@ -22,8 +22,8 @@ import (
 )
 
 var (
-	count = wire.NewMethod[peers.Ping, peers.Ping]("count", vault.RoleNode)
-	hang  = wire.NewMethod[peers.Ping, peers.Ping]("hang", vault.RoleNode)
+	count = wire.NewMethod[peers.Ping, peers.Ping]("count", vault.RoleNode, wire.Ordinary)
+	hang  = wire.NewMethod[peers.Ping, peers.Ping]("hang", vault.RoleNode, wire.Ordinary)
 )
 
 type node struct {
@@ -129,13 +129,13 @@ func TestTheLinkDelaysEachCallByOneRoundTrip(t *testing.T) {
 
 func TestAReplyThatACutLosesIsNotAddedToTheNext(t *testing.T) {
 	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
-		echo := wire.NewMethod[api.Receipt, api.Receipt]("echo", vault.RoleNode)
+		echo := wire.NewMethod[api.Receipt, api.Receipt]("echo", vault.RoleNode, wire.Ordinary)
 		echo.Handle(nodes[3].server, func(_ context.Context, _ *vault.Identity, in *api.Receipt) (*api.Receipt, error) { return in, nil })
 		request, reply := &api.Receipt{Signatures: []*api.Signature{{}}}, new(api.Receipt)
 		nodes[0].SetOneWayCut(false, true)
-		require.ErrorIs(t, nodes[0].Node(4).Call(t.Context(), echo.Name, request, reply), vault.Unknown)
+		require.ErrorIs(t, nodes[0].Node(4).Call(t.Context(), echo.Spec, request, reply), vault.Unknown)
 		nodes[0].SetCut(false)
-		require.NoError(t, nodes[0].Node(4).Call(t.Context(), echo.Name, request, reply))
+		require.NoError(t, nodes[0].Node(4).Call(t.Context(), echo.Spec, request, reply))
 		require.Len(t, reply.Signatures, 1)
 	})
 }

@@ -32,8 +32,8 @@ const (
 )
 
 var (
-	probe       = wire.NewMethod[Probe, ProbeReply]("peers.probe", vault.RoleNode)
-	askForProbe = wire.NewMethod[Ping, Ping]("peers.askForProbe", vault.RoleNode) // asks that the caller be probed
+	probe       = wire.NewMethod[Probe, ProbeReply]("peers.probe", vault.RoleNode, wire.AnyStage)
+	askForProbe = wire.NewMethod[Ping, Ping]("peers.askForProbe", vault.RoleNode, wire.AnyStage) // asks that the caller be probed
 	probeLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 10, QueueWeight: 1 << 10}
 )
 
@@ -53,12 +53,11 @@ func (p *Peers) serveProbes(tryDisk func()) {
 // mateCaller reaches a cellmate, and notices when a call that should be prompt lags.
 type mateCaller struct {
 	*wire.Remote
-	prompt func(method string) bool
 	lagged func()
 }
 
-func (c *mateCaller) Call(ctx context.Context, method string, request, reply wire.Message) error {
-	if c.prompt(method) {
+func (c *mateCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
+	if method.Is(wire.Prompt) {
 		defer time.AfterFunc(site.LagAfter, c.lagged).Stop()
 	}
 	return c.Remote.Call(ctx, method, request, reply)

@@ -21,7 +21,7 @@ const (
 	maxSlow = vault.ParityShards
 )
 
-var voteSlow = wire.NewMethod[SlowVote, Ping]("peers.voteSlow", vault.RoleNode)
+var voteSlow = wire.NewMethod[SlowVote, Ping]("peers.voteSlow", vault.RoleNode, wire.AnyStage)
 
 // slowVotes holds what this node has seen and been told of slow nodes.
 type slowVotes struct {

@@ -30,7 +30,7 @@ const (
 	strayPoll       = 20 * time.Millisecond
 )
 
-var compactMethod = wire.NewMethod[CompactRequest, CompactReply]("repair.compact", vault.RoleNode)
+var compactMethod = wire.NewMethod[CompactRequest, CompactReply]("repair.compact", vault.RoleNode, wire.Ordinary)
 
 // Compact returns once this cell, at this site, has dropped the index entries and the bytes of
 // all slots reclaimed so far. A node that is down drops its part when it returns.

@@ -13,7 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
 
-var mendMethod = wire.NewMethod[MendRequest, Empty]("repair.mend", vault.RoleNode)
+var mendMethod = wire.NewMethod[MendRequest, Empty]("repair.mend", vault.RoleNode, wire.Ordinary)
 
 // Mend gives all six shards at this site the bytes of whichever site's copy of each chunk opens. A
 // chunk that it cannot put right is logged as spoilt, which keeps backups from claiming it. No

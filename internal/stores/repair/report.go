@@ -25,7 +25,7 @@ const (
 	maxDeadScanned = 1024
 )
 
-var healthMethod = wire.NewMethod[HealthRequest, HealthReply]("repair.health", vault.RoleNode)
+var healthMethod = wire.NewMethod[HealthRequest, HealthReply]("repair.health", vault.RoleNode, wire.Ordinary)
 
 // health is what the last audit found, less what was repaired since.
 type health struct {

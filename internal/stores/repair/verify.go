@@ -21,7 +21,7 @@ const (
 	scrubRest = 7 * 24 * time.Hour
 )
 
-var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("repair.verify", vault.RoleNode)
+var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("repair.verify", vault.RoleNode, wire.Ordinary)
 
 // Verify returns the refs that this site cannot give back. It reads the packs' tables, and with
 // readData every piece of the refs on all six shards; nodes repair the damage that this finds.

@@ -19,7 +19,7 @@ const (
 	updatePatience = 5 * time.Second
 )
 
-var proposeMethod = wire.NewMethod[Command, Outcome]("settings.propose", vault.RoleNode)
+var proposeMethod = wire.NewMethod[Command, Outcome]("settings.propose", vault.RoleNode, wire.Ordinary)
 
 // Update changes the map at both sites, and returns the new one. change edits a
 // copy of the newest map, and runs again if another update comes first. After

@@ -10,7 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-var patchMethod = wire.NewMethod[PutRequest, PutReply]("shard.patch", vault.RoleNode)
+var patchMethod = wire.NewMethod[PutRequest, PutReply]("shard.patch", vault.RoleNode, wire.Ordinary)
 
 // Patch has each of a pack's nodes put its patch's pieces in place of those that it holds.
 func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [vault.TotalShards][]byte, begun uint64) error {

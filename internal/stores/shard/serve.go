@@ -13,10 +13,10 @@ import (
 const replyBytes = 4 << 20
 
 var (
-	putMethod = wire.NewMethod[PutRequest, PutReply]("shard.put", vault.RoleNode)
-	getMethod = wire.NewMethod[GetRequest, GetReply]("shard.get", vault.RoleNode)
+	putMethod = wire.NewMethod[PutRequest, PutReply]("shard.put", vault.RoleNode, wire.Prompt)
+	getMethod = wire.NewMethod[GetRequest, GetReply]("shard.get", vault.RoleNode, wire.Prompt)
 
-	serveGetMethod = wire.NewMethod[GetRequest, bufferedReply](getMethod.Name, getMethod.Roles)
+	serveGetMethod = wire.NewMethod[GetRequest, bufferedReply](getMethod.Name, getMethod.Roles, getMethod.Traits)
 )
 
 // bufferedReply is a GetReply with its shards in a buffer.

@@ -13,7 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.precedent", vault.RoleNode)
+var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.precedent", vault.RoleNode, wire.Ordinary)
 
 // Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
 // It calls other cells only for a source's first backup in this one, if the source has had another cell or the backup is empty.

@@ -36,20 +36,20 @@ const (
 
 // Calls within a cell. The last three go to its leader.
 var (
-	clockCall = wire.NewMethod[api.Empty, ClockReply]("twin.clock", vault.RoleNode)
-	tickCall  = wire.NewMethod[api.Empty, Applied]("twin.tick", vault.RoleNode)
-	leaseCall = wire.NewMethod[api.LeaseRequest, Applied]("twin.lease", vault.RoleNode)
-	drainCall = wire.NewMethod[Subject, api.Empty]("twin.drain", vault.RoleNode)
+	clockCall = wire.NewMethod[api.Empty, ClockReply]("twin.clock", vault.RoleNode, wire.Ordinary)
+	tickCall  = wire.NewMethod[api.Empty, Applied]("twin.tick", vault.RoleNode, wire.Ordinary)
+	leaseCall = wire.NewMethod[api.LeaseRequest, Applied]("twin.lease", vault.RoleNode, wire.Ordinary)
+	drainCall = wire.NewMethod[Subject, api.Empty]("twin.drain", vault.RoleNode, wire.Ordinary)
 )
 
 // Calls from a cell to its twin, and from any node to a backup's home.
 var (
-	relayCall  = wire.NewMethod[catalog.Batch, catalog.Results]("twin.relay", vault.RoleNode)
-	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode)
-	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode)
-	shredCall  = wire.NewMethod[Subject, api.Empty]("twin.shred", vault.RoleNode)
-	signCall   = wire.NewMethod[Subject, api.Signature]("twin.sign", vault.RoleNode)
-	changeCall = wire.NewMethod[Change, api.ChangeReply]("twin.change", vault.RoleNode)
+	relayCall  = wire.NewMethod[catalog.Batch, catalog.Results]("twin.relay", vault.RoleNode, wire.Ordinary)
+	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode, wire.Ordinary)
+	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode, wire.Ordinary)
+	shredCall  = wire.NewMethod[Subject, api.Empty]("twin.shred", vault.RoleNode, wire.Ordinary)
+	signCall   = wire.NewMethod[Subject, api.Signature]("twin.sign", vault.RoleNode, wire.Ordinary)
+	changeCall = wire.NewMethod[Change, api.ChangeReply]("twin.change", vault.RoleNode, wire.Ordinary)
 )
 
 // Keys destroys backup keys.

@@ -93,11 +93,11 @@ type caller struct {
 	to   []*site.Node
 }
 
-func (c caller) Call(ctx context.Context, method string, request, reply wire.Message) error {
+func (c caller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	self := c.from.self
 	for _, target := range c.to {
 		node := c.from.net.Nodes[target.Id-1]
-		found, ok := node.routes.Load(method)
+		found, ok := node.routes.Load(method.Name)
 		if !ok || node.Down.Load() || c.from.Down.Load() || target.Site != self.Site && c.from.net.Cut.Load() {
 			continue
 		}
@@ -113,7 +113,7 @@ func (c caller) Call(ctx context.Context, method string, request, reply wire.Mes
 		}
 		return copyMessage(reply, answer)
 	}
-	return vault.Errorf(vault.Unavailable, "%s: no node answers", method)
+	return vault.Errorf(vault.Unavailable, "%s: no node answers", method.Name)
 }
 
 func copyMessage(dst, src wire.Message) error {
