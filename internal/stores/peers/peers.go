@@ -69,7 +69,8 @@ type Peers struct {
 	health        site.Health
 	lateness      lateness
 	probeRequests rate.Sometimes
-	counting      sync.Mutex // orders the counts of votes
+	overloaded    atomic.Pointer[time.Time] // when a round of probes last found all nodes late
+	counting      sync.Mutex                // orders the counts of votes
 }
 
 // view is what follows from one map. Routes are worked out when first used.

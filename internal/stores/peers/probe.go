@@ -22,6 +22,9 @@ const (
 	lagMemory = time.Second
 	// probeGap is the least time between two rounds for one node.
 	probeGap = 500 * time.Millisecond
+	// When all nodes are overloaded every call lags, and probes would add to the load. So after a round that
+	// finds the controls late too, a node starts no other for overloadRest, unless a cellmate has voted.
+	overloadRest = 15 * time.Second
 
 	// Twelve probes meet a loss of 30% in 99 rounds of 100. The first also tries the disk.
 	probesPerRound = 12
@@ -69,7 +72,7 @@ func (p *Peers) lagged(id vault.NodeID) {
 	}
 	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
 	p.askForProbe()
-	if p.slowVotes.standsOut(p.slowVotes.lagged, id) {
+	if p.slowVotes.standsOut(p.slowVotes.lagged, id) && !p.resting() {
 		p.watchSlowness(id)
 	}
 }
@@ -92,10 +95,15 @@ func (p *Peers) askForProbe() {
 }
 
 func (p *Peers) serveProbeRequest(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
-	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.standsOut(p.slowVotes.asked, from.Node) {
+	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.standsOut(p.slowVotes.asked, from.Node) && !p.resting() {
 		go p.watchSlowness(from.Node)
 	}
 	return &Ping{}, nil
+}
+
+func (p *Peers) resting() bool {
+	last := p.overloaded.Load()
+	return last != nil && time.Since(*last) < overloadRest
 }
 
 // watchSlowness probes a cellmate, and votes it slow if it fails. It goes on while the node is set aside.
@@ -144,6 +152,9 @@ func (p *Peers) failsProbes(id vault.NodeID) bool {
 		slices.Sort(worsts)
 		switch failing := suspect.worst() > site.Allowance(worsts[controls/2], late); {
 		case !failing && over:
+			if max(worsts[controls/2], late) > site.LagAfter/2 {
+				p.overloaded.Store(new(time.Now()))
+			}
 			return false
 		case !failing || finished <= controls/2:
 			heard = false
