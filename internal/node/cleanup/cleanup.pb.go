@@ -158,9 +158,11 @@ func (x *RunRequest) GetCells() uint32 {
 
 // SweepRequest tells a cell that a cycle has begun, and is answered once the cell has applied it.
 type SweepRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	Cells         uint32                 `protobuf:"varint,2,opt,name=cells,proto3" json:"cells,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Cells uint32                 `protobuf:"varint,2,opt,name=cells,proto3" json:"cells,omitempty"`
+	// These have taken their marks for the cycle, and have none, so other cells need not ask them.
+	Unmarked      []uint32 `protobuf:"varint,3,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *SweepRequest) GetCells() uint32 {
 		return x.Cells
 	}
 	return 0
+}
+
+func (x *SweepRequest) GetUnmarked() []uint32 {
+	if x != nil {
+		return x.Unmarked
+	}
+	return nil
 }
 
 // MarksRequest asks a cell which slots of another cell's packs its roots reach.
@@ -305,7 +314,9 @@ type MarksReply struct {
 	// Names the snapshot, so that pages of two are never mixed.
 	Marking uint64 `protobuf:"varint,2,opt,name=marking,proto3" json:"marking,omitempty"`
 	// Zero on the last page.
-	Next          uint32 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint32 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	// The snapshot has no marks on any cell's packs.
+	None          bool `protobuf:"varint,6,opt,name=none,proto3" json:"none,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +384,13 @@ func (x *MarksReply) GetNext() uint32 {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *MarksReply) GetNone() bool {
+	if x != nil {
+		return x.None
+	}
+	return false
 }
 
 // Survey tells whether a cycle could find anything to do in a cell.
@@ -558,24 +576,26 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\n" +
 	"RunRequest\x12\x16\n" +
 	"\x06cycles\x18\x01 \x01(\rR\x06cycles\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\":\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\"V\n" +
 	"\fSweepRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\"\x8a\x01\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\x12\x1a\n" +
+	"\bunmarked\x18\x03 \x03(\rR\bunmarked\"\x8a\x01\n" +
 	"\fMarksRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x18\n" +
 	"\amarking\x18\x03 \x01(\x04R\amarking\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\rR\x04next\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x06 \x01(\fR\x02to\"\x80\x01\n" +
+	"\x02to\x18\x06 \x01(\fR\x02to\"\x94\x01\n" +
 	"\n" +
 	"MarksReply\x12\x12\n" +
 	"\x04live\x18\x01 \x03(\fR\x04live\x12\x16\n" +
 	"\x06erased\x18\x04 \x03(\fR\x06erased\x12\x18\n" +
 	"\aexpired\x18\x05 \x03(\fR\aexpired\x12\x18\n" +
 	"\amarking\x18\x02 \x01(\x04R\amarking\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\rR\x04next\"\xda\x01\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\x12\x12\n" +
+	"\x04none\x18\x06 \x01(\bR\x04none\"\xda\x01\n" +
 	"\x06Survey\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\x04R\achanges\x12\x1c\n" +
 	"\tunsettled\x18\x02 \x01(\bR\tunsettled\x12)\n" +

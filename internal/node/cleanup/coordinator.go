@@ -145,6 +145,9 @@ func (c *coordinator) cycle(ctx context.Context) error {
 		record = c.newest()
 	}
 	request, began := &SweepRequest{Cycle: record.Cycle, Cells: record.Cells}, time.Now()
+	if err := c.findUnmarked(ctx, request); err != nil {
+		return err
+	}
 	err := c.eachCell(ctx, c.Peers.Self().SiteID(), int(record.Cells), func(ctx context.Context, id vault.CellID) error {
 		_, err := sweepMethod.Call(ctx, c.cell(id), request)
 		return err
@@ -163,6 +166,25 @@ func (c *coordinator) cycle(ctx context.Context) error {
 	}
 	record.Finished = true
 	return record.propose(ctx, c.Log)
+}
+
+// findUnmarked asks once, for all, the cells that should hold no backups. Or each cell would call
+// every other. The map only says whom to ask: what counts is their own answer (R9).
+func (c *coordinator) findUnmarked(ctx context.Context, request *SweepRequest) error {
+	var mu sync.Mutex
+	cells := c.Peers.Map().Cells
+	return c.eachCell(ctx, c.Peers.Self().SiteID(), min(int(request.Cells), len(cells)), func(ctx context.Context, id vault.CellID) error {
+		if !cells[id].Joining {
+			return nil
+		}
+		reply, err := marksMethod.Call(ctx, c.cell(id), &MarksRequest{Cycle: request.Cycle, Cell: uint32(id)})
+		if err == nil && reply.None {
+			mu.Lock()
+			defer mu.Unlock()
+			request.Unmarked = append(request.Unmarked, uint32(id))
+		}
+		return err
+	})
 }
 
 // runCycles waits for the cycles, and fails if an attempt at one does.

@@ -105,7 +105,7 @@ func (r *MarksRequest) bounds() (from, to vault.PackID) {
 
 // Read returns the next of the pages that a request is for.
 func (m *Marks) Read(request *MarksRequest) (*MarksReply, error) {
-	reply, at, size := &MarksReply{}, uint32(0), 0
+	reply, at, size := &MarksReply{None: len(m.live)+len(m.erased)+len(m.expired) == 0}, uint32(0), 0
 	from, to := request.bounds()
 	into := []*[][]byte{&reply.Live, &reply.Erased, &reply.Expired}
 	for kind, runs := range [][]*run{m.live, m.erased, m.expired} {

@@ -276,3 +276,20 @@ func raceOneBackup(w *world, cell vault.CellID, source string, index *sync.Map) 
 	}
 	u.erase()
 }
+
+func TestR9_OnlyACellsOwnWordSparesItFromBeingAskedForMarks(t *testing.T) {
+	packsOnly := func(m *site.Map) {
+		m.Cells[1], m.Cells[2] = &site.Cell{Joining: true, HoldsPacks: true}, &site.Cell{Joining: true, HoldsPacks: true}
+	}
+	simulate(t, 3, packsOnly, func(w *world) {
+		kept, dropped := w.write(1, 1), w.write(1, 1)
+		w.begin(2, "in a cell that this map does not know to be open").commit(kept)
+		w.run(CyclesToReclaim)
+		require.False(w, w.reclaimed(kept))
+		require.True(w, w.reclaimed(dropped))
+
+		request := &SweepRequest{Cycle: uint64(w.cycle()), Cells: 3}
+		require.NoError(w, newCoordinator(w.cells[east][0].service).findUnmarked(w.Context(), request))
+		require.Equal(w, []uint32{1}, request.Unmarked)
+	})
+}

@@ -78,9 +78,9 @@ func TestACycleEndsOnlyWithItsLastRange(t *testing.T) {
 		refs, service := []vault.Ref{w.write(0, 1), w.write(0, 1), w.write(0, 1)}, w.cells[east][0].service
 		w.begin(0, "a").commit(refs[2])
 		to := packdir.After(w.cells[east][0].state(), nil, 1)
-		require.NoError(w, service.sweepRange(w.Context(), &MarksRequest{Cycle: 1, To: to}, 1))
+		require.NoError(w, service.sweepRange(w.Context(), &MarksRequest{Cycle: 1, To: to}, &SweepRequest{Cells: 1}))
 		require.EqualValues(w, [2]uint64{0, 1}, [2]uint64{uint64(w.cycle()), packdir.Sum(w.cells[east][0].state()).CondemnedChunks})
-		require.NoError(w, service.sweepRange(w.Context(), &MarksRequest{Cycle: 1, From: to}, 1))
+		require.NoError(w, service.sweepRange(w.Context(), &MarksRequest{Cycle: 1, From: to}, &SweepRequest{Cells: 1}))
 		require.EqualValues(w, [2]uint64{1, 2}, [2]uint64{uint64(w.cycle()), packdir.Sum(w.cells[east][0].state()).CondemnedChunks})
 	})
 }

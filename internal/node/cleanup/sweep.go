@@ -2,6 +2,7 @@ package cleanup
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -30,7 +31,7 @@ func (s *Service) sweep(ctx context.Context, t *tenure, request *SweepRequest) (
 		state, release := s.Log.Snapshot()
 		to := packdir.After(state, from, sweptPacks)
 		release()
-		if err := s.sweepRange(ctx, &MarksRequest{Cycle: request.Cycle, Cell: s.Peers.Self().Cell, From: from, To: to}, int(request.Cells)); err != nil {
+		if err := s.sweepRange(ctx, &MarksRequest{Cycle: request.Cycle, Cell: s.Peers.Self().Cell, From: from, To: to}, request); err != nil {
 			return nil, err
 		}
 		if from = to; to == nil {
@@ -39,8 +40,8 @@ func (s *Service) sweep(ctx context.Context, t *tenure, request *SweepRequest) (
 	}
 }
 
-func (s *Service) sweepRange(ctx context.Context, request *MarksRequest, cells int) error {
-	marks, err := s.gatherMarks(ctx, request, cells)
+func (s *Service) sweepRange(ctx context.Context, request *MarksRequest, cycle *SweepRequest) error {
+	marks, err := s.gatherMarks(ctx, request, cycle)
 	if err != nil {
 		return err
 	}
@@ -56,10 +57,13 @@ func (s *Service) sweepRange(ctx context.Context, request *MarksRequest, cells i
 }
 
 // gatherMarks returns the marks on a range of this cell's packs, from every cell of the cycle or not at all (R9).
-func (s *Service) gatherMarks(ctx context.Context, wanted *MarksRequest, cells int) (packdir.Marks, error) {
+func (s *Service) gatherMarks(ctx context.Context, wanted *MarksRequest, cycle *SweepRequest) (packdir.Marks, error) {
 	var mu sync.Mutex
 	marks := wanted.NewMarks()
-	return marks, s.eachCell(ctx, s.Peers.Self().SiteID(), cells, func(ctx context.Context, id vault.CellID) error {
+	return marks, s.eachCell(ctx, s.Peers.Self().SiteID(), int(cycle.Cells), func(ctx context.Context, id vault.CellID) error {
+		if uint32(id) != wanted.Cell && slices.Contains(cycle.Unmarked, uint32(id)) {
+			return nil
+		}
 		for request := wanted.CloneVT(); ; {
 			reply, err := marksMethod.Call(ctx, s.cell(id), request)
 			if err != nil {
