@@ -105,6 +105,9 @@ func (n *node) openSettings() (err error) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)
 			n.keepMap(m)
+			if n.host.ShareCores != nil {
+				n.host.ShareCores(n.peers.Map(), n.peers.Self())
+			}
 			if n.index != nil {
 				n.index.MapChanged()
 			}

@@ -27,6 +27,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -43,6 +44,8 @@ type Host struct {
 	Logger  *slog.Logger
 	// ClientBytes is wire.ServerConfig.ClientBytes.
 	ClientBytes int64
+	// ShareCores, if set, is told of each new map.
+	ShareCores func(m *site.Map, self *site.Node)
 }
 
 type node struct {
@@ -73,7 +76,9 @@ type node struct {
 // Run runs a node until ctx ends or the node can no longer work.
 func Run(ctx context.Context, cfg *config.Node) error {
 	paceCollector()
-	return RunOn(ctx, cfg, Host{FS: vfs.Default, Network: wire.TCP{}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	host := Host{FS: vfs.Default, Network: wire.TCP{}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), ShareCores: shareCores()}
+	host.ShareCores(cfg.Map, cfg.Self())
+	return RunOn(ctx, cfg, host)
 }
 
 // RunOn is Run on a host that may be simulated.

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"net"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -38,8 +37,8 @@ func (m *Map) OpenCells() (open []vault.CellID) {
 func (m *Map) catalogsNeeded() int {
 	hosts := [vault.Sites]map[string]bool{{}, {}}
 	for _, n := range m.Nodes {
-		if host, _, _ := net.SplitHostPort(n.Address); !n.Leaving {
-			hosts[n.Site][host] = true
+		if !n.Leaving {
+			hosts[n.Site][n.Host()] = true
 		}
 	}
 	least, most := max(leastCatalogs, len(m.Cells)/sparsestCatalogs), max(mostCatalogs, len(m.Cells)/densestCatalogs)

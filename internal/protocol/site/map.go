@@ -3,6 +3,7 @@
 package site
 
 import (
+	"net"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -33,6 +34,12 @@ func (n *Node) SiteID() vault.Site { return vault.Site(n.Site) }
 
 // CellID returns the node's cell.
 func (n *Node) CellID() vault.CellID { return vault.CellID(n.Cell) }
+
+// Host returns the node's address without its port.
+func (n *Node) Host() string {
+	host, _, _ := net.SplitHostPort(n.Address) // a map's addresses have been checked
+	return host
+}
 
 // Node returns the node with the ID, or nil.
 func (m *Map) Node(id vault.NodeID) *Node {

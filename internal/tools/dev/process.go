@@ -244,20 +244,7 @@ func (c *Cluster) spawn(nodeDir string) (command *exec.Cmd, err error) {
 		command.Args = append(command.Args, "--force-from-survivors")
 	}
 	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = nodeDir, log, log, detached()
-	// A later entry wins, so the caller's own GOMAXPROCS does.
-	threads := threadsPerNode(runtime.GOMAXPROCS(0), len(c.Secrets.Map.Nodes))
-	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads)}, os.Environ()...)
-	return command, startNode(command, threads == 1)
-}
-
-// threadsPerNode lets a busy node use several times its share of the cores, without
-// giving each of many nodes the memory and spinning threads of a whole machine.
-func threadsPerNode(cores, nodes int) int {
-	const overcommit, crowded = 4, 8
-	if nodes > crowded*cores {
-		return 1
-	}
-	return min(max(overcommit*cores/nodes, 2), cores)
+	return command, startNode(command)
 }
 
 // exited describes a node that ended by itself, with the last line that it logged.

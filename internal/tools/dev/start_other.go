@@ -4,4 +4,4 @@ package dev
 
 import "os/exec"
 
-func startNode(command *exec.Cmd, _ bool) error { return command.Start() }
+func startNode(command *exec.Cmd) error { return command.Start() }
