@@ -57,7 +57,7 @@ type trailReader struct {
 func (t *trailReader) advance(ctx context.Context) (err error) {
 	t.event = nil
 	if len(t.page) == 0 && (t.end == nil || t.Length < t.end.Length) {
-		reply, err := api.ReadTrail.Call(ctx, t.route.Harmless(), &api.TrailRequest{Origin: uint32(t.origin), After: t.Length})
+		reply, err := api.ReadTrail.Call(ctx, t.route.With(remote.Query), &api.TrailRequest{Origin: uint32(t.origin), After: t.Length})
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -206,7 +207,7 @@ func (c *Client) Cases(ctx context.Context) iter.Seq2[*Case, error] {
 func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2[*Case, error] {
 	return func(yield func(*Case, error) bool) {
 		for more := true; more; {
-			reply, err := api.ListCases.Call(ctx, c.anywhere(0).Harmless(), request)
+			reply, err := api.ListCases.Call(ctx, c.anywhere(0).With(remote.Query), request)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -225,7 +226,7 @@ func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2
 // AddToCase notes a backup in a case. Call it before erasing or redacting that, so that the
 // case has the receipt whatever happens to the caller.
 func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) error {
-	_, err := api.ChangeCase.Call(ctx, c.anywhere(0).Harmless(), &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
+	_, err := api.ChangeCase.Call(ctx, c.anywhere(0).With(remote.Query), &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
 	return err
 }
 
@@ -247,7 +248,7 @@ func (c *Client) ReviewCase(ctx context.Context, reference string) error {
 
 func (c *Client) review(ctx context.Context, change *api.CaseChange, waiting func(int)) error {
 	for change.InSteps = true; ; {
-		reply, err := api.ChangeCase.Call(ctx, c.anywhere(0).Patient(changePatience), change)
+		reply, err := api.ChangeCase.Call(ctx, c.anywhere(0).With(twoSiteChange), change)
 		if change.Progress = reply.GetProgress(); err != nil || len(change.Progress) == 0 {
 			return err
 		}
@@ -260,7 +261,7 @@ func (c *Client) review(ctx context.Context, change *api.CaseChange, waiting fun
 func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, casesPatience)
 	defer cancel()
-	reply, err := api.CasesIn.Call(ctx, c.routeTo(id).Harmless(), &api.CasesInRequest{Backup: id[:], Paths: cleanPaths(paths)})
+	reply, err := api.CasesIn.Call(ctx, c.routeTo(id).With(remote.Query), &api.CasesInRequest{Backup: id[:], Paths: cleanPaths(paths)})
 	return reply.GetReferences(), err
 }
 
@@ -292,7 +293,7 @@ func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Se
 		for cell := 0; err == nil && cell < len(m.Cells); cell++ {
 			for more := true; more && err == nil; more = len(request.After) > 0 {
 				var reply *api.SearchReply
-				reply, err = api.Search.Call(ctx, c.anywhere(vault.CellID(cell)).Harmless(), request)
+				reply, err = api.Search.Call(ctx, c.anywhere(vault.CellID(cell)).With(remote.Query), request)
 				for _, found := range reply.GetFindings() {
 					if !yield(found, nil) {
 						return

@@ -19,6 +19,8 @@ const (
 	changePatience = 6 * time.Second
 )
 
+var twoSiteChange = remote.RetryPolicy{Patience: changePatience, OnceReached: remote.ElectionPatience}
+
 // Receipt is both sites' signed word that a backup was erased. Keep it as JSON.
 type Receipt = receipt.Receipt
 
@@ -50,7 +52,7 @@ func (c *Client) Erase(ctx context.Context, id BackupID) (*Receipt, error) {
 
 // Receipt returns the receipt of an earlier erasure.
 func (c *Client) Receipt(ctx context.Context, id BackupID) (*Receipt, error) {
-	sent, err := api.GetReceipt.Call(ctx, c.routeTo(id).Harmless(), &api.ReceiptRequest{Backup: id[:]})
+	sent, err := api.GetReceipt.Call(ctx, c.routeTo(id).With(remote.Query), &api.ReceiptRequest{Backup: id[:]})
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +84,7 @@ func (c *Client) change(
 func finalAnswer[Request any](
 	ctx context.Context, c *Client, method wire.Method[Request, api.ChangeReply], id BackupID, request *Request,
 ) (*api.ChangeReply, error) {
-	reply, err := method.Call(ctx, c.routeTo(id).Gathered().Patient(changePatience), request)
+	reply, err := method.Call(ctx, c.routeTo(id).Gathered().With(twoSiteChange), request)
 	switch {
 	case KindOf(err) == Unknown && !strings.Contains(err.Error(), id.String()):
 		return nil, vault.Errorf(Unknown, "the change to backup %s may or may not take effect: %w", id, err)

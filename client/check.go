@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) checkSite(ctx context.Context, s vault.Site, cells int, readDat
 	var group errgroup.Group
 	for cell := range replies {
 		group.Go(func() (err error) {
-			replies[cell], err = api.Check.Call(ctx, c.anywhere(vault.CellID(cell)).At(s).Harmless(), &api.CheckRequest{ReadData: readData})
+			replies[cell], err = api.Check.Call(ctx, c.anywhere(vault.CellID(cell)).At(s).With(remote.Query), &api.CheckRequest{ReadData: readData})
 			return err
 		})
 	}

@@ -66,7 +66,7 @@ func (c *Client) siteOf(id vault.NodeID) (vault.Site, bool) {
 
 // anywhere reaches a cell at any site that the client may talk to, and waits out an election there.
 func (c *Client) anywhere(cell vault.CellID) remote.Route {
-	return c.cluster.Anywhere(cell).Graceful(remote.Grace)
+	return c.cluster.Anywhere(cell).With(remote.Change)
 }
 
 // Close ends the client's connections, and fails any call that is still running.

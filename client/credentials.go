@@ -112,7 +112,7 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 				Serial: id.Serial, Name: id.Name, Roles: uint32(id.Roles), Source: id.Source, PublicKey: pki.PublicKey(keys[i]),
 			})
 		}
-		reply, err := api.IssueCredentials.Call(ctx, c.anywhere(0).Harmless(), request)
+		reply, err := api.IssueCredentials.Call(ctx, c.anywhere(0).With(remote.Query), request)
 		if err != nil {
 			return nil, err
 		}
@@ -128,7 +128,7 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 
 // Register has the cluster record this client's credential, which it may not know if it was made from the secrets file.
 func (c *Client) Register(ctx context.Context) error {
-	_, err := api.RegisterCredential.Call(ctx, c.cluster.Anywhere(0).Harmless().Patient(0), new(api.Empty))
+	_, err := api.RegisterCredential.Call(ctx, c.cluster.Anywhere(0).With(remote.BestEffort), new(api.Empty))
 	return err
 }
 
@@ -136,9 +136,9 @@ func (c *Client) Register(ctx context.Context) error {
 // not empty, it lists those with that name or serial. It needs RoleAdmin or RoleAuditor.
 // A site that is down keeps its recovery credentials to itself.
 func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
-	records, failures := c.atEachSite(func(at remote.Route) (records []*api.Credential, err error) {
+	records, failures := c.atEachSite(true, func(at remote.Route) (records []*api.Credential, err error) {
 		for request := (&api.ListCredentialsRequest{Match: match}); ; {
-			page, err := api.ListCredentials.Call(ctx, at.Harmless(), request)
+			page, err := api.ListCredentials.Call(ctx, at, request)
 			if err != nil {
 				return nil, err
 			}
@@ -167,7 +167,7 @@ func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential,
 
 // RevokeRecovery ends the recovery credentials with a name or serial that the sites in reach have issued. It needs RoleAdmin.
 func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Credential, error) {
-	records, failures := c.atEachSite(func(at remote.Route) ([]*api.Credential, error) {
+	records, failures := c.atEachSite(false, func(at remote.Route) ([]*api.Credential, error) {
 		list, err := api.RevokeCredential.Call(ctx, at, &api.RevokeRequest{Match: nameOrSerial, Recovery: true})
 		return list.GetCredentials(), err
 	})
@@ -183,9 +183,9 @@ func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Cre
 }
 
 // atEachSite merges the records of the sites that answer. Of two with one serial, it keeps the further advanced.
-func (c *Client) atEachSite(ask func(remote.Route) ([]*api.Credential, error)) (records []*api.Credential, failures []error) {
+func (c *Client) atEachSite(noEffect bool, ask func(remote.Route) ([]*api.Credential, error)) (records []*api.Credential, failures []error) {
 	for _, at := range c.cluster.Sites() {
-		found, err := ask(c.anywhere(0).At(at).Patient(statusPatience))
+		found, err := ask(c.anywhere(0).At(at).With(remote.RetryPolicy{Patience: statusPatience, OnceReached: remote.ElectionPatience, NoEffect: noEffect}))
 		if records = append(records, found...); err != nil {
 			failures = append(failures, err)
 		}

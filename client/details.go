@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -106,7 +107,7 @@ func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) erro
 		for _, b := range page.Backups[len(page.details):] {
 			request.Backups = append(request.Backups, b.Id)
 		}
-		reply, err := api.GetDetails.Call(ctx, c.anywhere(page.cell).Harmless(), request)
+		reply, err := api.GetDetails.Call(ctx, c.anywhere(page.cell).With(remote.Query), request)
 		if err != nil {
 			return err
 		}

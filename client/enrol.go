@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -87,7 +88,7 @@ func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed boo
 func (c *Client) certify(
 	ctx context.Context, method wire.Method[api.CertifyRequest, api.CertifyReply], key ed25519.PrivateKey,
 ) (*Config, error) {
-	reply, err := method.Call(ctx, c.anywhere(0).Harmless(), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
+	reply, err := method.Call(ctx, c.anywhere(0).With(remote.Query), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
 	if err != nil {
 		return nil, err
 	}

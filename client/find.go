@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -77,7 +78,7 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 func searchWeight(b *Listing) uint64 { return min(1+b.Files/filesPerWeight, findHeaviest) }
 
 func (c *Client) nextPage(ctx context.Context, s *search) {
-	route := c.routeTo(s.backup.ID).Harmless()
+	route := c.routeTo(s.backup.ID).With(remote.Query)
 	s.page, s.err = api.Find.Call(ctx, route, s.request)
 	if other := s.backup.ID.Home().Other(); KindOf(s.err) == vault.Damaged && route.Reaches(other) {
 		s.page, s.err = api.Find.Call(ctx, route.At(other), s.request)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -49,5 +50,5 @@ func (c *Client) gc(ctx context.Context, wait bool) (*api.GCReply, error) {
 			return reply, err
 		}
 	}
-	return api.GC.Call(ctx, c.anywhere(0).Harmless(), &api.GCRequest{Wait: wait})
+	return api.GC.Call(ctx, c.anywhere(0).With(remote.Query), &api.GCRequest{Wait: wait})
 }

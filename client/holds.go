@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -23,12 +24,12 @@ func (c *Client) ReleaseSources(ctx context.Context, sources, name, reason strin
 
 func (c *Client) changeHolds(ctx context.Context, change *api.SourceHoldChange) ([]Hold, error) {
 	change.Nonce = rand.Uint64()
-	return holdsOf(api.HoldSources.Call(ctx, c.anywhere(0).Patient(changePatience), change))
+	return holdsOf(api.HoldSources.Call(ctx, c.anywhere(0).With(twoSiteChange), change))
 }
 
 // SourceHolds returns the holds on whole sources, oldest first.
 func (c *Client) SourceHolds(ctx context.Context) ([]Hold, error) {
-	return holdsOf(api.SourceHolds.Call(ctx, c.anywhere(0).Harmless(), new(api.Empty)))
+	return holdsOf(api.SourceHolds.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty)))
 }
 
 func holdOf(h *api.Hold) Hold {

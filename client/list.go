@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -147,7 +148,7 @@ func askCells(ctx context.Context, m *site.Map, request *api.ListRequest, ask pa
 }
 
 func (c *Client) page(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*cellPage, error) {
-	reply, err := c.anywhere(cell).Harmless().List(ctx, request)
+	reply, err := c.anywhere(cell).With(remote.Query).List(ctx, request)
 	if err == nil && len(reply.Positions) != len(reply.Backups) {
 		return nil, vault.Errorf(Failed, "cell %d sent a malformed listing", cell)
 	}

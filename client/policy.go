@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -54,7 +55,7 @@ func (c *Client) UndoPolicy(ctx context.Context, seen *Policies, name string) (*
 
 func (c *Client) changePolicy(ctx context.Context, change *api.PolicyChange) (*Policies, error) {
 	change.Request = rand.Uint64()
-	return api.ChangePolicy.Call(ctx, c.anywhere(0).At(0).Patient(changePatience), change)
+	return api.ChangePolicy.Call(ctx, c.anywhere(0).At(0).With(twoSiteChange), change)
 }
 
 // PreviewPolicies yields what a set of policies would expire and lock, once all its changes took effect.
@@ -62,7 +63,7 @@ func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*
 	return func(yield func(*PolicyEffect, error) bool) {
 		for cell := range c.cluster.Map().Cells {
 			for request := (&api.PreviewRequest{Rules: set.Coming()}); ; {
-				reply, err := api.PreviewPolicy.Call(ctx, c.anywhere(vault.CellID(cell)).Harmless(), request)
+				reply, err := api.PreviewPolicy.Call(ctx, c.anywhere(vault.CellID(cell)).With(remote.Query), request)
 				if err != nil {
 					yield(nil, err)
 					return

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -50,7 +51,7 @@ func (c *Client) Usage(ctx context.Context, source string) (*Usage, error) {
 	if err != nil {
 		return nil, err
 	}
-	used, err := api.GetUsage.Call(ctx, c.anywhere(cell).Harmless(), &api.UsageRequest{Source: source})
+	used, err := api.GetUsage.Call(ctx, c.anywhere(cell).With(remote.Query), &api.UsageRequest{Source: source})
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func summarize(state *Recovery) *api.Rehearsal {
 func (c *Client) record(ctx context.Context, result *api.Rehearsal) (err error) {
 	told := false
 	for _, site := range c.cluster.Sites() {
-		_, err = api.RecordRehearsal.Call(ctx, c.cluster.Cell(site, 0).Harmless(), result)
+		_, err = api.RecordRehearsal.Call(ctx, c.cluster.Cell(site, 0).With(remote.Brief), result)
 		told = told || err == nil
 	}
 	if told {

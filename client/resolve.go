@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -100,7 +101,7 @@ func (c *Client) Newest(ctx context.Context, options NewestOptions) (newest *Lis
 // streamPage asks a cell for its newest backup of a stream, as a page of one or none.
 func (c *Client) streamPage(name string) pager {
 	return func(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*cellPage, error) {
-		reply, err := api.FindStream.Call(ctx, c.anywhere(cell).Harmless(), &api.StreamRequest{Source: request.Source, Name: []byte(name), Until: request.Until})
+		reply, err := api.FindStream.Call(ctx, c.anywhere(cell).With(remote.Query), &api.StreamRequest{Source: request.Source, Name: []byte(name), Until: request.Until})
 		page := &cellPage{cell: cell, ListReply: &api.ListReply{MapVersion: reply.GetMapVersion()}}
 		if reply.GetBackup() != nil {
 			page.Backups, page.Positions = []*api.Backup{reply.Backup}, [][]byte{reply.Position}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/health"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -21,6 +22,8 @@ type (
 
 // statusPatience is short because status has other nodes to turn to.
 const statusPatience = 500 * time.Millisecond
+
+var statusRetry = remote.RetryPolicy{Patience: statusPatience, NoEffect: true}
 
 // Status asks every node how it is. Nodes or a site being down is a result, and no
 // error: it fails only if no node answers.
@@ -43,9 +46,9 @@ func (c *Client) WaitHealthy(ctx context.Context, patience time.Duration) error 
 func (c *Client) statusRoutes() (sites []wire.Caller) {
 	last := vault.CellID(len(c.cluster.Map().Cells) - 1)
 	for _, s := range c.cluster.Sites() {
-		cells := []wire.Caller{c.cluster.Cell(s, last).Harmless().Patient(statusPatience)}
+		cells := []wire.Caller{c.cluster.Cell(s, last).With(statusRetry)}
 		if last > 0 {
-			cells = append(cells, c.cluster.Cell(s, 0).Harmless().Patient(statusPatience))
+			cells = append(cells, c.cluster.Cell(s, 0).With(statusRetry))
 		}
 		sites = append(sites, wire.Failover(cells...))
 	}

@@ -18,20 +18,17 @@ const (
 // with growing pauses. If it gives up after any try whose outcome was unknown,
 // its error is Unknown too.
 func For(ctx context.Context, patience time.Duration, try func() error) error {
-	began, unknown := time.Now(), false
+	var tries vault.Tries
+	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := try()
 		if !vault.Transient(err) {
 			return err
 		}
-		unknown = unknown || vault.KindOf(err) == vault.Unknown
-		if time.Since(began) < patience && Sleep(ctx, pause/2+rand.N(pause/2)) {
-			continue
+		tries.Note(err)
+		if time.Since(began) >= patience || !Sleep(ctx, pause/2+rand.N(pause/2)) {
+			return tries.GiveUp(err)
 		}
-		if unknown {
-			return vault.Rekind(vault.Unknown, err)
-		}
-		return err
 	}
 }
 

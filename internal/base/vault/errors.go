@@ -77,3 +77,29 @@ func Transient(err error) bool {
 	kind := KindOf(err)
 	return kind == Unavailable || kind == Unknown || kind == Busy
 }
+
+// NoEffect is for the error of a step that changes nothing that a user can see.
+// Whether such a step happened does not matter, so Unknown becomes Unavailable.
+func NoEffect(err error) error {
+	if KindOf(err) == Unknown {
+		return Rekind(Unavailable, err)
+	}
+	return err
+}
+
+// Tries keeps an unknown outcome in mind over the tries of one request: that try may still take effect, whatever later ones say.
+type Tries struct{ unknown bool }
+
+// Note takes the result of a try.
+func (t *Tries) Note(err error) { t.unknown = t.unknown || KindOf(err) == Unknown }
+
+// Unknown reports whether any try's outcome was.
+func (t *Tries) Unknown() bool { return t.unknown }
+
+// GiveUp returns the error to end with, given the last. Only a success or a lasting refusal settles an unknown outcome.
+func (t *Tries) GiveUp(last error) error {
+	if t.unknown && Transient(last) && KindOf(last) != Unknown {
+		return Rekind(Unknown, last)
+	}
+	return last
+}

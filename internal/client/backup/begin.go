@@ -13,7 +13,7 @@ import (
 // withdrawn: that upload would hold cleanup up until it timed out.
 func (u *upload) ask(ctx context.Context, route remote.Route, request *api.BeginRequest) (reply *api.BeginReply, err error) {
 	var unanswered [vault.Sites]bool
-	patient := route.Queuing(floodPatience).Graceful(remote.Grace).Harmless()
+	patient := route.With(beginRetry)
 	if u.unopened != nil {
 		return call(ctx, u, patient, api.Hello, request)
 	}
@@ -37,5 +37,5 @@ func (u *upload) ask(ctx context.Context, route remote.Route, request *api.Begin
 func withdraw(ctx context.Context, route remote.Route, request *api.BeginRequest) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
 	defer cancel()
-	_, _ = api.Abort.Call(ctx, route.Patient(0), &api.AbortRequest{Unanswered: request}) // if not, it times out
+	_, _ = api.Abort.Call(ctx, route.With(remote.BestEffort), &api.AbortRequest{Unanswered: request}) // if not, it times out
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -18,7 +19,7 @@ func conclude[Request any](
 	defer cancel()
 	defer context.AfterFunc(interrupt, func() { time.AfterFunc(farewell, cancel) })()
 	unknown := false
-	err = u.do(ctx, u.patient(), func(_ vault.Site, node wire.Caller) (err error) {
+	err = u.do(ctx, u.patient(false), func(_ vault.Site, node wire.Caller) (err error) {
 		reply, err = method.Call(ctx, node, request)
 		unknown = unknown || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
 		return err
@@ -42,10 +43,8 @@ func conclude[Request any](
 		return nil, u.lost(err)
 	case unknown:
 		return nil, vault.Errorf(vault.Unknown, "backup %s may or may not be committed: look for it with lockvault list (%v)", u.id, err)
-	case kind == vault.Unknown:
-		return nil, vault.Rekind(vault.Unavailable, err)
 	}
-	return nil, err
+	return nil, vault.NoEffect(err)
 }
 
 // abort ends an open upload if that takes only a moment. One that it cannot reach times out.
@@ -59,6 +58,6 @@ func (u *upload) abort(ctx context.Context) {
 
 // ended ends the upload, and reports whether it has. An abort is refused as Failed if a commit ended it first.
 func (u *upload) ended(ctx context.Context) bool {
-	_, err := api.Abort.Call(ctx, u.route.Harmless(), &api.AbortRequest{Upload: u.id[:], Unanswered: u.unopened})
+	_, err := api.Abort.Call(ctx, u.route.With(remote.Brief), &api.AbortRequest{Upload: u.id[:], Unanswered: u.unopened})
 	return err == nil || vault.KindOf(err) == vault.Failed
 }

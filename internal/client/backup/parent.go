@@ -40,7 +40,7 @@ type parent struct {
 func newParent(r *run, begun *api.BeginReply) *parent {
 	p := &parent{}
 	if root, err := vault.ParsePointer(begun.ParentManifest.GetRoot()); err == nil {
-		p.chunks.Route, p.chunks.ID, p.chunks.Codec, p.chunks.Cache = r.upload.route.Queuing(floodPatience), r.upload.id, r.Codec, r.Cache
+		p.chunks.Route, p.chunks.ID, p.chunks.Codec, p.chunks.Cache = r.upload.route.With(floodRetry), r.upload.id, r.Codec, r.Cache
 		p.scanStarted, p.nodes = time.Unix(0, begun.ParentManifest.ScanStarted), map[vault.ChunkKey]vault.Ref{}
 		p.coverage = begun.ParentManifest.Coverage
 		p.duplicates, _ = refset.Decode(begun.Duplicates) // it is only advice

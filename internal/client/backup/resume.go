@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -29,5 +30,5 @@ func (u *upload) leave(ctx context.Context, failure error) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
 	defer cancel()
-	_, _ = api.Renew.Call(ctx, u.route.Harmless(), request) // if not, the next try sends more
+	_, _ = api.Renew.Call(ctx, u.route.With(remote.Brief), request) // if not, the next try sends more
 }

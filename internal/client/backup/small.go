@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/huge"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -43,7 +44,7 @@ func (p *parent) readRoot(ctx context.Context, pointers []vault.Pointer) ([][]by
 	}
 	again := r.upload.unopened.CloneVT()
 	again.WithRoot = true
-	reply, _ := call(ctx, r.upload, r.upload.route.Harmless(), api.Hello, again) // an upload would say what is wrong
+	reply, _ := call(ctx, r.upload, r.upload.route.With(remote.Brief), api.Hello, again) // an upload would say what is wrong
 	plain, err := r.Codec.Open(nil, &root.Key, reply.GetParentRoot())
 	if err != nil {
 		return nil, r.needUpload()

@@ -30,6 +30,11 @@ const (
 	farewell = 2 * time.Second
 )
 
+var (
+	beginRetry = remote.RetryPolicy{Patience: remote.Patience, OnceReached: remote.ElectionPatience, WhileSilent: floodPatience, NoEffect: true}
+	floodRetry = remote.RetryPolicy{Patience: remote.Patience, WhileSilent: floodPatience, NoEffect: true}
+)
+
 // upload is the client's end of an open upload. It keeps it alive until end.
 type upload struct {
 	ctx     context.Context
@@ -127,8 +132,11 @@ func (u *upload) do(ctx context.Context, route remote.Route, try func(vault.Site
 	return err
 }
 
-func (u *upload) patient() remote.Route {
-	return u.route.Queuing(floodPatience).Patient(min(leastPatience+time.Since(u.began)/4, mostPatience))
+// patient is the route for calls whose failure would lose the work so far.
+func (u *upload) patient(noEffect bool) remote.Route {
+	return u.route.With(remote.RetryPolicy{
+		Patience: min(leastPatience+time.Since(u.began)/4, mostPatience), WhileSilent: floodPatience, NoEffect: noEffect,
+	})
 }
 
 // lost explains the answer that the upload is not there.
@@ -149,7 +157,7 @@ func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request,
 	var reply *Reply
 	var full bool
 	// The gate is free between tries, since a node may be waiting for cleanup, and that for a checkpoint.
-	err := u.do(u.ctx, u.patient().Lane(lane).Harmless(), func(_ vault.Site, node wire.Caller) (err error) {
+	err := u.do(u.ctx, u.patient(true).Lane(lane), func(_ vault.Site, node wire.Caller) (err error) {
 		if err := u.gate.Acquire(u.ctx, 1); err != nil {
 			return err
 		}
@@ -196,7 +204,7 @@ func (u *upload) renew() {
 	}
 	ctx, cancel := context.WithTimeout(u.ctx, leastPatience)
 	defer cancel()
-	reply, err := api.Renew.Call(ctx, u.route.Queuing(floodPatience).Harmless(), &api.RenewRequest{Upload: u.id[:]})
+	reply, err := api.Renew.Call(ctx, u.route.With(floodRetry), &api.RenewRequest{Upload: u.id[:]})
 	switch kind := vault.KindOf(err); {
 	case kind == vault.NotFound || kind == vault.Denied:
 		u.fail(u.lost(err))
@@ -221,7 +229,7 @@ func (u *upload) checkpoint() {
 	if late {
 		return
 	}
-	_, err := call(u.ctx, u, u.patient().Harmless(), api.Renew, request)
+	_, err := call(u.ctx, u, u.patient(true), api.Renew, request)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if err == nil {

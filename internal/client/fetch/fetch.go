@@ -153,7 +153,7 @@ func (r *Reader) read(ctx context.Context, route remote.Route, into *Batch) erro
 }
 
 func (r *Reader) call(ctx context.Context, route remote.Route, refs []vault.Ref, holder *Batch) (reply *api.ReadReply, from vault.Site, err error) {
-	err = route.Harmless().Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
+	err = route.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
 		if from = s; r.Enter != nil {
 			if err := r.Enter(ctx, s, node); err != nil {
 				return err
@@ -207,7 +207,9 @@ func (b *Batch) reread(ctx context.Context, s vault.Site, which []int) {
 		refs[i] = b.refs[at]
 	}
 	spare := r.newBatch(refs)
-	if r.read(ctx, r.Route.At(s).Patient(remote.Patience), spare) != nil {
+	route := r.Route.At(s)
+	route.Retry.Patience = remote.Patience
+	if r.read(ctx, route, spare) != nil {
 		r.spareFailed[s].Store(new(time.Now()))
 		return
 	}

@@ -58,7 +58,7 @@ func (c *Cluster) Sites() []vault.Site { return c.rank(c.sites) }
 
 // Anywhere returns a route to a cell at any site that the client may talk to.
 func (c *Cluster) Anywhere(cell vault.CellID) Route {
-	return Route{cluster: c, cell: cell, sites: c.sites, patience: Patience}
+	return Route{cluster: c, cell: cell, sites: c.sites, Retry: RetryPolicy{Patience: Patience}}
 }
 
 // Cell returns a route to a cell at one site.

@@ -70,7 +70,9 @@ func blackHole(ctx context.Context, _ string) error {
 }
 
 // asBackup returns the route that a backup begins on.
-func asBackup(c *Cluster) Route { return c.Anywhere(0).Queuing(time.Minute).Graceful(Grace).Harmless() }
+func asBackup(c *Cluster) Route {
+	return c.Anywhere(0).With(RetryPolicy{Patience: Patience, OnceReached: ElectionPatience, WhileSilent: time.Minute, NoEffect: true})
+}
 
 func reach(t *testing.T, route Route) error {
 	return route.Do(t.Context(), func(vault.Site, wire.Caller) error { return nil })
@@ -121,7 +123,7 @@ func TestABackupGetsThroughALongQueueOfHandshakes(t *testing.T) {
 }
 
 func TestABackupWaitsPastAMinuteOnlyWhileNodesShowLife(t *testing.T) {
-	for swampedFor, want := range map[time.Duration]vault.Kind{3 * time.Minute: 0, longestQueue + time.Minute: vault.Unavailable} {
+	for swampedFor, want := range map[time.Duration]vault.Kind{3 * time.Minute: 0, longestSilence + time.Minute: vault.Unavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			network, began := new(ailing), time.Now()
 			cluster := threeNodes(t, network)
@@ -168,7 +170,7 @@ func TestAClientStillGivesUpOnAClusterThatIsDown(t *testing.T) {
 				network, began := &ailing{before: c.dial}, time.Now()
 				cluster := threeNodes(t, network)
 				network.pauseAll(t, time.Hour)
-				require.ErrorIs(t, reach(t, cluster.Anywhere(0).Graceful(Grace).Queuing(queuing)), vault.Unavailable)
+				require.ErrorIs(t, reach(t, cluster.Anywhere(0).With(RetryPolicy{Patience: Patience, OnceReached: ElectionPatience, WhileSilent: queuing})), vault.Unavailable)
 				require.Less(t, time.Since(began), limit, name)
 			})
 		}

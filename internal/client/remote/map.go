@@ -23,13 +23,14 @@ func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
 	if c.askAround(ctx, nil) == nil {
 		return c.Map(), nil
 	}
-	err := c.getMap(ctx, c.Anywhere(cell).Harmless())
+	err := c.getMap(ctx, c.Anywhere(cell).With(Brief))
 	return c.Map(), err
 }
 
 // RefreshFrom is Refresh through one route.
 func (c *Cluster) RefreshFrom(ctx context.Context, route Route) (*site.Map, error) {
-	err := c.getMap(ctx, route.Harmless())
+	route.Retry.NoEffect = true
+	err := c.getMap(ctx, route)
 	return c.Map(), err
 }
 

@@ -13,33 +13,21 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-const (
-	// Patience outlasts an election, yet tells a person soon that the cluster is down.
-	Patience = 4 * time.Second
-	// Grace is for Graceful. On a loaded cell an election can outlast Patience.
-	Grace = 10 * time.Second
-	// busyPatience applies while the nodes answer that they are only busy.
-	busyPatience = time.Minute
-	// A route that is queuing goes on for up to longestQueue while some node gives signs of life.
-	longestQueue = 5 * time.Minute
-	// triesPerSite is how many failures in a row send a call to the other site.
-	triesPerSite = 2
-)
+// triesPerSite is how many failures in a row send a call to the other site.
+const triesPerSite = 2
 
 // Route is a way to reach one cell. It is a wire.Caller that repeats a call on other
 // nodes, and at its other site if it has one, so calls must be idempotent.
 // While all goes well, the calls of one lane share one connection.
 type Route struct {
-	cluster  *Cluster
-	cell     vault.CellID
-	sites    []vault.Site
-	lane     int
-	patience time.Duration
-	grace    time.Duration // replaces a shorter patience once a node has been reached
-	queuing  time.Duration // replaces a shorter patience once a node has been mute
-	harmless bool
-	ranked   bool // sites is in the order to try, whatever other calls have found
-	entry    bool // lane 0 starts at one of the cell's entry nodes
+	Retry RetryPolicy
+
+	cluster *Cluster
+	cell    vault.CellID
+	sites   []vault.Site
+	lane    int
+	ranked  bool // sites is in the order to try, whatever other calls have found
+	entry   bool // lane 0 starts at one of the cell's entry nodes
 }
 
 // At returns a route to one site only.
@@ -65,33 +53,6 @@ func (r Route) Lane(n int) Route {
 	return r
 }
 
-// Patient returns a route that keeps trying for d after its first failure.
-func (r Route) Patient(d time.Duration) Route {
-	r.patience = d
-	return r
-}
-
-// Graceful returns a route that keeps trying for d if nodes can be reached, although
-// they cannot serve yet.
-func (r Route) Graceful(d time.Duration) Route {
-	r.grace = d
-	return r
-}
-
-// Queuing returns a route that keeps trying for d if nodes take connections and say nothing.
-// Under a flood of clients they may only be behind with their handshakes.
-func (r Route) Queuing(d time.Duration) Route {
-	r.queuing = d
-	return r
-}
-
-// Harmless returns a route for calls that change nothing that a user can see.
-// Where their outcome is unknown, they fail as Unavailable.
-func (r Route) Harmless() Route {
-	r.harmless = true
-	return r
-}
-
 // Call implements wire.Caller.
 func (r Route) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	return r.Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, reply) })
@@ -103,11 +64,12 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 	var failures int
 	var failingSince, troubledSince time.Time // busy nodes end the first, and not the second
 	var givenUp error
-	var unknown bool
+	var tries vault.Tries
+	patience, whileSilent := r.Retry.Patience, r.Retry.WhileSilent
 	var silent *site.Node // the last try's node, if it was waited for in vain
 	err := retry.For(ctx, math.MaxInt64, func() error {
 		began, broken := time.Now(), false
-		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()), r.queuing > 0)
+		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()), whileSilent > 0)
 		if err == nil {
 			next := r.cluster.pool.At(node.Address, node.NodeID())
 			if silent != nil { // or this node would wait for that one all over again
@@ -118,26 +80,24 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 				silent = node
 			}
 			broken = err != nil && next.Down()
-			r.patience = max(r.patience, r.grace)
+			patience = max(patience, r.Retry.OnceReached)
 			began = time.Now() // a call may rightly be slow, but a wait for silent nodes uses up patience
 		}
 		if !vault.Transient(err) || ctx.Err() != nil {
 			return err
 		}
-		unknown = unknown || vault.KindOf(err) == vault.Unknown
-		if r.queuing > 0 && maybeOverload(err) {
-			r.patience = max(r.patience, r.queuing)
-			if !troubledSince.IsZero() && r.cluster.heardWithin(r.candidates(r.cluster.Map()), r.queuing/2) {
-				r.patience = max(r.patience, min(time.Since(troubledSince)+r.queuing/2, longestQueue))
+		tries.Note(err)
+		if whileSilent > 0 && maybeOverload(err) {
+			patience = max(patience, whileSilent)
+			if !troubledSince.IsZero() && r.cluster.heardWithin(r.candidates(r.cluster.Map()), whileSilent/2) {
+				patience = max(patience, min(time.Since(troubledSince)+whileSilent/2, longestSilence))
 			}
 		}
-		brokenByOverload := broken && r.queuing > 0 // a flood breaks connections, and the next try shows whether nodes are there
+		brokenByOverload := broken && whileSilent > 0 // a flood breaks connections, and the next try shows whether nodes are there
 		if troubledSince.IsZero() {
 			troubledSince = began
-		} else if troubled := time.Since(troubledSince); troubled >= max(busyPatience, r.patience) && (!brokenByOverload || troubled >= longestQueue) {
-			if givenUp = err; unknown {
-				givenUp = vault.Rekind(vault.Unknown, err)
-			}
+		} else if troubled := time.Since(troubledSince); troubled >= max(busyPatience, patience) && (!brokenByOverload || troubled >= longestSilence) {
+			givenUp = tries.GiveUp(err)
 			return nil
 		}
 		if vault.KindOf(err) == vault.Busy {
@@ -146,8 +106,8 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		}
 		if failures++; failures == 1 {
 			failingSince = began
-		} else if !brokenByOverload && time.Since(failingSince) >= r.patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
-			givenUp = err
+		} else if !brokenByOverload && time.Since(failingSince) >= patience && (node == nil || failures > triesPerSite*(len(r.sites)-1)) {
+			givenUp = tries.GiveUp(err)
 			return nil
 		}
 		r.recover(ctx, node, failures)
@@ -159,14 +119,12 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 	switch {
 	case err == nil:
 		return nil
-	case !r.harmless && (vault.KindOf(err) == vault.Unknown || unknown && (givenUp != nil || ctx.Err() != nil)):
+	case !r.Retry.NoEffect && (vault.KindOf(err) == vault.Unknown || tries.Unknown() && ctx.Err() != nil):
 		return vault.Rekind(vault.Unknown, err)
 	case ctx.Err() != nil && vault.Transient(err):
 		return context.Cause(ctx)
-	case vault.KindOf(err) == vault.Unknown:
-		return vault.Rekind(vault.Unavailable, err)
 	}
-	return err
+	return vault.NoEffect(err)
 }
 
 // recover makes the next try differ from the one that failed at node, or at connecting if node is nil.

@@ -44,11 +44,11 @@ func threeNodes(t *testing.T, network wire.Network) *Cluster {
 func TestACallTriesTheOtherSiteHoweverSlowlyTheFirstRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := threeNodes(t, new(wire.Memory))
-		require.NoError(t, cluster.Anywhere(0).Prefer(0).Graceful(Grace).Do(t.Context(), func(at vault.Site, _ wire.Caller) error {
+		require.NoError(t, cluster.Anywhere(0).Prefer(0).With(Change).Do(t.Context(), func(at vault.Site, _ wire.Caller) error {
 			if at == 1 {
 				return nil
 			}
-			time.Sleep(Grace)
+			time.Sleep(ElectionPatience)
 			return vault.Unavailable
 		}))
 	})

@@ -16,7 +16,7 @@ func (c *Cluster) CellOf(ctx context.Context, m *site.Map, source string) (vault
 		return cells[0], nil
 	}
 	for _, cell := range cells {
-		route := c.Anywhere(cell).Together(source).Harmless().Graceful(Grace)
+		route := c.Anywhere(cell).Together(source).With(Query)
 		reply, err := api.List.Call(ctx, route, &api.ListRequest{Source: source, Limit: 1})
 		if err != nil || len(reply.Backups) > 0 {
 			return cell, err

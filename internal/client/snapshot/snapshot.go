@@ -73,12 +73,12 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 		return nil, err
 	}
 	// Only the home lists a backup that is unconfirmed (R6).
-	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home()).Harmless()
+	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home())
 	s := &Snapshot{cluster: config.Cluster, chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
 	s.opening, s.holding = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
 	var reply *api.OpenReply
 	var opened vault.Site
-	err := route.Graceful(patience).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
+	err := route.With(remote.RetryPolicy{Patience: remote.Patience, OnceReached: patience, NoEffect: true}).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
 		opened = site
 		reply, err = s.open(ctx, site, node)
 		return err
@@ -95,7 +95,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	if s.Backup.Unconfirmed {
 		route = route.At(opened)
 	}
-	s.chunks.Route, s.chunks.Enter = route.Patient(patience), s.enter
+	s.chunks.Route, s.chunks.Enter = route.With(remote.RetryPolicy{Patience: patience, NoEffect: true}), s.enter
 	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)
 	go s.keep(max(time.Duration(reply.LeaseFor)/renewalsPerLease, shortestRenewal))
 	return s, nil

@@ -50,10 +50,10 @@ func (g *Group) seat() {
 
 // harmless is for steps that cannot make a backup. A group that has been ended fails no member for good.
 func harmless(err error) error {
-	if kind := vault.KindOf(err); kind == vault.Unknown || kind == vault.NotFound {
+	if vault.KindOf(err) == vault.NotFound {
 		return vault.Rekind(vault.Unavailable, err)
 	}
-	return err
+	return vault.NoEffect(err)
 }
 
 // lookUp asks the index about the chunks of the members that are in their first group.

@@ -62,15 +62,15 @@ func (f failover) Call(ctx context.Context, method Spec, request, reply Message)
 
 // attempts sums up the tries of one call.
 type attempts struct {
+	vault.Tries
 	err      error // the most telling
-	unknown  bool
 	handlers int
 }
 
 // final takes a try's result, and reports whether to stop.
 func (a *attempts) final(ctx context.Context, err error) bool {
 	kind := vault.KindOf(err)
-	a.unknown = a.unknown || kind == vault.Unknown
+	a.Note(err)
 	if _, ok := errors.AsType[unanswered](err); ok {
 		if a.handlers == 0 && (a.err == nil || vault.KindOf(a.err) == vault.Unavailable && kind != vault.Unavailable) {
 			a.err = err
@@ -83,13 +83,8 @@ func (a *attempts) final(ctx context.Context, err error) bool {
 }
 
 func (a *attempts) outcome() error {
-	switch {
-	case !a.unknown || vault.KindOf(a.err) == vault.Unknown:
-		return a.err
-	case a.handlers == 0:
-		return unanswered{vault.Rekind(vault.Unknown, a.err)}
-	case vault.Transient(a.err):
-		return vault.Rekind(vault.Unknown, a.err)
+	if a.handlers == 0 && a.Unknown() {
+		return unanswered{a.GiveUp(a.err)}
 	}
-	return a.err
+	return a.GiveUp(a.err)
 }

@@ -114,11 +114,8 @@ func (s *Service) askCells(at vault.Site, refs refset.Set, epoch vault.Cycle) (a
 func (q question) wait(ctx context.Context, missed refset.Set) error {
 	for _, ticket := range q.tickets {
 		batchMissed, err := ticket.Wait(ctx)
-		if vault.KindOf(err) == vault.Unknown {
-			err = vault.Rekind(vault.Unavailable, err) // a claim that landed anyway does no harm
-		}
 		if err != nil {
-			return err
+			return vault.NoEffect(err) // a claim that landed anyway does no harm
 		}
 		addCommon(missed, batchMissed, q.refs)
 	}

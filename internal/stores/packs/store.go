@@ -83,11 +83,7 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 				return nil
 			}
 			// Whether it arrived does not matter: nothing refers to the pack, so cleanup takes it.
-			kind := vault.KindOf(err)
-			if kind == vault.Unknown {
-				kind = vault.Unavailable
-			}
-			return vault.Errorf(kind, "storing a pack at %s: %v", s.config.Peers.Map().Sites[at].Name, err)
+			return vault.Errorf(vault.KindOf(vault.NoEffect(err)), "storing a pack at %s: %v", s.config.Peers.Map().Sites[at].Name, err)
 		})
 	}
 	if err := both.Wait(); err != nil {

@@ -1,0 +1,46 @@
+package remote
+
+import "time"
+
+const (
+	// Patience outlasts an election, yet tells a person soon that the cluster is down.
+	Patience = 4 * time.Second
+	// ElectionPatience outlasts an election in a loaded cell.
+	ElectionPatience = 10 * time.Second
+	// busyPatience applies under any policy while the nodes answer that they are only busy.
+	busyPatience = time.Minute
+	// WhileSilent is extended, up to longestSilence, while some node gives signs of life.
+	longestSilence = 5 * time.Minute
+)
+
+// RetryPolicy says how long a route repeats a call, counted from its first failure.
+// The longest of the durations that apply wins. The zero policy tries each site and gives up.
+type RetryPolicy struct {
+	// Patience always applies.
+	Patience time.Duration
+	// OnceReached applies once a node has been reached, although it could not serve.
+	OnceReached time.Duration
+	// WhileSilent applies if nodes take connections and say nothing. Under a flood of clients
+	// they may only be behind with their handshakes.
+	WhileSilent time.Duration
+	// NoEffect marks calls that change nothing that a user can see. They never fail as Unknown.
+	NoEffect bool
+}
+
+// The usual policies.
+var (
+	// Change is for a user's request that changes something.
+	Change = RetryPolicy{Patience: Patience, OnceReached: ElectionPatience}
+	// Query is for one that does not.
+	Query = RetryPolicy{Patience: Patience, OnceReached: ElectionPatience, NoEffect: true}
+	// Brief is for a call that is not worth waiting out a slow election for.
+	Brief = RetryPolicy{Patience: Patience, NoEffect: true}
+	// BestEffort is for a call that may as well fail.
+	BestEffort = RetryPolicy{NoEffect: true}
+)
+
+// With returns a route that retries by another policy.
+func (r Route) With(policy RetryPolicy) Route {
+	r.Retry = policy
+	return r
+}
