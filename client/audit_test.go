@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // trailOf returns a sound trail with an event for each action.
@@ -40,7 +41,7 @@ func auditorOf(t *testing.T, copies ...*api.TrailReply) *client.Client {
 	}
 	secrets, err := config.NewCluster(m)
 	require.NoError(t, err)
-	network := new(wire.Memory)
+	network := new(testnet.Memory)
 	for s, trail := range copies {
 		own, err := secrets.Node(m.Nodes[s].NodeID(), "unused")
 		require.NoError(t, err)

@@ -19,7 +19,7 @@ func (n *node) admit(from *vault.Identity, method wire.Spec) error {
 	case method.Is(wire.NeedsLeader) && n.cutOff():
 		return vault.Errorf(vault.Unavailable, "%s has no leader, and cannot reach most of its cell", n.config.Self().Name)
 	case n.turnsAway(from, method):
-		return vault.Errorf(vault.Unavailable, "%s has stepped aside, since it is slow", n.config.Self().Name)
+		return vault.Errorf(vault.Unavailable, "%s is demoted, since it is slow", n.config.Self().Name)
 	case method.Is(wire.Upload) && n.peers.Map().Cells[n.peers.Self().Cell].Joining:
 		return vault.Errorf(vault.Unavailable, "%s is not in a catalog cell", n.config.Self().Name)
 	case stage >= rebuild.Stage_OPEN || method.Is(wire.AnyStage) || method.Is(wire.OnceJoined) && n.rebuild.Joined():

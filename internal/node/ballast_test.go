@@ -18,7 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/node"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // sharedDisk is one that another program can fill. It then has only the room of a removed ballast.
@@ -51,7 +51,7 @@ func TestTheBallastGoesWhenASyncFindsTheDiskFull(t *testing.T) {
 			}
 			return nil
 		}))
-		host := node.Host{FS: full, Network: new(wire.Memory), Logger: slog.New(slog.DiscardHandler)}
+		host := node.Host{FS: full, Network: new(testnet.Memory), Logger: slog.New(slog.DiscardHandler)}
 		require.ErrorIs(t, node.RunOn(t.Context(), c.machines[0].config, host), syscall.ENOSPC)
 		_, err = disk.Stat("/data/ballast")
 		require.ErrorIs(t, err, fs.ErrNotExist)

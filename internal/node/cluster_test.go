@@ -25,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // patience is in simulated time.
@@ -39,7 +40,7 @@ var (
 type cluster struct {
 	t       *testing.T
 	secrets *config.Cluster
-	network wire.Memory
+	network testnet.Memory
 	shape
 	machines []*machine
 	clients  []*client.Client

@@ -22,7 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // Each archive is a stopped development cluster that a release wrote, with secrets
@@ -52,7 +52,7 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 
 // openStore checks at each site the backups that every archive has, and then what else it holds.
 func openStore(t *testing.T, archive, erasedID string, oldestFirst []string, more func(*client.Client)) {
-	dir, network := t.TempDir(), &wire.Memory{}
+	dir, network := t.TempDir(), &testnet.Memory{}
 	out, err := exec.Command("/bin/sh", "-c", `PATH="$PATH:/usr/bin:/bin" tar -xzf "testdata/$1" -C "$0"`, dir, archive).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))

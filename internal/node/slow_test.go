@@ -87,7 +87,7 @@ func ailUnderLoad(t *testing.T, seed uint64, ailing *ailment, leader bool) {
 	assert.NoError(t, err, "it serves clients again")
 }
 
-func TestNoNodeIsSetAsideWhenAllAreSlow(t *testing.T) {
+func TestNoNodeIsDemotedWhenAllAreSlow(t *testing.T) {
 	for _, name := range []string{"slow disk", "slow link"} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -123,7 +123,7 @@ type run struct {
 	treeStore treeStore
 	builder   *tree.Builder
 	content   *tree.ContentWriter
-	held      held
+	deferred  deferred
 	counts    Counts
 	firstLoss Note
 	review    *source.Review // of a walk of the disk

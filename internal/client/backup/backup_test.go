@@ -392,7 +392,7 @@ func TestCallsThatFailOrLoseTheirAnswersAreRepeatedElsewhere(t *testing.T) {
 	require.Len(t, g.backups, 1)
 }
 
-func TestOnlyACommitInDoubtIsUnknown(t *testing.T) {
+func TestOnlyAnUnansweredCommitIsUnknown(t *testing.T) {
 	type outcome struct {
 		served bool
 		err    error
@@ -466,7 +466,7 @@ func onBothPaths(t *testing.T, test func(t *testing.T, commit string)) {
 	}
 }
 
-func TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
+func TestAnUnansweredCommitIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
 	onBothPaths(t, func(t *testing.T, commit string) {
 		g, refusals := newGateway(t, 1024), []error{vault.Unknown, vault.Stale}
 		g.takesSaves = commit == api.Save.Name
@@ -491,7 +491,7 @@ func TestACommitInDoubtIsSettledEvenIfTheAbortIsSlow(t *testing.T) {
 	})
 }
 
-func TestACommitInDoubtIsSettledWhenTheAbortFindsItMade(t *testing.T) {
+func TestAnUnansweredCommitIsSettledWhenTheAbortFindsItMade(t *testing.T) {
 	onBothPaths(t, func(t *testing.T, commit string) {
 		g, commits := newGateway(t, 1024), 0
 		g.takesSaves = commit == api.Save.Name

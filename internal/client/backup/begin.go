@@ -22,9 +22,9 @@ func (u *upload) ask(ctx context.Context, route remote.Route, request *api.Begin
 		unanswered[at] = err != nil && (vault.Transient(err) || ctx.Err() != nil)
 		return err
 	})
-	for at, doubt := range unanswered {
+	for at, mayBeOpen := range unanswered {
 		switch there := route.At(vault.Site(at)); {
-		case !doubt:
+		case !mayBeOpen:
 		case err == nil:
 			go withdraw(ctx, there, request) // that site may be down, and the backup need not wait for it
 		default:

@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // gateway stands in for all of a cluster's nodes, for one source. It checks what
@@ -97,7 +98,7 @@ func (g *gateway) Register(route wire.Route) { g.routes[route.Name] = route }
 func (g *gateway) listen() {
 	cluster, err := config.NewCluster(g.layout)
 	require.NoError(g.t, err)
-	network := &wire.Memory{}
+	network := &testnet.Memory{}
 	for _, n := range g.layout.Nodes {
 		own, err := cluster.Node(n.NodeID(), "unused")
 		require.NoError(g.t, err)

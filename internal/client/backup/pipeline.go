@@ -222,7 +222,7 @@ func (p *pipeline) finish() error {
 		p.recorder.Wait()
 	}
 	if p.readings == 0 && p.ctx.Err() == nil {
-		p.check(p.recordHeld())
+		p.check(p.recordDeferred())
 	}
 	p.tellProgress(p.counts.LogicalBytes)
 	return context.Cause(p.ctx)

@@ -17,7 +17,7 @@ func (p *pipeline) recordBatch(b *batch) error {
 
 func (p *pipeline) recordStep(s *step, pieces []piece) (err error) {
 	if s.file == nil {
-		return p.hold(s.node)
+		return p.recordInOrder(s.node)
 	}
 	if s.hole > 0 {
 		if err := p.content.Add(tree.Extent{Length: s.hole}); err != nil {
@@ -73,13 +73,13 @@ func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
 	case p.content.IsLong():
 		long := p.content
 		p.content = tree.NewContentWriter(&p.treeStore)
-		return p.holdLong(n, long)
+		return p.recordLong(n, long)
 	default:
 		if n.Content, n.Size, err = p.content.Finish(); err != nil {
 			return err
 		}
 	}
-	return p.hold(n)
+	return p.recordInOrder(n)
 }
 
 // reread records a file as it is now. The rest of the pipeline waits meanwhile.
@@ -87,7 +87,7 @@ func (p *pipeline) reread(n *source.Node, old *tree.Entry) error {
 	handle, err := p.Tree.Reopen(n)
 	if err != nil {
 		n.Kind, n.Err = 0, err
-		return p.hold(n)
+		return p.recordInOrder(n)
 	}
 	inner := p.newPipeline(p.readings + 1)
 	inner.addFile(n, old, handle)

@@ -38,7 +38,7 @@ const (
 	DefaultBytes = 1 << 30
 
 	shelves       = 64 // subfolders, each kept within its share by whoever writes to it
-	trimsPerShare = 8  // how often a shelf is trimmed while its share is written
+	trimsPerShare = 8  // how often a bucket is trimmed while its share is written
 	blockBytes    = 4 << 10
 	maxValueBytes = 16 << 20
 	// touchAfter keeps most hits from writing to the disk.
@@ -96,10 +96,10 @@ func (f Folder) Put(key [32]byte, value []byte) {
 		return // replacing a file makes some file systems write it out at once
 	}
 	path := f.file(key)
-	shelf := filepath.Dir(path)
-	file, err := os.CreateTemp(shelf, "new")
-	if err != nil && os.MkdirAll(shelf, 0o700) == nil {
-		file, err = os.CreateTemp(shelf, "new")
+	bucket := filepath.Dir(path)
+	file, err := os.CreateTemp(bucket, "new")
+	if err != nil && os.MkdirAll(bucket, 0o700) == nil {
+		file, err = os.CreateTemp(bucket, "new")
 	}
 	if err != nil {
 		return
@@ -110,13 +110,13 @@ func (f Folder) Put(key [32]byte, value []byte) {
 	}
 	share := f.Bytes / shelves
 	if rand.Int64N(share/trimsPerShare+1) < int64(len(value))+blockBytes {
-		trim(shelf, share)
+		trim(bucket, share)
 	}
 }
 
-// trim removes a shelf's oldest files until the rest fit.
-func trim(shelf string, room int64) {
-	entries, _ := os.ReadDir(shelf)
+// trim removes a bucket's oldest files until the rest fit.
+func trim(bucket string, room int64) {
+	entries, _ := os.ReadDir(bucket)
 	files := make([]fs.FileInfo, 0, len(entries))
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
@@ -126,7 +126,7 @@ func trim(shelf string, room int64) {
 	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
 	for _, file := range files {
 		if room -= file.Size() + blockBytes; room < 0 {
-			_ = os.Remove(filepath.Join(shelf, file.Name()))
+			_ = os.Remove(filepath.Join(bucket, file.Name()))
 		}
 	}
 }

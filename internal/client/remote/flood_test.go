@@ -18,11 +18,12 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // ailing is a network whose dials may fail, and whose nodes may be behind with handshakes.
 type ailing struct {
-	wire.Memory
+	testnet.Memory
 	before func(ctx context.Context, address string) error
 	queue  time.Duration // how long a node takes to turn to a connection
 	dials  atomic.Int64

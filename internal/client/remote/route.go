@@ -73,8 +73,8 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		if err == nil {
 			next := r.cluster.pool.At(node.Address, node.NodeID())
 			if silent != nil { // or this node would wait for that one all over again
-				doubt := &api.DoubtRequest{Node: silent.Id, Silence: int64(wire.DefaultPatience), Spread: api.DoubtRequest_CELLS}
-				go func() { _, _ = api.Doubt.Call(ctx, next, doubt) }()
+				suspicion := &api.SuspectRequest{Node: silent.Id, Silence: int64(wire.DefaultPatience), Spread: api.SuspectRequest_CELLS}
+				go func() { _, _ = api.Suspect.Call(ctx, next, suspicion) }()
 			}
 			if err, silent = try(node.SiteID(), next), nil; err != nil && next.Silent() {
 				silent = node

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // threeNodes serves no methods at a:1 and b:1 in the east, and at c:1 in the west.
@@ -43,7 +44,7 @@ func threeNodes(t *testing.T, network wire.Network) *Cluster {
 
 func TestACallTriesTheOtherSiteHoweverSlowlyTheFirstRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := threeNodes(t, new(wire.Memory))
+		cluster := threeNodes(t, new(testnet.Memory))
 		require.NoError(t, cluster.Anywhere(0).Prefer(0).With(Change).Do(t.Context(), func(at vault.Site, _ wire.Caller) error {
 			if at == 1 {
 				return nil

@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 const (
@@ -37,7 +38,7 @@ type gateways struct {
 
 	t       testing.TB
 	store   *treetest.Store
-	network *wire.Memory
+	network *testnet.Memory
 	config  *config.Client
 	servers [vault.Sites][]*wire.Server
 
@@ -60,7 +61,7 @@ func newGateways(t testing.TB) *gateways {
 	}
 	secrets, err := config.NewCluster(m)
 	require.NoError(t, err)
-	g := &gateways{t: t, network: &wire.Memory{}}
+	g := &gateways{t: t, network: &testnet.Memory{}}
 	g.config, err = secrets.Client(vault.Identity{Name: "tester", Roles: vault.RoleRestore})
 	require.NoError(t, err)
 	g.store = treetest.NewStore(chunk.NewCodec(g.config.DedupSecret))

@@ -19,8 +19,8 @@ type Backup struct {
 	Incomplete bool
 	// Shrunk means under half the size of the last one that had not shrunk.
 	Shrunk bool
-	// Doubtful is damaged or unconfirmed. It fills no slot, and no policy touches it.
-	Doubtful bool
+	// Unsound is damaged or unconfirmed. It fills no slot, and no policy touches it.
+	Unsound bool
 	// OwnRetention means that it was given --keep. It may go sooner than a policy
 	// would like, so it fills no slot, and no policy expires it.
 	OwnRetention bool
@@ -97,7 +97,7 @@ func (p *Planner) Plan(source string, backups []Backup) []Fate {
 	return fates
 }
 
-func (b Backup) counts() bool { return !b.Doubtful && !b.OwnRetention }
+func (b Backup) counts() bool { return !b.Unsound && !b.OwnRetention }
 
 // flaws ranks the backups that compete for a slot: the lowest fills it.
 func (b Backup) flaws() (rank int) {
@@ -125,7 +125,7 @@ func (r *Rules) apply(zone *time.Location, backups []Backup, fates []Fate) {
 			}
 		}
 		if tier.Locks() {
-			for _, i := range firsts(backups, unit, zone, func(b Backup) bool { return !b.Doubtful }) {
+			for _, i := range firsts(backups, unit, zone, func(b Backup) bool { return !b.Unsound }) {
 				fates[i].Locks = append(fates[i].Locks, tier)
 			}
 		}

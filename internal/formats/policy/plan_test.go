@@ -85,7 +85,7 @@ func TestR17_DaysAreThoseOfThePolicysZone(t *testing.T) {
 
 func TestR17_BackupsThatMayGoFillNoSlot(t *testing.T) {
 	backups := series(march, time.Hour, 6)
-	backups[0].Doubtful, backups[1].OwnRetention, backups[5].OwnRetention = true, true, true
+	backups[0].Unsound, backups[1].OwnRetention, backups[5].OwnRetention = true, true, true
 	require.Equal(t, []int{0, 1, 2, 4, 5}, kept(t, backups, rules("UTC", 7)))
 }
 

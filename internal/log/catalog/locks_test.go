@@ -105,7 +105,7 @@ func TestR13_WildClocksAddNoYears(t *testing.T) {
 	w.date += 10 * year.Milliseconds()
 	w.pass(time.Hour)
 	require.Equal(t, dawn+(61*time.Minute).Milliseconds(), Steady(w.at(east), w.date))
-	w.pass(doubtFor)
+	w.pass(believeAfter)
 	require.Equal(t, w.date, Steady(w.at(east), w.date), "clocks that stay there are believed in the end")
 }
 

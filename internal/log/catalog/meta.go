@@ -17,7 +17,7 @@ type meta struct {
 	ticks   uint64
 	runTime uint64
 	date    uint64 // the calendar as of the last tick; see Steady
-	doubt   uint64 // run time for which the voters' clocks have been far from date
+	jumped  uint64 // run time for which the voters' clocks have been far from date
 }
 
 const (
@@ -26,7 +26,7 @@ const (
 )
 
 func (m *meta) fields() [metaFields]*uint64 {
-	return [...]*uint64{&m.epoch, &m.order, &m.backups, &m.removed, &m.aborted, &m.ticks, &m.runTime, &m.date, &m.doubt}
+	return [...]*uint64{&m.epoch, &m.order, &m.backups, &m.removed, &m.aborted, &m.ticks, &m.runTime, &m.date, &m.jumped}
 }
 
 func readMeta(r kv.Reader) (m meta) {

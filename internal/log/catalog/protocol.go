@@ -41,7 +41,7 @@ func Settle(asked *Command, result []byte) (*Command, error) {
 	if err := decision.UnmarshalVTUnsafe(result); err != nil {
 		return nil, vault.Errorf(vault.Unknown, "read the other site's decision: %w", err)
 	}
-	decision.Round = asked.GetDecide().GetIntent().GetRound() // a twin of release 0.1.0 knows no rounds
+	decision.Round = asked.GetDecide().GetIntent().GetRound() // so that a late answer settles no later intent
 	return &Command{Id: asked.Id, Op: &Command_Settle{Settle: decision}}, nil
 }
 

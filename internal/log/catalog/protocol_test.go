@@ -18,7 +18,7 @@ type storm struct {
 	random   *rand.Rand
 	real     time.Duration
 	measured [vault.Sites]time.Duration
-	pool     []parcel
+	pool     []message
 	ids      []vault.BackupID
 	requests []*asked
 	// What clients have been told.
@@ -27,7 +27,7 @@ type storm struct {
 	counts      map[string]int
 }
 
-type parcel struct {
+type message struct {
 	to      vault.Site
 	command *Command
 }
@@ -49,11 +49,11 @@ func pick[T any](random *rand.Rand, from []T) T {
 
 func (s *storm) post(to vault.Site, commands ...*Command) {
 	for _, c := range commands {
-		s.pool = append(s.pool, parcel{to, c})
+		s.pool = append(s.pool, message{to, c})
 	}
 }
 
-func (s *storm) deliver(p parcel) {
+func (s *storm) deliver(p message) {
 	result, err := s.try(p.to, p.command)
 	if err == nil && p.command.GetDecide() != nil {
 		outcome, err := Settle(p.command, result)

@@ -21,10 +21,10 @@ const (
 
 	// sitesApart is the difference between the sites' clocks past which the earlier one dates things (R13).
 	sitesApart = 24 * time.Hour
-	// wildJump is how far the voters' clocks must be from the cell's calendar to be doubted,
-	// and doubtFor how long they must stay there to be believed.
-	wildJump = 366 * 24 * time.Hour
-	doubtFor = 7 * 24 * time.Hour
+	// wildJump is how far the voters' clocks must be from the cell's calendar to be distrusted,
+	// and believeAfter how long they must stay there to be believed.
+	wildJump     = 366 * 24 * time.Hour
+	believeAfter = 7 * 24 * time.Hour
 )
 
 func (m *meta) now() *Moment { return &Moment{Ticks: m.ticks, RunTime: int64(m.runTime)} }
@@ -50,9 +50,9 @@ func (m *machine) tick(t *Tick) error {
 		m.meta.date += uint64(elapsed.Milliseconds())
 	}
 	if date := t.GetDate(); date > 0 {
-		m.meta.doubt += uint64(elapsed)
-		if m.meta.steady(date) == date || m.meta.doubt > uint64(doubtFor) {
-			m.meta.date, m.meta.doubt = uint64(date), 0
+		m.meta.jumped += uint64(elapsed)
+		if m.meta.steady(date) == date || m.meta.jumped > uint64(believeAfter) {
+			m.meta.date, m.meta.jumped = uint64(date), 0
 		}
 	}
 	return nil

@@ -597,7 +597,7 @@ type Envelope struct {
 	Messages  []*Message             `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
 	Proposals []*Proposal            `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// The sender misses the leader: a leader answers, and a voter checks for itself.
-	Doubt         bool `protobuf:"varint,5,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	LeaderMissed  bool `protobuf:"varint,5,opt,name=leader_missed,json=leaderMissed,proto3" json:"leader_missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,9 +660,9 @@ func (x *Envelope) GetProposals() []*Proposal {
 	return nil
 }
 
-func (x *Envelope) GetDoubt() bool {
+func (x *Envelope) GetLeaderMissed() bool {
 	if x != nil {
-		return x.Doubt
+		return x.LeaderMissed
 	}
 	return false
 }
@@ -982,13 +982,13 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05batch\x18\x03 \x01(\fR\x05batch\"\xbb\x01\n" +
+	"\x05batch\x18\x03 \x01(\fR\x05batch\"\xca\x01\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x123\n" +
 	"\bmessages\x18\x03 \x03(\v2\x17.lockvault.cell.MessageR\bmessages\x126\n" +
-	"\tproposals\x18\x04 \x03(\v2\x18.lockvault.cell.ProposalR\tproposals\x12\x14\n" +
-	"\x05doubt\x18\x05 \x01(\bR\x05doubt\"\xc8\x02\n" +
+	"\tproposals\x18\x04 \x03(\v2\x18.lockvault.cell.ProposalR\tproposals\x12#\n" +
+	"\rleader_missed\x18\x05 \x01(\bR\fleaderMissed\"\xc8\x02\n" +
 	"\bStanding\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.lockvault.cell.CharterR\acharter\x120\n" +

@@ -232,7 +232,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r := new(Envelope)
 	r.Lineage = m.Lineage
 	r.From = m.From
-	r.Doubt = m.Doubt
+	r.LeaderMissed = m.LeaderMissed
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -865,9 +865,9 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Doubt {
+	if m.LeaderMissed {
 		i--
-		if m.Doubt {
+		if m.LeaderMissed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1380,7 +1380,7 @@ func (m *Envelope) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Doubt {
+	if m.LeaderMissed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2792,7 +2792,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderMissed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2809,7 +2809,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Doubt = bool(v != 0)
+			m.LeaderMissed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4715,7 +4715,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderMissed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4732,7 +4732,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Doubt = bool(v != 0)
+			m.LeaderMissed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

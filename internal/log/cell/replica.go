@@ -55,8 +55,8 @@ type replica struct {
 	pacer
 	watch
 	steward
-	ousting ousting
-	tail    tail
+	deposing deposing
+	tail     tail
 }
 
 func newReplica(c *Cell, floor *Position) (*replica, error) {
@@ -199,8 +199,8 @@ func (r *replica) receive(envelope *Envelope) {
 		l.asked = time.Now()
 		r.enqueue(p)
 	}
-	if envelope.Doubt {
-		r.shareDoubt()
+	if envelope.LeaderMissed {
+		r.noteLeaderMissed()
 	}
 }
 
@@ -212,7 +212,7 @@ func (r *replica) screen(from uint64, m *Message) bool {
 	switch kind := m.kind(); {
 	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
 		return r.screenCandidate(m)
-	case r.ousting.silences(m):
+	case r.deposing.silences(m):
 		return false
 	case m.Term < r.term:
 	case kind == raftpb.MsgApp:
@@ -229,7 +229,7 @@ func (r *replica) screen(from uint64, m *Message) bool {
 	case kind == raftpb.MsgAppResp && m.Reject && m.Term == r.term && m.Index <= r.progress()[from].Match:
 		// Either it is late, or the follower has lost entries and Raft would offer it the
 		// same ones again at once, for ever. A heartbeat finds out which.
-		r.shareDoubt()
+		r.noteLeaderMissed()
 		return false
 	case kind == raftpb.MsgAppResp && !m.Reject:
 		return m.Index <= r.lastIndex || m.Term > r.term

@@ -26,7 +26,7 @@ type steward struct {
 	unwrittenTicks, commitTicks int
 }
 
-// watchDisk hands the leadership on if this node's disk is far behind the majority's, or the node has been set aside.
+// watchDisk hands the leadership on if this node's disk is far behind the majority's, or the node has been demoted.
 // The log would go on, but a leader that cannot apply it does none of a leader's jobs.
 func (r *replica) watchDisk() {
 	if r.unwrittenTicks++; r.unwritten <= r.disk.lastIndex() {
@@ -75,7 +75,7 @@ func (r *replica) welcome(asker *Standing) {
 		return
 	}
 	r.linkTo(nodeOf(asker.RaftId)).raftID = asker.RaftId
-	if r.doubted = true; r.leading() { // the asker may be waiting for us to miss a dead leader
+	if r.leaderMissed = true; r.leading() { // the asker may be waiting for us to miss a dead leader
 		r.tend()
 	}
 }

@@ -16,9 +16,9 @@ const (
 	// idleSilence is how long a follower that needs nothing goes without its leader.
 	idleSilence = 5 * time.Second
 
-	// A follower that needs its leader asks after it at doubtTicks of silence, and gives
-	// up on it at giveUpTicks. If its calls are refused, it asks at once and gives up at doubtTicks.
-	doubtTicks  = 2
+	// A follower that needs its leader asks after it at askTicks of silence, and gives
+	// up on it at giveUpTicks. If its calls are refused, it asks at once and gives up at askTicks.
+	askTicks    = 2
 	giveUpTicks = 9
 	// quorumTicks is how long a leader goes without a majority before it steps down.
 	quorumTicks = 20
@@ -33,9 +33,9 @@ type watch struct {
 	tickTimer *time.Timer
 	ticking   bool // the timer is set for busyTick
 
-	lastHeard   time.Time
-	silentTicks int
-	doubted     bool // another node misses the leader
+	lastHeard    time.Time
+	silentTicks  int
+	leaderMissed bool // another node misses the leader
 
 	campaigns     int
 	campaignTicks int // until the next
@@ -50,7 +50,7 @@ func (r *replica) begin(leader uint64) {
 	r.do(func() {
 		r.lastHeard, r.campaignTicks = time.Now(), 2
 		if leader != 0 {
-			r.linkTo(nodeOf(leader)).open().Doubt = true
+			r.linkTo(nodeOf(leader)).open().LeaderMissed = true
 		} else if voters := r.roster.GetVoters(); len(voters) > 0 && voters[0] == r.id {
 			r.campaign()
 		}
@@ -58,7 +58,7 @@ func (r *replica) begin(leader uint64) {
 }
 
 func (r *replica) heardLeader() {
-	r.lastHeard, r.silentTicks, r.doubted = time.Now(), 0, false
+	r.lastHeard, r.silentTicks, r.leaderMissed = time.Now(), 0, false
 	r.campaigns, r.campaignTicks = 0, 0
 }
 
@@ -71,7 +71,7 @@ func (r *replica) schedule() {
 }
 
 func (r *replica) waits() bool {
-	return r.lead == 0 || r.doubted || r.silentTicks > 0 || len(r.proposals)+len(r.reads) > 0 ||
+	return r.lead == 0 || r.leaderMissed || r.silentTicks > 0 || len(r.proposals)+len(r.reads) > 0 ||
 		r.leading() && min(r.commit, r.disk.lastIndex()) < r.lastIndex
 }
 
@@ -98,9 +98,9 @@ func (r *replica) tickLeader() {
 			answering++
 		}
 	}
-	needed := r.doubted || r.commit < r.lastIndex || len(r.reads) > 0
-	r.doubted = behind || answering < r.roster.quorum()
-	if needed || r.doubted || time.Since(r.lastBeat) > idleTick*3/4 {
+	needed := r.leaderMissed || r.commit < r.lastIndex || len(r.reads) > 0
+	r.leaderMissed = behind || answering < r.roster.quorum()
+	if needed || r.leaderMissed || time.Since(r.lastBeat) > idleTick*3/4 {
 		r.lastBeat, r.beating = time.Now(), true
 		r.raft.Tick()
 		r.tend()
@@ -110,7 +110,7 @@ func (r *replica) tickLeader() {
 func (r *replica) tickFollower() {
 	r.silentTicks++
 	if r.lead != 0 {
-		if r.silentTicks < giveUpTicks && (r.silentTicks < doubtTicks || !r.linkTo(nodeOf(r.lead)).refused) {
+		if r.silentTicks < giveUpTicks && (r.silentTicks < askTicks || !r.linkTo(nodeOf(r.lead)).refused) {
 			r.askAfterLeader()
 			return
 		}
@@ -130,22 +130,22 @@ func (r *replica) tickFollower() {
 // askAfterLeader also tells the voters, so that they give up on it at about the same time.
 func (r *replica) askAfterLeader() {
 	l := r.linkTo(nodeOf(r.lead))
-	if r.silentTicks < doubtTicks && !r.doubted && !l.refused {
+	if r.silentTicks < askTicks && !r.leaderMissed && !l.refused {
 		return
 	}
-	l.open().Doubt = true
-	if r.silentTicks != doubtTicks && !l.refused {
+	l.open().LeaderMissed = true
+	if r.silentTicks != askTicks && !l.refused {
 		return
 	}
 	for _, id := range r.roster.GetVoters() {
 		if id != r.id {
-			r.linkTo(nodeOf(id)).open().Doubt = true
+			r.linkTo(nodeOf(id)).open().LeaderMissed = true
 		}
 	}
 }
 
-func (r *replica) shareDoubt() {
-	r.doubted = true
+func (r *replica) noteLeaderMissed() {
+	r.leaderMissed = true
 	if r.leading() && time.Since(r.lastBeat) > busyTick/2 {
 		r.tickLeader()
 	}
@@ -166,8 +166,8 @@ func (r *replica) screenCandidate(m *Message) bool {
 		return false
 	}
 	if m.kind() == raftpb.MsgVote && m.Term > r.term {
-		r.campaignTicks = max(r.campaignTicks, doubtTicks+r.campaigns) // leave it time to win
+		r.campaignTicks = max(r.campaignTicks, askTicks+r.campaigns) // leave it time to win
 	}
-	r.shareDoubt()
+	r.noteLeaderMissed()
 	return true
 }

@@ -28,7 +28,7 @@ func (s *Service) gc(ctx context.Context, _ *vault.Identity, request *api.GCRequ
 	}
 	reclaimed, err := s.collect(ctx)
 	if vault.Transient(err) {
-		// However far it got, no backup is in doubt.
+		// However far it got, no backup is affected.
 		return nil, vault.Errorf(vault.Unavailable, "cleanup cannot finish: %v", err)
 	}
 	if err != nil {

@@ -63,7 +63,7 @@ func (s *Service) register() {
 	handle(s, registryCall, serveRegistry)
 	handle(s, endedCall, serveEnded)
 	handle(s, packsCall, servePacks)
-	s.registerHearsay()
+	s.registerLeaderless()
 }
 
 // handle answers a method from a snapshot of all that the cell has committed.

@@ -234,7 +234,7 @@ type NodeStatus struct {
 	// Absent if it did not answer. Each hop moves its clock on by the time that the
 	// report waited there, so that all the clocks in a reply are of one moment.
 	Report *NodeReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
-	// A cellmate says that it has been set aside as slow.
+	// A cellmate says that it has been demoted as slow.
 	Slow bool `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`
 	// Where to find a node that did not answer. disk is its data folder, if a cellmate has heard that.
 	Address       string `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`

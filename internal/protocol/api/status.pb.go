@@ -48,7 +48,7 @@ type NodeReport struct {
 	// Reads of shards since it started, and the bytes that they took from its disk.
 	ShardReads     uint64 `protobuf:"varint,50,opt,name=shard_reads,json=shardReads,proto3" json:"shard_reads,omitempty"`
 	ShardBytesRead uint64 `protobuf:"varint,51,opt,name=shard_bytes_read,json=shardBytesRead,proto3" json:"shard_bytes_read,omitempty"`
-	// The nodes of its cell that it knows to have been set aside as slow.
+	// The nodes of its cell that it knows to have been demoted as slow.
 	SlowNodes []uint32 `protobuf:"varint,60,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// What needs attention but leaves it healthy, each as words that follow the names of such nodes.
 	Warnings      []string `protobuf:"bytes,70,rep,name=warnings,proto3" json:"warnings,omitempty"`

@@ -24,7 +24,7 @@ type Cluster struct {
 	RootKey      Secret     `json:"root_key"`
 	MasterSecret Secret     `json:"master_secret"`
 	Map          *site.Map  `json:"map"`
-	// Installed has, by node name, what the map does not say. Release 0.1.0 did not note it.
+	// Installed has, by node name, what the map does not say. An older file may lack it.
 	Installed map[string]Installation `json:"installed,omitempty"`
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 type cluster struct {
@@ -48,7 +48,7 @@ func handshake(server, client *tls.Config) (*vault.Identity, error) {
 
 // meet returns the certificate that each end showed.
 func meet(server, client *tls.Config) (caller, called *x509.Certificate, err error) {
-	var network wire.Memory // unlike net.Pipe, it lets an alert cross the other end's last message
+	var network testnet.Memory // unlike net.Pipe, it lets an alert cross the other end's last message
 	listener, err := network.Listen("node:1")
 	if err != nil {
 		return nil, nil, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 var swell = wire.NewMethod[blob, blob]("swell", vault.RoleSource, wire.Restore)
@@ -18,7 +19,7 @@ var swell = wire.NewMethod[blob, blob]("swell", vault.RoleSource, wire.Restore)
 func TestRepliesThatNobodyTakesStayWithinTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const calls, replyBytes, room = 100, 100 << 10, 4
-		network := &wire.Memory{}
+		network := &testnet.Memory{}
 		c := newCluster(t, network)
 		c.clientBytes = room * replyBytes
 		s := c.serve("node", 1)

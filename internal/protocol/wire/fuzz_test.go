@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 func rawFrame(version, typ, detail byte, call, size uint32, rest string) []byte {
@@ -35,7 +35,7 @@ func addFrames(f *testing.F) {
 func FuzzServerFrames(f *testing.F) {
 	addFrames(f)
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, _ *server) {
+		simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
 			plain, err := network.Dial(t.Context(), "a")
 			require.NoError(t, err)
 			defer func() { _ = plain.Close() }()
@@ -53,7 +53,7 @@ func FuzzServerFrames(f *testing.F) {
 func FuzzCallerFrames(f *testing.F) {
 	addFrames(f)
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, _ *server) {
+		simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
 			listener, err := network.Listen("odd")
 			require.NoError(t, err)
 			config := c.trust.ServerTLS(c.credential(nodeIdentity(2)))
@@ -74,7 +74,7 @@ func FuzzCallerFrames(f *testing.F) {
 }
 
 func TestASilentStrangerIsDropped(t *testing.T) {
-	simulate(t, func(t *testing.T, _ *cluster, network *wire.Memory, _ *server) {
+	simulate(t, func(t *testing.T, _ *cluster, network *testnet.Memory, _ *server) {
 		conn, err := network.Dial(t.Context(), "a")
 		require.NoError(t, err)
 		defer func() { _ = conn.Close() }()

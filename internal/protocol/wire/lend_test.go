@@ -12,10 +12,11 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 func TestLentBytesArriveAndAreFreeWhenTheCallReturns(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, a *server) {
 		received := make(chan *api.PutRequest, 1)
 		api.Put.Handle(a, func(_ context.Context, _ *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
 			received <- request.CloneVT()

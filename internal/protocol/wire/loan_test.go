@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 func TestAReplyOnLoanKeepsItsBytesUntilItIsReturned(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		var callers sync.WaitGroup
 		for _, to := range []wire.Caller{c.pool(source).At("a", 1), a.Local(&source)} {
 			callers.Go(func() {

@@ -191,7 +191,7 @@ func (c *outbound) abandon(call uint32, p *pending, cause error) (body, error) {
 		c.mu.Unlock()
 		return body{}, gaveUp(vault.Unavailable, c.remote.address, cause)
 	}
-	c.watch.doubt = true
+	c.watch.pongOwed = true
 	c.push(newFrame(header{typ: frameCancel, call: call}, ""), false)
 	return body{}, gaveUp(vault.Unknown, c.remote.address, cause)
 }
@@ -212,7 +212,7 @@ func (c *outbound) ping() {
 		c.mu.Unlock()
 		return
 	}
-	c.watch.doubt = true
+	c.watch.pongOwed = true
 	c.startWatch()
 	c.push(newFrame(header{typ: framePing}, ""), false)
 }
@@ -292,11 +292,11 @@ func (c *outbound) failCalls(end ending) {
 func (end ending) tell(waiting map[uint32]*pending, round uint64) {
 	for _, p := range waiting {
 		if p.err = (unanswered{end.cause}); !end.nothingRan && p.round != round {
-			doubt := vault.Rekind(vault.Unknown, end.cause)
+			unknown := vault.Rekind(vault.Unknown, end.cause)
 			if Mute(end.cause) {
-				doubt = muteError{doubt}
+				unknown = muteError{unknown}
 			}
-			p.err = unanswered{doubt}
+			p.err = unanswered{unknown}
 		}
 		close(p.done)
 	}

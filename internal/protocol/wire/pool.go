@@ -27,8 +27,8 @@ type PoolConfig struct {
 	Identify Identify
 	// Patience replaces DefaultPatience. It grows by itself for a remote that has been slow lately.
 	Patience time.Duration
-	// OnDoubt, if set, is told of a node that has been silent for DoubtAfter, or longer if it is often slow.
-	OnDoubt func(vault.NodeID)
+	// OnSuspect, if set, is told of a node that has been silent for SuspectAfter, or longer if it is often slow.
+	OnSuspect func(vault.NodeID)
 }
 
 // Pool holds connections to nodes. It dials them when needed and closes them when idle.

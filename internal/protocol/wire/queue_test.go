@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 func TestAServerWaitsForALateHandshakeButNotForEver(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, _ *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
 		shakeAfter := func(wait time.Duration) error {
 			conn, err := network.Dial(t.Context(), "a")
 			require.NoError(t, err)

@@ -176,9 +176,9 @@ func (r *Remote) CalledUs() {
 	}
 }
 
-// Doubt takes word that another has found the node silent for so long. The node is
+// Suspect takes word that another has found the node silent for so long. The node is
 // pinged, and is down only if it stays silent here too, for the rest of the patience.
-func (r *Remote) Doubt(silence time.Duration) {
+func (r *Remote) Suspect(silence time.Duration) {
 	r.mu.Lock()
 	if r.pool.closed.Load() || health(r.state.Load()) != healthy {
 		r.mu.Unlock()
@@ -186,7 +186,7 @@ func (r *Remote) Doubt(silence time.Duration) {
 	}
 	c := r.open(0)
 	r.mu.Unlock()
-	c.takeHearsay(silence)
+	c.takeReport(silence)
 }
 
 // lost learns from a connection's end.

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 type cache struct {
@@ -94,7 +95,7 @@ func (v *visitor) visit(address string, node vault.NodeID) string {
 
 // withSessions runs a test with nodes 1 and 2 at "a" and "b", and one of the other site at "far".
 func withSessions(t *testing.T, test func(t *testing.T, c *cluster, a *server, laptop *visitor)) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		c.serve("b", 2)
 		c.serve("far", firstFarNode)
 		c.ticketKeys[0].Add(pki.NewTicketKey())

@@ -2,16 +2,16 @@ package wire
 
 import "errors"
 
-// Slow reports whether a Caller has been set aside as slow. It still takes calls, for which it should be the last choice.
+// Slow reports whether a Caller has been demoted as slow. It still takes calls, for which it should be the last choice.
 func Slow(c Caller) bool {
 	knows, ok := c.(interface{ Slow() bool })
 	return ok && knows.Slow()
 }
 
-// Slow reports whether the node has been set aside.
+// Slow reports whether the node has been demoted.
 func (r *Remote) Slow() bool { return r.slow.Load() }
 
-// SetSlow sets the node aside, or takes it back. Setting it aside fails the calls that are
+// SetSlow demotes the node, or takes it back. Demoting it fails the calls that are
 // under way, as a broken connection would, so that their callers turn to other nodes.
 func (r *Remote) SetSlow(slow bool) {
 	if was := r.slow.Swap(slow); was || !slow {

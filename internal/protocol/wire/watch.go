@@ -16,8 +16,8 @@ const (
 	// lastChance is how long a connection outlives its calls. If the remote is only
 	// overloaded, a new handshake would be the worst thing to ask of it.
 	lastChance = 4 * time.Second
-	// DoubtAfter is the silence at which a ping has gone unanswered for a tick.
-	DoubtAfter = 2 * tickInterval
+	// SuspectAfter is the silence at which a ping has gone unanswered for a tick.
+	SuspectAfter = 2 * tickInterval
 	// pingAnyway keeps the server sure of a caller that only listens.
 	pingAnyway = 10 * time.Second
 	// idleTimeout closes a connection that nobody uses, well before the server would.
@@ -30,11 +30,11 @@ type watch struct {
 	timer    *time.Timer
 	due      time.Time
 	ticking  bool // else the timer is the idle timeout
-	doubt    bool // no call waits, but the remote still owes a sign of life
+	pongOwed bool // no call waits, but the remote still owes a sign of life
 	givenUp  bool // the silence has already failed the calls
-	told     bool // OnDoubt has heard of the silence
+	told     bool // OnSuspect has heard of the silence
 	reads    uint64
-	hearsay  time.Duration // how long another had found the remote silent when this silence began
+	reported time.Duration // how long another had found the remote silent when this silence began
 	silence  time.Duration // of the remote, on all of its connections
 	quiet    time.Duration // of this connection
 	unpinged time.Duration
@@ -47,7 +47,7 @@ func (c *outbound) startWatch() {
 		return
 	}
 	w.ticking, w.givenUp, w.silence, w.quiet, w.reads = true, false, 0, 0, c.remote.reads.Load()
-	w.told, w.hearsay = false, 0
+	w.told, w.reported = false, 0
 	c.heard.Store(false)
 	c.tickAfter(tickInterval)
 }
@@ -80,11 +80,11 @@ func (c *outbound) tick() {
 		return
 	}
 	heard := c.heard.Swap(false)
-	w.doubt = w.doubt && !heard
+	w.pongOwed = w.pongOwed && !heard
 	c.count(heard, late)
-	c.tellDoubt()
+	c.reportSuspicion()
 	switch patience := c.patience(); {
-	case c.established && len(c.waiting) == 0 && !w.doubt:
+	case c.established && len(c.waiting) == 0 && !w.pongOwed:
 		w.ticking = false
 		c.tickAfter(idleTimeout)
 		c.mu.Unlock()
@@ -93,7 +93,7 @@ func (c *outbound) tick() {
 		w.silence >= patience && c.heavy: // only closing frees a caller who is stuck in a write
 		c.failLocked(c.silenceEnding())
 	case w.silence >= patience && (!w.givenUp || len(c.waiting) > 0):
-		w.givenUp, w.doubt = true, true
+		w.givenUp, w.pongOwed = true, true
 		c.tickAfter(tickInterval)
 		c.failCalls(c.silenceEnding())
 	case w.quiet >= stallTimeout:
@@ -114,7 +114,7 @@ func (c *outbound) patience() time.Duration {
 	if c.lane != 0 && health(c.remote.state.Load()) == silent {
 		return tickInterval
 	}
-	return max(c.remote.patience()-c.watch.hearsay, tickInterval)
+	return max(c.remote.patience()-c.watch.reported, tickInterval)
 }
 
 // lastChance is longer for a handshake that keeps its place. See Pool.Queue.
@@ -125,16 +125,16 @@ func (c *outbound) lastChance() time.Duration {
 	return lastChance
 }
 
-func (c *outbound) tellDoubt() {
+func (c *outbound) reportSuspicion() {
 	w, r := &c.watch, c.remote
-	if tell := r.pool.config.OnDoubt; tell != nil && !w.told && w.silence >= DoubtAfter+r.extraPatience()/2 && health(r.state.Load()) == healthy {
+	if tell := r.pool.config.OnSuspect; tell != nil && !w.told && w.silence >= SuspectAfter+r.extraPatience()/2 && health(r.state.Load()) == healthy {
 		w.told = true
 		go tell(r.node)
 	}
 }
 
-// takeHearsay pings, and counts a silence that another has seen unless the remote is heard.
-func (c *outbound) takeHearsay(silence time.Duration) {
+// takeReport pings, and counts a silence that another has seen unless the remote is heard.
+func (c *outbound) takeReport(silence time.Duration) {
 	c.mu.Lock()
 	if !c.closed {
 		w := &c.watch
@@ -142,7 +142,7 @@ func (c *outbound) takeHearsay(silence time.Duration) {
 			w.reads = c.remote.reads.Load()
 			c.tickAfter(tickInterval)
 		}
-		w.told, w.hearsay = true, max(silence-w.silence, 0)
+		w.told, w.reported = true, max(silence-w.silence, 0)
 	}
 	c.mu.Unlock()
 	c.ping()
@@ -178,7 +178,7 @@ func (c *outbound) count(heard bool, late time.Duration) {
 	}
 	if reads := c.remote.reads.Load(); reads != w.reads {
 		c.remote.wasSlow(w.silence-tickInterval, w.givenUp) // the first silent tick comes before any ping
-		w.reads, w.silence, w.givenUp, w.told, w.hearsay = reads, 0, false, false, 0
+		w.reads, w.silence, w.givenUp, w.told, w.reported = reads, 0, false, false, 0
 	} else {
 		w.silence += weight
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // blob is a message that is its own encoding.
@@ -127,9 +128,9 @@ func (c *cluster) pool(id vault.Identity) *wire.Pool {
 }
 
 // simulate runs a test on simulated time, with one server at "a".
-func simulate(t *testing.T, test func(t *testing.T, c *cluster, network *wire.Memory, a *server)) {
+func simulate(t *testing.T, test func(t *testing.T, c *cluster, network *testnet.Memory, a *server)) {
 	synctest.Test(t, func(t *testing.T) {
-		network := &wire.Memory{}
+		network := &testnet.Memory{}
 		c := newCluster(t, network)
 		test(t, c, network, c.serve("a", 1))
 	})
@@ -176,7 +177,7 @@ func TestConcurrentCallsOfEverySizeGetTheirOwnReplies(t *testing.T) {
 }
 
 func TestErrorsKeepTheirKindAndPanicsAreContained(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		var answer func() error
 		other.Handle(a, func(context.Context, *vault.Identity, *blob) (*blob, error) { return nil, answer() })
 		for _, to := range []wire.Caller{c.pool(source).At("a", 1), a.Local(&source)} {
@@ -194,7 +195,7 @@ func TestErrorsKeepTheirKindAndPanicsAreContained(t *testing.T) {
 }
 
 func TestRolesAndScreensRefuseBeforeTheHandler(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		requireKind(t, vault.Denied, call(t, echo, c.pool(vault.Identity{Name: "x", Roles: vault.RoleAuditor}).At("a", 1)))
 		a.Screen(func(*vault.Identity, wire.Spec) error { return vault.Errorf(vault.Unavailable, "not caught up") })
 		requireKind(t, vault.Unavailable, call(t, echo, c.pool(source).At("a", 1)))
@@ -226,7 +227,7 @@ func TestStrangersAreRefusedInOneLine(t *testing.T) {
 }
 
 func TestASlowHandlerMayTakeHours(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		done := start(t, block, c.pool(source).At("a", 1))
 		time.Sleep(2 * time.Hour)
 		close(a.release)
@@ -235,7 +236,7 @@ func TestASlowHandlerMayTakeHours(t *testing.T) {
 }
 
 func TestAPausedNodeFailsCallsSoonAndIsFoundAgain(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, _ *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
 		to := c.pool(source).At("a", 1)
 		done := start(t, block, to)
 		resume, began := network.Pause("a"), time.Now()
@@ -254,7 +255,7 @@ func TestAPausedNodeFailsCallsSoonAndIsFoundAgain(t *testing.T) {
 }
 
 func TestASlowNodeEarnsPatience(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, a *server) {
 		done := start(t, block, c.pool(source).At("a", 1))
 		for _, stall := range []time.Duration{900 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second} {
 			resume := network.Pause("a")
@@ -268,7 +269,7 @@ func TestASlowNodeEarnsPatience(t *testing.T) {
 }
 
 func TestAStarvedNodeIsNotAskedForANewHandshake(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, a *server) {
 		pool := c.pool(source)
 		done := start(t, block, pool.At("a", 1))
 		resume, handshake := network.Pause("a"), pool.Sent()
@@ -288,7 +289,7 @@ type lent struct{ blob }
 func (l *lent) Lend() (wire.Message, int32, []byte) { return &blob{}, 1, l.bytes }
 
 func TestAPausedNodeSoonFailsACallThatIsStillBeingWritten(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, _ *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
 		to, large := c.pool(source).At("a", 1), &lent{blob{make([]byte, 4<<20)}}
 		require.NoError(t, to.Call(t.Context(), sink.Spec, large, &blob{}))
 		defer network.Pause("a")()
@@ -299,7 +300,7 @@ func TestAPausedNodeSoonFailsACallThatIsStillBeingWritten(t *testing.T) {
 }
 
 func TestACallThatNeverLeftIsUnavailable(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, a *server) {
 		requireKind(t, vault.Unavailable, call(t, echo, c.pool(source).At("nowhere", 1)))
 		resume := network.Pause("a")
 		requireKind(t, vault.Unavailable, call(t, echo, c.pool(source).At("a", 1)))
@@ -314,7 +315,7 @@ func TestACallThatNeverLeftIsUnavailable(t *testing.T) {
 }
 
 func TestGivingUpEndsTheHandler(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := block.Call(ctx, c.pool(source).At("a", 1), &blob{})
@@ -326,7 +327,7 @@ func TestGivingUpEndsTheHandler(t *testing.T) {
 }
 
 func TestAnIdleConnectionIsSilentAndComesBack(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, _ *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, _ *server) {
 		pool := c.pool(source)
 		require.NoError(t, call(t, echo, pool.At("a", 1)))
 		sent := pool.Sent()
@@ -339,7 +340,7 @@ func TestAnIdleConnectionIsSilentAndComesBack(t *testing.T) {
 }
 
 func TestClientsMeetBusyAndNodesDoNot(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		var all sync.WaitGroup
 		var busy atomic.Int64
 		for range 5 {
@@ -364,7 +365,7 @@ func TestClientsMeetBusyAndNodesDoNot(t *testing.T) {
 }
 
 func TestFailoverKeepsUnknownApartFromUnavailable(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
 		pool := c.pool(source)
 		to := wire.Failover(pool.At("nowhere", 3), pool.At("a", 1), pool.At("b", 2))
 		done := start(t, block, to)
@@ -378,7 +379,7 @@ func TestFailoverKeepsUnknownApartFromUnavailable(t *testing.T) {
 }
 
 func TestFailoverPassesOverAPausedNodeAtOnce(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, network *wire.Memory, a *server) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, a *server) {
 		c.serve("b", 2)
 		pool := c.pool(source)
 		to := wire.Failover(pool.At("a", 1), pool.At("b", 2))

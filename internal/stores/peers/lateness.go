@@ -15,7 +15,7 @@ const (
 )
 
 // lateness measures how long this process waits for a processor. A node that is late because it
-// has much to do is not set aside: its clients would only make another node late.
+// has much to do is not demoted: its clients would only make another node late.
 type lateness struct {
 	calls atomic.Uint32
 

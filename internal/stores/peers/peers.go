@@ -32,24 +32,24 @@ type Config struct {
 	Network  wire.Network // TCP if nil
 	TLS      *tls.Config  // for dialling
 	Identify wire.Identify
-	Slowness *Slowness // if nil, no node is set aside
+	Slowness *Slowness // if nil, no node is demoted
 }
 
 // Slowness is what it takes to find slow nodes, and to act on it.
 type Slowness struct {
 	// TryDisk makes one small durable write.
 	TryDisk func()
-	// OnSlow is told when a node of this cell, perhaps this one, is set aside or taken back.
+	// OnSlow is told when a node of this cell, perhaps this one, is demoted or taken back.
 	OnSlow func(id vault.NodeID, slow bool)
 }
 
 // localCaller reaches this node.
 type localCaller struct {
 	wire.Caller
-	aside atomic.Bool
+	demoted atomic.Bool
 }
 
-func (c *localCaller) Slow() bool { return c.aside.Load() }
+func (c *localCaller) Slow() bool { return c.demoted.Load() }
 
 // Peers implements site.Peers.
 type Peers struct {
@@ -109,14 +109,14 @@ func New(config Config) *Peers {
 	}
 	p.dialling = wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify}
 	watched := p.dialling
-	watched.OnDoubt = p.spreadSuspicion
+	watched.OnSuspect = p.spreadSuspicion
 	for s := range p.pools {
 		p.pools[s] = wire.NewPool(watched)
 	}
 	p.link.set(false, false)
 	p.SetMap(config.Map)
 	ping.Handle(config.Server, func(context.Context, *vault.Identity, *Ping) (*Ping, error) { return &Ping{}, nil })
-	api.Doubt.Handle(config.Server, p.serveSuspicion)
+	api.Suspect.Handle(config.Server, p.serveSuspicion)
 	config.Server.Screen(p.screen)
 	return p
 }

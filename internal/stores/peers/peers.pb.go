@@ -149,7 +149,7 @@ func (x *ProbeReply) GetLate() int64 {
 type SlowVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The sender has set the node aside. It tells only that node, which is hard to reach for all of its voters.
+	// The sender has demoted the node. It tells only that node, which is hard to reach for all of its voters.
 	Carried       bool `protobuf:"varint,2,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -34,13 +34,13 @@ type node struct {
 
 // simulate gives a test two cells of three nodes at each site. Nodes 0 to 2 are
 // cell 0 at the first site, 3 to 5 its twin, and so on.
-func simulate(t *testing.T, test func(t *testing.T, network *wire.Memory, nodes []*node)) {
+func simulate(t *testing.T, test func(t *testing.T, network *testnet.Memory, nodes []*node)) {
 	synctest.Test(t, func(t *testing.T) {
 		trust, err := pki.NewTrust(make([]byte, 16), [32]byte{1}, [32]byte{2})
 		require.NoError(t, err)
 		root, err := trust.Root([32]byte{1})
 		require.NoError(t, err)
-		network, m := &wire.Memory{}, testnet.New(t.Context(), 2, 3, nil).Map
+		network, m := &testnet.Memory{}, testnet.New(t.Context(), 2, 3, nil).Map
 		var nodes []*node
 		for i, self := range m.Nodes {
 			self.Address = fmt.Sprint(i)
@@ -75,7 +75,7 @@ func call(t *testing.T, to wire.Caller) vault.Kind {
 }
 
 func TestCellsSpreadEvenlyAndTwinsPairUp(t *testing.T) {
-	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+	simulate(t, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
 		require.Zero(t, call(t, site.Twin(nodes[1])))
 		require.EqualValues(t, 1, nodes[4].calls.Swap(0))
 		for _, n := range nodes[:3] {
@@ -92,7 +92,7 @@ func TestCellsSpreadEvenlyAndTwinsPairUp(t *testing.T) {
 }
 
 func TestAliveFindsOutByItself(t *testing.T) {
-	simulate(t, func(t *testing.T, network *wire.Memory, nodes []*node) {
+	simulate(t, func(t *testing.T, network *testnet.Memory, nodes []*node) {
 		resume := network.Pause("1")
 		nodes[2].server.Close()
 		nodes[0].Alive(2)
@@ -108,7 +108,7 @@ func TestAliveFindsOutByItself(t *testing.T) {
 }
 
 func TestTheLinkDelaysEachCallByOneRoundTrip(t *testing.T) {
-	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+	simulate(t, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
 		nodes[0].SetLinkRTT(20 * time.Millisecond)
 		began := time.Now()
 		var all sync.WaitGroup
@@ -128,7 +128,7 @@ func TestTheLinkDelaysEachCallByOneRoundTrip(t *testing.T) {
 }
 
 func TestAReplyThatACutLosesIsNotAddedToTheNext(t *testing.T) {
-	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+	simulate(t, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
 		echo := wire.NewMethod[api.Receipt, api.Receipt]("echo", vault.RoleNode, wire.Ordinary)
 		echo.Handle(nodes[3].server, func(_ context.Context, _ *vault.Identity, in *api.Receipt) (*api.Receipt, error) { return in, nil })
 		request, reply := &api.Receipt{Signatures: []*api.Signature{{}}}, new(api.Receipt)
@@ -141,7 +141,7 @@ func TestAReplyThatACutLosesIsNotAddedToTheNext(t *testing.T) {
 }
 
 func TestACutFailsCallsAtOnceAndAHealIsNoticedAtOnce(t *testing.T) {
-	simulate(t, func(t *testing.T, _ *wire.Memory, nodes []*node) {
+	simulate(t, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
 		began, done := time.Now(), make(chan error)
 		go func() {
 			_, err := hang.Call(t.Context(), site.Twin(nodes[0]), &peers.Ping{})

@@ -67,7 +67,7 @@ func (c *mateCaller) Call(ctx context.Context, method wire.Spec, request, reply 
 }
 
 func (p *Peers) lagged(id vault.NodeID) {
-	if wire.Slow(p.Node(id)) || p.Aside() {
+	if wire.Slow(p.Node(id)) || p.Demoted() {
 		return
 	}
 	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
@@ -84,7 +84,7 @@ func (p *Peers) WatchDisk() (done func() bool) {
 }
 
 func (p *Peers) askForProbe() {
-	if p.Aside() {
+	if p.Demoted() {
 		return
 	}
 	p.probeRequests.Do(func() {
@@ -106,7 +106,7 @@ func (p *Peers) resting() bool {
 	return last != nil && time.Since(*last) < overloadRest
 }
 
-// watchSlowness probes a cellmate, and votes it slow if it fails. It goes on while the node is set aside.
+// watchSlowness probes a cellmate, and votes it slow if it fails. It goes on while the node is demoted.
 func (p *Peers) watchSlowness(id vault.NodeID) {
 	n := p.node(id)
 	if n == nil || !n.probing.CompareAndSwap(false, true) {

@@ -17,15 +17,15 @@ const suspectGap = 2 * time.Second
 
 // spreadSuspicion acts on a silence that this node has seen itself.
 func (p *Peers) spreadSuspicion(id vault.NodeID) {
-	p.suspect(&api.DoubtRequest{Node: uint32(id), Silence: int64(wire.DoubtAfter), Spread: api.DoubtRequest_CELLS}, false)
+	p.suspect(&api.SuspectRequest{Node: uint32(id), Silence: int64(wire.SuspectAfter), Spread: api.SuspectRequest_CELLS}, false)
 }
 
-func (p *Peers) serveSuspicion(_ context.Context, _ *vault.Identity, request *api.DoubtRequest) (*api.Empty, error) {
+func (p *Peers) serveSuspicion(_ context.Context, _ *vault.Identity, request *api.SuspectRequest) (*api.Empty, error) {
 	p.suspect(request, true)
 	return &api.Empty{}, nil
 }
 
-func (p *Peers) suspect(request *api.DoubtRequest, reported bool) {
+func (p *Peers) suspect(request *api.SuspectRequest, reported bool) {
 	id, v := vault.NodeID(request.Node), p.view.Load()
 	suspect, n := v.siteMap.Node(id), p.node(id)
 	if id == p.identity.Node || suspect == nil || n == nil || wire.Down(n.caller) {
@@ -41,24 +41,24 @@ func (p *Peers) suspect(request *api.DoubtRequest, reported bool) {
 	}
 	silence := min(max(time.Duration(request.Silence), 0), wire.DefaultPatience)
 	if reported {
-		n.remote.Doubt(silence)
+		n.remote.Suspect(silence)
 	}
 	// Nodes often fail together, and two silences need not cost two waits either.
 	for _, member := range v.members {
-		p.alive(member.NodeID(), wire.DoubtAfter)
+		p.alive(member.NodeID(), wire.SuspectAfter)
 	}
-	tell := func(to wire.Caller, spread api.DoubtRequest_Spread) {
+	tell := func(to wire.Caller, spread api.SuspectRequest_Spread) {
 		go func() {
-			_, _ = api.Doubt.Call(context.Background(), to, &api.DoubtRequest{Node: request.Node, Silence: int64(silence), Spread: spread})
+			_, _ = api.Suspect.Call(context.Background(), to, &api.SuspectRequest{Node: request.Node, Silence: int64(silence), Spread: spread})
 		}()
 	}
-	if request.Spread >= api.DoubtRequest_CELL {
+	if request.Spread >= api.SuspectRequest_CELL {
 		for _, member := range p.membersBut(id, v.self.SiteID(), v.self.CellID()) {
-			tell(member, api.DoubtRequest_NOBODY)
+			tell(member, api.SuspectRequest_NOBODY)
 		}
 	}
-	if request.Spread >= api.DoubtRequest_CELLS {
-		tell(wire.Failover(p.membersBut(id, v.self.SiteID().Other(), v.self.CellID())...), api.DoubtRequest_CELL)
+	if request.Spread >= api.SuspectRequest_CELLS {
+		tell(wire.Failover(p.membersBut(id, v.self.SiteID().Other(), v.self.CellID())...), api.SuspectRequest_CELL)
 	}
 }
 

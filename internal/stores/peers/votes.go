@@ -11,13 +11,13 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// A node is set aside while half of its cell vote it slow, each from probes of its own. So a node
-// with a bad cable, to which all look slow, sets nobody aside. Every node of the cell and of its
+// A node is demoted while half of its cell vote it slow, each from probes of its own. So a node
+// with a bad cable, to which all look slow, demotes nobody. Every node of the cell and of its
 // twin counts the votes for itself. The result only steers: no answer depends on it.
 const (
 	voteLife   = 10 * time.Second
 	reprobeGap = 2 * time.Second
-	// maxSlow nodes of a cell can be aside at once, which leaves enough for a pack.
+	// maxSlow nodes of a cell can be demoted at once, which leaves enough for a pack.
 	maxSlow = vault.ParityShards
 )
 
@@ -28,8 +28,8 @@ type slowVotes struct {
 	mu            sync.Mutex
 	lagged, asked recent
 	voters        map[vault.NodeID]recent
-	toldSlow      time.Time // when this node was last told that it is set aside itself
-	aside         [vault.Sites][]vault.NodeID
+	toldSlow      time.Time // when this node was last told that it is demoted itself
+	demoted       [vault.Sites][]vault.NodeID
 }
 
 // recent is when each node last did something.
@@ -81,24 +81,24 @@ func (p *Peers) serveVote(_ context.Context, from *vault.Identity, request *Slow
 	return &Ping{}, nil
 }
 
-// countVotes sets a node aside, or takes it back, as the votes stand.
+// countVotes demotes a node, or takes it back, as the votes stand.
 func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	p.counting.Lock()
 	defer p.counting.Unlock()
 	c := &p.slowVotes
 	c.mu.Lock()
-	was := slices.Contains(c.aside[at], id)
+	was := slices.Contains(c.demoted[at], id)
 	voted := c.voters[id].within(voteLife) >= needed || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
-	slow := voted && (was || len(c.aside[at]) < maxSlow)
-	if c.aside[at] = slices.DeleteFunc(c.aside[at], func(other vault.NodeID) bool { return other == id }); slow {
-		c.aside[at] = append(c.aside[at], id)
+	slow := voted && (was || len(c.demoted[at]) < maxSlow)
+	if c.demoted[at] = slices.DeleteFunc(c.demoted[at], func(other vault.NodeID) bool { return other == id }); slow {
+		c.demoted[at] = append(c.demoted[at], id)
 	}
 	c.mu.Unlock()
 	if slow == was || p.life.Err() != nil {
 		return
 	}
 	if id == p.identity.Node {
-		p.local.aside.Store(slow)
+		p.local.demoted.Store(slow)
 	} else if n := p.node(id); n != nil {
 		n.remote.SetSlow(slow)
 	}
@@ -110,13 +110,13 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	}
 }
 
-// Aside reports whether this node has been set aside as slow.
-func (p *Peers) Aside() bool { return p.local.Slow() }
+// Demoted reports whether this node has been demoted as slow.
+func (p *Peers) Demoted() bool { return p.local.Slow() }
 
 func (p *Peers) slowCellmates() (ids []uint32) {
 	p.slowVotes.mu.Lock()
 	defer p.slowVotes.mu.Unlock()
-	for _, id := range p.slowVotes.aside[p.Self().Site] {
+	for _, id := range p.slowVotes.demoted[p.Self().Site] {
 		ids = append(ids, uint32(id))
 	}
 	return ids

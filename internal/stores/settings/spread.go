@@ -27,7 +27,7 @@ var (
 	fetchMethod  = wire.NewMethod[FetchRequest, FetchReply]("settings.fetch", vault.RoleNode, wire.Always)
 	noticeMethod = wire.NewMethod[Notice, Noted]("settings.notice", vault.RoleNode, wire.Ordinary)
 	// A node takes an offer at any stage, as it does all of that family.
-	offerMethod = wire.NewMethod[Offer, Noted]("hearsay.map", vault.RoleNode, wire.AnyStage)
+	offerMethod = wire.NewMethod[Offer, Noted]("leaderless.map", vault.RoleNode, wire.AnyStage)
 )
 
 // Run follows the map until ctx ends. A node of cell 0 reads its log. Any other

@@ -69,7 +69,7 @@ func (s *Service) serveLease(ctx context.Context, _ *vault.Identity, request *ap
 	if view(s, func(r kv.Reader) bool { return catalog.GetTombstone(r, id) != nil }) {
 		return nil, catalog.NoSuchBackup(id)
 	}
-	l.leases.hold(id, request.Lease)
+	l.leases.keep(id, request.Lease)
 	if err := l.confirm(ctx); err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ type leases struct {
 	byBackup map[vault.BackupID]map[uint64]*time.Timer
 }
 
-func (l *leases) hold(id vault.BackupID, lease uint64) {
+func (l *leases) keep(id vault.BackupID, lease uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.drop(id, lease)

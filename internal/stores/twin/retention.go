@@ -40,7 +40,7 @@ func plan(r kv.Reader, planner *policy.Planner, source string) (orders []order) 
 		backups, facts = append(backups, b), append(facts, policy.Backup{
 			Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, OwnRetention: b.Keep != nil,
 			// Beside its original, a redacted copy that an earlier release left would look like a spare.
-			Doubtful: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
+			Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 		})
 	}
 	now := catalog.Now(r)

@@ -236,7 +236,7 @@ func (s *striker) pause(targets ...string) {
 	}
 }
 
-// stutter keeps a node alive but slow, for long enough that its cell may set it aside.
+// stutter keeps a node alive but slow, for long enough that its cell may demote it.
 func (s *striker) stutter(target string) {
 	for range 12 {
 		s.blow("pause", target, s.dev.Pause)

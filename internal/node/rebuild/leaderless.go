@@ -19,33 +19,33 @@ import (
 // was committed, and an ID only moves forward. So a cell that must serve alone first adopts that.
 
 const (
-	// hearsayPatience is how long a node that answers pings is given to say how far it is.
-	hearsayPatience = 10 * time.Second
-	// hearsayTries keeps one faulty node of the twin from closing this site for good.
-	hearsayTries = 3
+	// leaderlessPatience is how long a node that answers pings is given to say how far it is.
+	leaderlessPatience = 10 * time.Second
+	// leaderlessTries keeps one faulty node of the twin from closing this site for good.
+	leaderlessTries = 3
 )
 
 var (
-	appliedCall  = wire.NewMethod[Nothing, Standing]("hearsay.applied", vault.RoleNode, wire.AnyStage)
-	hearsayCalls = calls{
-		outline:   wire.NewMethod[Nothing, Outline]("hearsay.outline", vault.RoleNode, wire.AnyStage),
-		trail:     wire.NewMethod[TrailRequest, CopyReply]("hearsay.trail", vault.RoleNode, wire.AnyStage),
-		summaries: wire.NewMethod[Page, Page]("hearsay.summaries", vault.RoleNode, wire.AnyStage),
-		copies:    wire.NewMethod[CopyRequest, CopyReply]("hearsay.copy", vault.RoleNode, wire.AnyStage),
-		registry:  wire.NewMethod[RegistryRequest, RegistryReply]("hearsay.registry", vault.RoleNode, wire.AnyStage),
+	appliedCall     = wire.NewMethod[Nothing, Standing]("leaderless.applied", vault.RoleNode, wire.AnyStage)
+	leaderlessCalls = calls{
+		outline:   wire.NewMethod[Nothing, Outline]("leaderless.outline", vault.RoleNode, wire.AnyStage),
+		trail:     wire.NewMethod[TrailRequest, CopyReply]("leaderless.trail", vault.RoleNode, wire.AnyStage),
+		summaries: wire.NewMethod[Page, Page]("leaderless.summaries", vault.RoleNode, wire.AnyStage),
+		copies:    wire.NewMethod[CopyRequest, CopyReply]("leaderless.copy", vault.RoleNode, wire.AnyStage),
+		registry:  wire.NewMethod[RegistryRequest, RegistryReply]("leaderless.registry", vault.RoleNode, wire.AnyStage),
 	}
 )
 
-func (s *Service) registerHearsay() {
+func (s *Service) registerLeaderless() {
 	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
 		return &Standing{Applied: s.Log.Applied(), Mark: s.Mark.Value()}, nil
 	})
 	api.Removed.Handle(s.Server, fromSnapshot(s, serveRemoved))
-	hearsayCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
-	hearsayCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
-	hearsayCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))
-	hearsayCalls.copies.Handle(s.Server, fromSnapshot(s, serveCopy))
-	hearsayCalls.registry.Handle(s.Server, fromSnapshot(s, serveRegistry))
+	leaderlessCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
+	leaderlessCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
+	leaderlessCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))
+	leaderlessCalls.copies.Handle(s.Server, fromSnapshot(s, serveCopy))
+	leaderlessCalls.registry.Handle(s.Server, fromSnapshot(s, serveRegistry))
 }
 
 // fromSnapshot answers from all that this node has applied.
@@ -85,7 +85,7 @@ func (st *starter) readAlone(ctx context.Context) error {
 
 // hear adopts what one node of the twin has. A step that fails does not keep back the others.
 func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
-	from := &twinReader{at: st.Peers.Node(id), calls: &hearsayCalls}
+	from := &twinReader{at: st.Peers.Node(id), calls: &leaderlessCalls}
 	if err := from.begin(ctx); err != nil {
 		return errors.Join(err, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
 	}
@@ -97,7 +97,7 @@ func (st *starter) givesUpOn(ctx context.Context, id vault.NodeID) bool {
 	if !wire.Down(st.Peers.Node(id)) && st.Log.Barrier(ctx) == nil {
 		st.failedToTell[id]++
 	}
-	return st.failedToTell[id] >= hearsayTries
+	return st.failedToTell[id] >= leaderlessTries
 }
 
 // nodeState is how far one node has applied its log, and its high-water mark.
@@ -117,7 +117,7 @@ func (s *Service) askTwinsNodes(ctx context.Context, reach func(vault.NodeID) (w
 func (s *Service) known(id vault.NodeID) (wire.Caller, func()) { return s.Peers.Node(id), func() {} }
 
 func askNodes(ctx context.Context, nodes []*site.Node, reach func(vault.NodeID) (wire.Caller, func())) []nodeState {
-	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
+	ctx, cancel := context.WithTimeout(ctx, leaderlessPatience)
 	defer cancel()
 	states := make([]nodeState, len(nodes))
 	var all sync.WaitGroup

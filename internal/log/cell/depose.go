@@ -9,31 +9,31 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// oustingTime is how long a slow leader goes unheard, so that the others can elect another.
-const oustingTime = time.Second
+// deposingTime is how long a slow leader goes unheard, so that the others can elect another.
+const deposingTime = time.Second
 
-// ousting is a follower's refusal to hear a slow leader. To Raft its messages are merely lost.
-type ousting struct {
+// deposing is a follower's refusal to hear a slow leader. To Raft its messages are merely lost.
+type deposing struct {
 	term  uint64
 	until time.Time
 }
 
-// Oust moves the leadership away from a node that has been set aside as slow. The followers
+// Depose moves the leadership away from a node that has been demoted as slow. The followers
 // do not wait for it to hand over, which would take several messages over its slow link.
-func (c *Cell) Oust(slow vault.NodeID) {
+func (c *Cell) Depose(slow vault.NodeID) {
 	r := c.running()
 	if r == nil {
 		return
 	}
 	r.do(func() {
 		if r.lead != 0 && nodeOf(r.lead) == slow && !r.leading() {
-			r.ousting = ousting{r.term, time.Now().Add(oustingTime)}
+			r.deposing = deposing{r.term, time.Now().Add(deposingTime)}
 			_ = r.raft.ForgetLeader() // it cannot fail on a follower
 		}
 	})
 }
 
-func (o ousting) silences(m *Message) bool {
+func (o deposing) silences(m *Message) bool {
 	return m.Term == o.term && (m.kind() == raftpb.MsgApp || m.kind() == raftpb.MsgHeartbeat) && time.Now().Before(o.until)
 }
 

@@ -1,4 +1,4 @@
-package wire
+package testnet
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-// Memory is a Network inside one process, which works under testing/synctest.
+// Memory is a wire.Network inside one process, which works under testing/synctest.
 // An address is any string. The zero value is ready to use.
 type Memory struct {
 	mu        sync.Mutex
@@ -18,7 +18,7 @@ type Memory struct {
 
 const memoryBacklog = 1024
 
-// Listen implements Network.
+// Listen implements wire.Network.
 func (m *Memory) Listen(address string) (net.Listener, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -32,7 +32,7 @@ func (m *Memory) Listen(address string) (net.Listener, error) {
 	return m.listeners[address], nil
 }
 
-// Dial implements Network.
+// Dial implements wire.Network.
 func (m *Memory) Dial(_ context.Context, address string) (net.Conn, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

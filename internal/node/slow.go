@@ -33,10 +33,10 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 	switch {
 	case id != n.identity.Node:
 		if slow {
-			n.cell.Oust(id)
+			n.cell.Depose(id)
 		}
 	case slow:
-		n.logger.Warn("stepping aside: this node's disk or link is far slower than its cellmates'")
+		n.logger.Warn("demoted: this node's disk or link is far slower than its cellmates'")
 		n.server.HangUpOnClients()
 	default:
 		n.logger.Info("no longer slow")
@@ -45,7 +45,7 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 
 // turnsAway reports whether a call should go to another node of the cell, since this one is slow.
 func (n *node) turnsAway(from *vault.Identity, method wire.Spec) bool {
-	if !n.peers.Aside() {
+	if !n.peers.Demoted() {
 		return false
 	}
 	if !from.Has(vault.RoleNode) {
