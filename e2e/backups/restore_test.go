@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
 // slowRestore starts a restore that needs minutes, and returns once it has staged some bytes.
@@ -151,7 +151,7 @@ func TestLookingInsideBackups(t *testing.T) {
 		var found []struct{ ID, Change, Path string }
 		c.JSON(&found, args...)
 		for _, row := range found {
-			path, err := show.ParseName(row.Path)
+			path, err := strconv.Unquote(`"` + strings.ReplaceAll(row.Path, `"`, `\"`) + `"`)
 			require.NoError(t, err)
 			lines = append(lines, strings.TrimSpace(row.ID+row.Change+" "+path))
 		}

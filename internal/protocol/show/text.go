@@ -4,7 +4,6 @@ package show
 
 import (
 	"bufio"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"strings"
@@ -17,7 +16,7 @@ import (
 )
 
 // Name escapes a name reversibly, for tables and JSON alike. A backslash is doubled,
-// and each byte of anything that is not printable UTF-8 becomes \xHH.
+// and each byte of anything that is not printable UTF-8 becomes \xHH, as in a Go string.
 func Name(name string) string { return Line(strings.ReplaceAll(name, `\`, `\\`)) }
 
 // Line makes a message safe to print as one line. Unlike Name it leaves
@@ -42,29 +41,6 @@ func Line(text string) string {
 }
 
 func unprintable(r rune) bool { return !unicode.IsPrint(r) }
-
-// ParseName undoes Name.
-func ParseName(escaped string) (string, error) {
-	var name []byte
-	for rest := escaped; ; {
-		plain, after, found := strings.Cut(rest, `\`)
-		name = append(name, plain...)
-		if !found {
-			return string(name), nil
-		}
-		if strings.HasPrefix(after, `\`) {
-			name, rest = append(name, '\\'), after[1:]
-			continue
-		}
-		if len(after) >= 3 && after[0] == 'x' {
-			if b, err := hex.DecodeString(after[1:3]); err == nil {
-				name, rest = append(name, b...), after[3:]
-				continue
-			}
-		}
-		return "", fmt.Errorf(`%q has a backslash that starts neither \\ nor \xHH`, escaped)
-	}
-}
 
 // Bytes prints a size, such as "1.5 GiB".
 func Bytes[N ~int | ~int64 | ~uint64](n N) string { return humanize.IBytes(uint64(n)) }

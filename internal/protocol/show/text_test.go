@@ -1,6 +1,7 @@
 package show
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -31,9 +32,8 @@ func FuzzName(f *testing.F) {
 		escaped := Name(name)
 		require.True(t, utf8.ValidString(escaped))
 		require.False(t, strings.ContainsFunc(escaped, unprintable))
-		back, err := ParseName(escaped)
+		back, err := strconv.Unquote(`"` + strings.ReplaceAll(escaped, `"`, `\"`) + `"`)
 		require.NoError(t, err)
 		require.Equal(t, name, back)
-		_, _ = ParseName(name) // must not panic
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"iter"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
 const day = 24 * time.Hour
@@ -193,7 +193,7 @@ func FuzzNamesStayTextInCSV(f *testing.F) {
 		require.NoError(t, err)
 		for _, row := range rows[len(rows)-2:] {
 			require.NotRegexp(t, `^[-=+@"＝\s]|[;\r\n\t]`, row[1])
-			back, err := show.ParseName(row[1])
+			back, err := strconv.Unquote(`"` + strings.ReplaceAll(row[1], `"`, `\"`) + `"`)
 			require.NoError(t, err)
 			require.Equal(t, name, back)
 		}

@@ -141,7 +141,7 @@ func stamp(t time.Time) string {
 	return t.UTC().Format(time.RFC3339)
 }
 
-// cell escapes a name so that no spreadsheet finds a formula in it, and show.ParseName still undoes it.
+// cell escapes a name so that no spreadsheet finds a formula in it, with show.Name's escapes alone.
 // In many countries a spreadsheet splits at semicolons, where a new cell could begin.
 func cell(name string) string {
 	text := strings.ReplaceAll(show.Name(name), ";", `\x3b`)
