@@ -36,7 +36,8 @@ type batch struct {
 	// weight is about what it takes in memory until it is recorded, its buffer aside.
 	weight int
 
-	buffer *huge.Buffer // nil if there is nothing to read
+	buffer *huge.Buffer // nil until something is read
+	size   int          // of the buffer
 	start  int          // of the files' bytes in the buffer, after room for the carry
 	held   int          // of the reading budget
 	pieces []piece
@@ -44,6 +45,14 @@ type batch struct {
 
 	carryIn  <-chan []byte
 	carryOut chan<- []byte
+}
+
+// bytes takes the buffer only as it is filled, when the one that was freed last is still in the processor's cache.
+func (b *batch) bytes() []byte {
+	if b.buffer == nil {
+		b.buffer = huge.Take(b.size)
+	}
+	return b.buffer.Bytes
 }
 
 // read cuts a batch's files into pieces, and returns the chunks that are to be asked about.
@@ -58,7 +67,7 @@ func (p *pipeline) read(b *batch) (wants []want) {
 		}
 		var length int
 		if p.ctx.Err() == nil {
-			length = s.file.read(p.run, s, b.buffer.Bytes[at:at+s.length])
+			length = s.file.read(p.run, s, b.bytes()[at:at+s.length])
 		}
 		if s.file.release(s.node) && s.last && s.offset == 0 && p.again(s.node, s.file) {
 			length = 0 // it may not even be the file that was listed

@@ -6,13 +6,13 @@ import "sync"
 // they need at once, as they free as much upstream. So no stage can starve the one that it waits for.
 // A nil budget counts nothing.
 type budget struct {
-	mu          sync.Mutex
-	freed       sync.Cond
-	held, limit int
+	mu                sync.Mutex
+	freed             sync.Cond
+	held, limit, most int
 }
 
 func newBudget(limit int) *budget {
-	b := &budget{limit: limit}
+	b := &budget{limit: limit, most: limit}
 	b.freed.L = &b.mu
 	return b
 }
@@ -27,6 +27,21 @@ func (b *budget) add(bytes int) {
 	if b.held += bytes; b.held < b.limit {
 		b.freed.Broadcast()
 	}
+}
+
+// resize moves the limit by some bytes, but not under least or over the most that it may be.
+func (b *budget) resize(by, least int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.limit = min(max(b.limit+by, least), b.most)
+	b.freed.Broadcast()
+}
+
+// lower takes from the most that the limit may be.
+func (b *budget) lower(most int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.most, b.limit = min(b.most, most), min(b.limit, most)
 }
 
 // awaitRoom needs no context, since every holder gives its bytes back soon after a failure.

@@ -107,7 +107,7 @@ func (p *pipeline) stream() error {
 	before, f := p.parent.earlier(p.ctx, old), &file{streamed: true}
 	defer before.close()
 	for offset := int64(0); ; offset += int64(p.blockBytes) {
-		p.equip(p.blockBytes, 1)
+		p.reserve(p.blockBytes, 1)
 		length, err := p.readStream(reader)
 		last := err == io.EOF //nolint:errorlint // only the bare EOF is a clean end
 		if err != nil && !last {
@@ -133,7 +133,7 @@ func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
 		err    error
 	}
 	b, read := p.open, make(chan outcome, 1)
-	into := b.buffer.Bytes[b.start:][:p.blockBytes]
+	into := b.bytes()[b.start:][:p.blockBytes]
 	pause := time.NewTimer(streamPause)
 	defer pause.Stop()
 	go func() {

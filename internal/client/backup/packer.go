@@ -3,14 +3,21 @@ package backup
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/huge"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// putBytes is the size of a full Put, which becomes one pack.
-const putBytes = 4 << 20
+const (
+	// putBytes is the size of a full Put, which becomes one pack.
+	putBytes = 4 << 20
+	// The budget starts at firstSendBudget. It grows with each put that is answered within slowPut and shrinks with
+	// each other, since more puts would then only queue, at the link or at a node, in front of other backups' calls.
+	firstSendBudget = 24 << 20
+	slowPut         = 500 * time.Millisecond
+)
 
 // packer gathers chunks from many batches, first into full queries and then into full puts.
 // So calls and packs follow the bytes that are new, however thinly they are spread over the source.
@@ -24,6 +31,7 @@ type packer struct {
 
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes)}
+	p.budget.resize(-budgetBytes, firstSendBudget)
 	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.ask}
 	p.sealed = gatherer{packer: p, size: putBytes, next: p.put}
 	if r.BytesPerSecond > 0 { // a put leaves in one burst
@@ -66,7 +74,11 @@ func (p *packer) ask(g *group) {
 }
 
 func (p *packer) put(g *group) {
-	p.run.sender.put(g.buffer.Bytes[:g.used], g.wants)
+	began, change := time.Now(), len(g.buffer.Bytes)
+	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > slowPut {
+		change = -change
+	}
+	p.budget.resize(change, leastSendBudget)
 }
 
 // group is the chunks of one call, copied into one buffer.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
 	"github.com/lockvault/lockvault/internal/client/source"
 )
 
@@ -56,7 +55,6 @@ type pipeline struct {
 	open      *batch
 	carry     chan []byte // hands the end of an unfinished step to the next batch
 	walked    uint64      // logical bytes
-	yielded   int         // of the packer's budget
 	unflushed int         // of the backlog
 
 	// These are made when there is more than one batch.
@@ -104,16 +102,16 @@ func (p *pipeline) add(s step) {
 // room returns how many more bytes the open batch takes.
 func (p *pipeline) room() int { return p.blockBytes - p.open.plainBytes }
 
-// equip gives the open batch a buffer for this many bytes of files, waiting for the budgets if need be.
-func (p *pipeline) equip(plainBytes, reads int) {
+// reserve sizes the open batch's buffer for this many bytes of files, waiting for the budgets if need be.
+func (p *pipeline) reserve(plainBytes, reads int) {
 	b := p.open
-	if b.buffer != nil || reads == 0 {
+	if b.size > 0 || reads == 0 {
 		return
 	}
 	if p.carry != nil {
 		b.start = p.cutter.Max()
 	}
-	size := b.start + plainBytes
+	size := max(b.start+plainBytes, 1)
 	if p.packer != nil {
 		if size >= largeBuffer {
 			size = p.cutter.Max() + p.blockBytes
@@ -123,23 +121,21 @@ func (p *pipeline) equip(plainBytes, reads int) {
 		b.held = max(size, readBudget/maxReaders)
 		p.reading.add(b.held)
 	}
-	b.buffer = huge.Take(size)
+	b.size = size
 }
 
-// yield gives up this much of the budget for good, if it is more than was given
-// up before, to make up for the names of a huge folder.
+// yield gives up this much of the budget for good, to make up for the names of a huge folder.
 func (p *pipeline) yield(bytes int) {
-	if bytes = min(bytes, sendBudget-leastSendBudget); bytes > max(p.yielded, maxBlockBytes) {
+	if bytes > maxBlockBytes {
 		p.start()
-		p.packer.budget.add(bytes - p.yielded)
-		p.yielded = bytes
+		p.packer.budget.lower(max(sendBudget-bytes, leastSendBudget))
 	}
 }
 
 // take returns the open batch, ready to be read.
 func (p *pipeline) take() *batch {
 	b := p.open
-	p.equip(b.plainBytes, b.reads)
+	p.reserve(b.plainBytes, b.reads)
 	b.carryIn = p.carry
 	if p.carry = nil; len(b.steps) > 0 && b.steps[len(b.steps)-1].unfinished {
 		p.carry = make(chan []byte, 1)
