@@ -110,7 +110,9 @@ func (s *Service) compactDisk(ctx context.Context, effort shard.Effort) (scan ti
 		}
 	}
 	s.store.Remove(found.orphans)
+	start = time.Now()
 	keep, lagErr := s.confirm(ctx, found.keep)
+	scan += time.Since(start)
 	clean, rewriteErr := s.store.Compact(ctx, keep, effort)
 	return scan, errors.Join(err, lagErr, rewriteErr, s.dead.note(clean && lagErr == nil))
 }

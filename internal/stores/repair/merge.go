@@ -25,6 +25,8 @@ const (
 	smallBytes, smallSlots = packs.FullBytes / 4, vault.MaxSlots / 4
 	// leastMerged packs are worth a merge even if the result is still small.
 	leastMerged = 16
+	// planWeight makes a round wait out a rush of clients, since nobody is waiting for it.
+	planWeight = 8
 	// maxSmallPacks bounds one round of merging.
 	maxSmallPacks = 64 << 10
 )
@@ -32,6 +34,7 @@ const (
 // keepMerged is the leader's job. It keeps the number of stored packs in step with the bytes that they hold.
 func (s *Service) keepMerged(ctx context.Context, _ uint64) {
 	for retry.Sleep(ctx, 2*trimPause) && s.life.Err() == nil {
+		s.clients.AwaitLull(ctx, planWeight, func() bool { return true })
 		start := time.Now()
 		groups := s.planMerges()
 		scan := time.Since(start)

@@ -23,15 +23,20 @@ const (
 	Routine Effort = iota
 	// Deadline wipes, in the other segments, the dead bytes that are due.
 	Deadline
-	// Thorough takes all dead bytes as due, and rewrites the segments that are a sixteenth dead.
+	// Thorough takes all dead bytes as due, and rewrites the segments that are a sixteenth dead, or quicker to copy than to wipe.
 	Thorough
 	// Squeeze rewrites every segment that has any space to give back.
 	Squeeze
 )
 
+// Wiping one slot takes about as long as copying wipeCost bytes.
+const wipeCost = 96 << 10
+
 // pays reports whether a segment is dead enough to be rewritten.
-func (e Effort) pays(dead, size int64) bool {
-	return e == Squeeze || dead*3 >= size || e == Thorough && dead*16 >= size
+func (e Effort) pays(p *plan) bool {
+	size := p.segment.size
+	dead := size - p.staying
+	return e == Squeeze || dead*3 >= size || e == Thorough && (dead*16 >= size || p.cut*wipeCost >= max(size, segmentBytes))
 }
 
 // rewriters is how many segments a compaction that someone waits for works on at once.
@@ -92,7 +97,7 @@ func (s *Store) Compact(ctx context.Context, keep Cuts, effort Effort) (clean bo
 	var unwiped []*plan
 	both.Go(func() error {
 		for some := range slices.Chunk(wipes, segmentsPerJournal) {
-			if !s.giveWay(ctx, awaited, 1) {
+			if !s.giveWay(ctx, awaited, 1+float64(len(some))/rewriters) {
 				return errInterrupted
 			}
 			unwiped = append(unwiped, s.wipeSegments(some, keep)...)
@@ -158,7 +163,8 @@ type plan struct {
 	staying int64 // an estimate
 	shards  []put
 
-	cut, due bool // of any of its shards
+	cut int64 // the slots that its shards lose
+	due bool  // any of them
 }
 
 // plan chooses the segments, those that free the most for the least first, and reports whether they hold all that is due.
@@ -171,15 +177,15 @@ func (s *Store) plan(keep Cuts, effort Effort) (rewrites, wipes []*plan, allDue 
 	for key, p := range s.shards {
 		into, staying := plans[p.segment], int(p.live)
 		if cut, ok := keep.at(key, p); ok && cut.Slots.Len() < staying {
-			staying, into.cut, into.due = cut.Slots.Len(), true, into.due || cut.Due
+			staying, into.cut, into.due = cut.Slots.Len(), into.cut+int64(staying-cut.Slots.Len()), into.due || cut.Due
 		}
 		into.staying += int64(p.length)*int64(staying)/int64(max(p.slots, 1)) + 2*headerBytes
 	}
 	chosen, allDue := map[*segment]bool{}, true
 	for seg, p := range plans {
 		switch {
-		case !p.cut && !seg.garbage && !seg.wiped:
-		case effort.pays(seg.size-p.staying, seg.size), seg.torn && effort >= Deadline:
+		case p.cut == 0 && !seg.garbage && !seg.wiped:
+		case effort.pays(p), seg.torn && effort >= Deadline:
 			rewrites, chosen[seg] = append(rewrites, p), true
 		case p.due && effort >= Deadline:
 			wipes, chosen[seg] = append(wipes, p), true
