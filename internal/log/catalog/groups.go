@@ -33,6 +33,9 @@ func Groups(r kv.Reader) iter.Seq[vault.BackupID] {
 // so whoever must see all that began before some moment turns away those that it cannot wait for.
 func LastCutOff(r kv.Reader) uint64 { return numberIn(r.Get(cutOffTable.key())) }
 
+// ToCutOff returns the command that LastCutOff tells of.
+func ToCutOff() *Command { return &Command{Op: &Command_CutOff{CutOff: &CutOff{}}} }
+
 // Parent returns the backup that the group pins for a member, or the zero ID.
 func (g *Group) Parent(member int) vault.BackupID { return vault.BackupID(g.Parents[member*idSize:]) }
 

@@ -168,7 +168,7 @@ func TestR16_EitherSiteMayForgetAnyStepsOfAGroup(t *testing.T) {
 		func(p *party) { p.commit(0, 1) },
 		func(p *party) { p.askTwin(p.id, false) },
 		func(p *party) { p.carry(p.id) },
-		func(p *party) { p.erase(p.members[0]) },
+		func(p *party) { require.Zero(p, p.erase(p.members[0])) },
 	}
 	const decided, erased = 4, 6 // after so many steps
 	for behind := range vault.Site(vault.Sites) {

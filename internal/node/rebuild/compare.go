@@ -80,6 +80,10 @@ func (st *starter) compare(ctx context.Context) error {
 			return err
 		}
 	}
+	// The twin keeps no cut-offs, so this cell cannot tell whether it has forgotten one.
+	if err := st.adopt(ctx, []*catalog.Command{catalog.ToCutOff()}); err != nil {
+		return err
+	}
 	if _, err := st.Log.Propose(ctx, rsm.Rebuild, []byte{establishCommand}); err != nil {
 		return err
 	}
