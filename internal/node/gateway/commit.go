@@ -6,7 +6,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
@@ -71,22 +70,11 @@ func (g *Gateway) unlessBehind(ctx context.Context, u *upload, denial error) err
 
 // commitAgain answers a commit whose upload has ended, perhaps by this very commit.
 func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vault.BackupID) (*api.CommitReply, error) {
-	backup, err := g.Twin.Committed(ctx, id)
-	if vault.KindOf(err) == vault.NotFound {
-		var fate catalog.Fate
-		switch g.Log.View(func(state kv.Reader) { fate = catalog.FateOf(state, id) }); fate {
-		case catalog.StillOpen:
-			return nil, vault.Errorf(vault.Unavailable, "upload %s has ended at the other site, and not yet here", id)
-		case catalog.Live:
-			return nil, vault.Errorf(vault.Busy, "upload %s has only now been committed", id)
-		case catalog.Removed:
-			return &api.CommitReply{Backup: &api.Backup{Id: id[:]}}, nil // saved, and erased or expired since
-		}
-	}
+	backup, err := g.Twin.Outcome(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	if !from.Owns(backup.Source) {
+	if backup.Source != "" && !from.Owns(backup.Source) {
 		return nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
 	}
 	return &api.CommitReply{Backup: backup}, nil

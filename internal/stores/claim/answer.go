@@ -2,6 +2,7 @@ package claim
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // packsPerView keeps each View short.
@@ -28,24 +30,35 @@ func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Reques
 			return nil, err
 		}
 	}
-	v := Judge(s.log.View, refs, epoch)
+	missed, err := Answer(ctx, s.log, s.complete, refs, epoch)
+	if err != nil {
+		return nil, err
+	}
+	return &Reply{Missed: missed.Encode()}, nil
+}
+
+// Answer claims refs in the cell of a replica, and returns those that it lacks. complete is as in Config.
+func Answer(
+	ctx context.Context, log rsm.Log, complete func(context.Context, iter.Seq[vault.PackID]) error, refs refset.Set, epoch vault.Cycle,
+) (missed refset.Set, _ error) {
+	v := Judge(log.View, refs, epoch)
 	if v.Unsure || v.Behind {
-		if err := s.log.Barrier(ctx); err != nil {
+		if err := log.Barrier(ctx); err != nil {
 			return nil, err
 		}
-		if s.complete != nil {
-			if err := s.complete(ctx, maps.Keys(refs)); err != nil {
+		if complete != nil {
+			if err := complete(ctx, maps.Keys(refs)); err != nil {
 				return nil, err
 			}
 		}
-		v = Judge(s.log.View, refs, epoch)
+		v = Judge(log.View, refs, epoch)
 	}
 	if v.Behind {
 		return nil, vault.Errorf(vault.Unavailable, "the cell has not applied cleanup cycle %d", epoch)
 	}
 	// Only the log can order a rescue against the sweep.
 	for _, encoded := range v.Condemned.EncodeParts(partBytes) {
-		result, err := (&packdir.Command{Rescue: &packdir.Rescue{Refs: encoded}}).Propose(ctx, s.log)
+		result, err := (&packdir.Command{Rescue: &packdir.Rescue{Refs: encoded}}).Propose(ctx, log)
 		if err != nil {
 			return nil, err
 		}
@@ -53,7 +66,7 @@ func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Reques
 			return nil, err
 		}
 	}
-	return &Reply{Missed: v.Missed.Encode()}, nil
+	return v.Missed, nil
 }
 
 // Judge sorts out the refs that an upload wants under an epoch, by a replica's state as view shows it.

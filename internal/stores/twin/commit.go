@@ -2,7 +2,6 @@ package twin
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/lockvault/lockvault/internal/base/retry"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -44,7 +43,6 @@ func (s *Service) Record(ctx context.Context, u *catalog.Upload, date int64, c *
 
 // Commit turns an upload into a backup at both sites. It fails as Busy if u.Checkpoints is stale.
 func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api.Backup, error) {
-	id := u.ID()
 	date, err := s.Today(ctx)
 	if err != nil {
 		return nil, err
@@ -57,40 +55,7 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 	if c.Repeats != nil {
 		parts = append(parts, c.Repeats.EncodeParts(catalog.PartBytes)...)
 	}
-	pins := view(s, func(r kv.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
-	ahead, refs := catalog.StagedOrPatched(pins, id, rand.Uint64(), parts)
-	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
-		return nil, unavailable(err)
-	}
-	commit.Refs = refs
-	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: commit}})
-	if vault.KindOf(err) == vault.Unknown {
-		return nil, unknownCommit(id, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.Committed(ctx, id)
-}
-
-// Committed returns the backup that an upload became, once both sites have logged it. It rolls
-// an undecided commit forward (R5), and fails as NotFound if the upload became none.
-func (s *Service) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
-	b, err := find(ctx, s, id, catalog.GetBackup)
-	if err != nil {
-		return nil, unknownCommit(id, err)
-	}
-	if b == nil {
-		return nil, catalog.NoSuchUpload(id)
-	}
-	if !b.Unconfirmed {
-		return b.Listing(), nil
-	}
-	if err := s.RollForward(ctx, id); err != nil {
-		return nil, unknownCommit(id, err)
-	}
-	b.Unconfirmed = false
-	return b.Listing(), nil
+	return s.LogCommit(ctx, u.ID(), commit, parts)
 }
 
 // RollForward has the twin log the commit of a backup or a group, if that is outstanding, and logs the outcome.

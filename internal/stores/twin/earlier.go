@@ -10,21 +10,21 @@ import (
 // EarlierUploads counts the sources' uploads that began at this home no later than a log index, and may yet commit.
 // With asked 0 the index is the log's present end, and is returned for the next call. Once the count
 // is 0, this node's state has every backup that those uploads made.
-func (s *Service) EarlierUploads(ctx context.Context, asked uint64, sources []string) (_ uint64, count uint32, err error) {
+func (s *Steps) EarlierUploads(ctx context.Context, asked uint64, sources []string) (_ uint64, count uint32, err error) {
 	if asked == 0 {
-		_, err = s.propose(ctx, &catalog.Command{Op: &catalog.Command_CutOff{CutOff: &catalog.CutOff{}}})
-		asked = s.config.Log.Applied()
+		_, err = s.propose(ctx, catalog.ToCutOff())
+		asked = s.Log.Applied()
 	} else {
-		err = s.config.Log.Barrier(ctx)
+		err = s.Log.Barrier(ctx)
 	}
 	if err != nil {
 		return 0, 0, unavailable(err)
 	}
-	state, release := s.config.Log.Snapshot()
+	state, release := s.Log.Snapshot()
 	defer release()
 	for u := range catalog.Uploads(state) {
 		// A redacted copy holds nothing that its original lacks.
-		if u.ID().Home() == s.site && u.Began <= asked && u.Replaces == nil && (u.Group != nil || policy.Matches(sources, u.Source)) {
+		if u.ID().Home() == s.Site && u.Began <= asked && u.Replaces == nil && (u.Group != nil || policy.Matches(sources, u.Source)) {
 			count++
 		}
 	}

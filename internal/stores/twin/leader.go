@@ -29,10 +29,10 @@ type leader struct {
 	ticker ticker
 	chores []*chore
 
-	firstSeen  map[pending]time.Time        // the intents chore's
-	groupsSeen map[vault.BackupID]time.Time // the groups chore's
-	planned    planned                      // the policy chore's
-	mirrored   *uint64                      // the audit chore's: how many entries the twin holds, if known
+	firstSeen map[pending]time.Time // the intents chore's
+	orphans   Orphans               // the groups chore's
+	planned   planned               // the policy chore's
+	mirrored  *uint64               // the audit chore's: how many entries the twin holds, if known
 }
 
 // chore is something that the leader does when woken, or when the chore last asked to run again.

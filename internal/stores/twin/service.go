@@ -8,6 +8,7 @@ package twin
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,7 @@ type Config struct {
 
 // Service is one node's driver of its cell's catalog.
 type Service struct {
+	Steps
 	config Config
 	site   vault.Site
 	cell   vault.CellID
@@ -93,6 +95,10 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	self := config.Peers.Self()
 	s := &Service{config: config, site: self.SiteID(), cell: self.CellID()}
+	s.Steps = Steps{Log: config.Log, Site: s.site, Conclude: s.RollForward, Nonce: rand.Uint64, PartBytes: catalog.PartBytes}
+	s.Relay = func(ctx context.Context, commands ...*catalog.Command) ([]byte, error) {
+		return s.relay(ctx, s.relays, commands...)
+	}
 	s.relays = batch.New(relayLimits, s.relayBatch)
 	s.decisions = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)
@@ -146,23 +152,22 @@ func (s *Service) settings() *site.Settings { return s.config.Peers.Map().Settin
 
 func (s *Service) twin() wire.Caller { return site.Twin(s.config.Peers) }
 
-func (s *Service) propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
-	return s.config.Log.Propose(ctx, rsm.Catalog, command.Encode())
-}
+// replica is a Service, or its Steps.
+type replica interface{ log() rsm.Log }
 
 // view reads this node's state, which may be stale. read must be short.
-func view[T any](s *Service, read func(kv.Reader) T) (result T) {
-	s.config.Log.View(func(r kv.Reader) { result = read(r) })
+func view[T any](s replica, read func(kv.Reader) T) (result T) {
+	s.log().View(func(r kv.Reader) { result = read(r) })
 	return result
 }
 
 // find reads a record, and makes sure that one which seems absent is.
-func find[T any](ctx context.Context, s *Service, id vault.BackupID, get func(kv.Reader, vault.BackupID) *T) (*T, error) {
+func find[T any](ctx context.Context, s replica, id vault.BackupID, get func(kv.Reader, vault.BackupID) *T) (*T, error) {
 	read := func(r kv.Reader) *T { return get(r, id) }
 	if found := view(s, read); found != nil {
 		return found, nil
 	}
-	if err := s.config.Log.Barrier(ctx); err != nil {
+	if err := s.log().Barrier(ctx); err != nil {
 		return nil, unavailable(err)
 	}
 	return view(s, read), nil

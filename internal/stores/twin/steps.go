@@ -1,0 +1,183 @@
+package twin
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Steps takes an upload through the logs of both sites. It has no goroutine, clock or
+// chance of its own, so the simulator runs this very code.
+type Steps struct {
+	Log  rsm.Log
+	Site vault.Site
+	// Relay logs commands at the twin, in order, and returns the last one's result.
+	Relay func(context.Context, ...*catalog.Command) ([]byte, error)
+	// Conclude is Service.RollForward.
+	Conclude  func(context.Context, vault.BackupID) error
+	Nonce     func() uint64
+	PartBytes int
+}
+
+func (s *Steps) log() rsm.Log { return s.Log }
+
+func (s *Steps) propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
+	return s.Log.Propose(ctx, rsm.Catalog, command.Encode())
+}
+
+// OpenUpload logs a Begin.
+func (s *Steps) OpenUpload(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
+	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: begin}})
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	u, err := s.Upload(ctx, id)
+	if err == nil && u.Source != begin.Upload.Source {
+		return nil, vault.Errorf(vault.Denied, "upload %s belongs to another source", id)
+	}
+	return u, err
+}
+
+// Upload returns an open upload, as this node last saw it.
+func (s *Steps) Upload(ctx context.Context, id vault.BackupID) (*catalog.Upload, error) {
+	u, err := find(ctx, s, id, catalog.GetUpload)
+	if u == nil && err == nil {
+		err = catalog.NoSuchUpload(id)
+	}
+	return u, err
+}
+
+// Join opens the upload at the twin if need be, and brings it up to u.Checkpoints.
+// For one count of checkpoints it always gives the same epochs, or Busy if that count is stale.
+func (s *Steps) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
+	commands := []*catalog.Command{catalog.ToJoin(u)}
+	for {
+		value, err := s.Relay(ctx, commands...)
+		if err != nil {
+			return Joined{}, unavailable(err)
+		}
+		var there catalog.Upload
+		if err := there.UnmarshalVTUnsafe(value); err != nil {
+			return Joined{}, vault.Errorf(vault.Failed, "read the other site's copy of upload %s: %w", u.ID(), err)
+		}
+		if there.Checkpoints > u.Checkpoints {
+			return Joined{}, catalog.StaleCheckpoint(u.ID())
+		}
+		if there.Checkpoints == u.Checkpoints {
+			joined := Joined{ParentPinned: len(u.Parent) > 0 && len(there.Parent) > 0 && view(s, packdir.SiteWhole)}
+			joined.Epochs[s.Site], joined.Epochs[s.Site.Other()] = vault.Cycle(u.Epoch), vault.Cycle(there.Epoch)
+			return joined, nil
+		}
+		commands = view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToCheckpoint(r, u.ID(), there.Checkpoints+1) })
+		if len(commands) == 0 {
+			return Joined{}, catalog.NoSuchUpload(u.ID())
+		}
+	}
+}
+
+// Pinned returns the refsets of an upload's parent and of its checkpoints.
+func (s *Steps) Pinned(id vault.BackupID) (parent, checkpoint refset.Set, err error) {
+	var encoded *catalog.Pins
+	s.Log.View(func(r kv.Reader) { encoded = catalog.Pinned(r, id) })
+	if encoded == nil {
+		return nil, nil, catalog.NoSuchUpload(id)
+	}
+	if parent, err = catalog.Union(encoded.Parent); err != nil {
+		return nil, nil, err
+	}
+	checkpoint, err = catalog.Union(encoded.Checkpoints)
+	return parent, checkpoint, err
+}
+
+// Checkpoint makes refs roots at both sites, and moves the upload to their current epochs (R12).
+// written holds further refs, which are spared if the upload is interrupted. It fails as Busy if u.Checkpoints is stale.
+func (s *Steps) Checkpoint(ctx context.Context, u *catalog.Upload, refs refset.Set, written ...[]byte) error {
+	commands := catalog.CheckpointCommands(u.ID(), u.Checkpoints+1, s.Nonce(), append(refs.EncodeParts(s.PartBytes), written...))
+	value, err := s.proposeInOrder(ctx, commands)
+	if err != nil {
+		return unavailable(err)
+	}
+	moved := new(catalog.Upload)
+	if err := moved.UnmarshalVTUnsafe(value); err != nil {
+		return vault.Errorf(vault.Failed, "read upload %s: %w", u.ID(), err)
+	}
+	_, err = s.Join(ctx, moved)
+	return err
+}
+
+// proposeInOrder returns the last command's result.
+func (s *Steps) proposeInOrder(ctx context.Context, commands []*catalog.Command) (value []byte, err error) {
+	for _, command := range commands {
+		if value, err = s.propose(ctx, command); err != nil {
+			return nil, err
+		}
+	}
+	return value, nil
+}
+
+// Abort ends an upload. The leader tells the twin (R7). It fails if the upload was committed.
+func (s *Steps) Abort(ctx context.Context, id vault.BackupID) error {
+	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Abort{Abort: &catalog.Abort{}}})
+	return err
+}
+
+// LogCommit logs an upload's record with its encoded refset, and returns once both sites have.
+func (s *Steps) LogCommit(ctx context.Context, id vault.BackupID, commit *catalog.Commit, parts [][]byte) (*api.Backup, error) {
+	pins := view(s, func(r kv.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
+	ahead, refs := catalog.StagedOrPatched(pins, id, s.Nonce(), parts)
+	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
+		return nil, unavailable(err)
+	}
+	commit.Refs = refs
+	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: commit}})
+	if vault.KindOf(err) == vault.Unknown {
+		return nil, unknownCommit(id, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Committed(ctx, id)
+}
+
+// Committed returns the backup that an upload became, once both sites have logged it. It rolls
+// an undecided commit forward (R5), and fails as NotFound if the upload became none.
+func (s *Steps) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
+	b, err := find(ctx, s, id, catalog.GetBackup)
+	if err != nil {
+		return nil, unknownCommit(id, err)
+	}
+	if b == nil {
+		return nil, catalog.NoSuchUpload(id)
+	}
+	if !b.Unconfirmed {
+		return b.Listing(), nil
+	}
+	if err := s.Conclude(ctx, id); err != nil {
+		return nil, unknownCommit(id, err)
+	}
+	b.Unconfirmed = false
+	return b.Listing(), nil
+}
+
+// Outcome answers a commit whose upload has ended, perhaps by this very commit. It fails as NotFound only if
+// the ID is no backup and never was. Of one that has been erased or has expired since, it returns the ID alone.
+func (s *Steps) Outcome(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
+	backup, err := s.Committed(ctx, id)
+	if vault.KindOf(err) == vault.NotFound {
+		switch view(s, func(r kv.Reader) catalog.Fate { return catalog.FateOf(r, id) }) {
+		case catalog.StillOpen:
+			return nil, vault.Errorf(vault.Unavailable, "upload %s has ended at the other site, and not yet here", id)
+		case catalog.Live:
+			return nil, vault.Errorf(vault.Busy, "upload %s has only now been committed", id)
+		case catalog.Removed:
+			return &api.Backup{Id: id[:]}, nil
+		}
+	}
+	return backup, err
+}
