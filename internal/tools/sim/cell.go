@@ -49,6 +49,9 @@ type node struct {
 	life     int
 	tenure   *tenure // nil unless it believes that it leads
 	sessions map[vault.BackupID]session
+
+	waiting   []waiter    // for the next group
+	twinEpoch vault.Cycle // as of the last
 }
 
 func (w *world) newCell(s vault.Site, id vault.CellID) *cell {
@@ -102,6 +105,8 @@ func (n *node) catchUp(to version) {
 		n.version = to
 	}
 }
+
+func (n *node) id() vault.NodeID { return vault.NodeID(slices.Index(n.cell.nodes, n)) }
 
 func (n *node) clock() int64 { return n.cell.world.date() + n.offset.Milliseconds() }
 
@@ -164,7 +169,7 @@ func (t *task) atLog(do func() ([]byte, error)) ([]byte, error) {
 	n := t.node
 	return await(t, func(answer func([]byte, error)) {
 		t.send(n, nil, func() {
-			if !n.cell.hasQuorum() {
+			if !n.cell.hasQuorum() || t.shutOutOf(n) {
 				return
 			}
 			result, err := do()

@@ -168,17 +168,21 @@ func (t *task) destroyShards(id vault.BackupID, doomed func(secret uint64) bool)
 }
 
 // examineShards destroys the secrets that the log has closed (R14).
-func (t *task) examineShards() {
+func (t *task) examineShards() error {
 	c := t.node.cell
 	for _, s := range t.stories {
 		if s.id.Cell() != c.id {
 			continue
 		}
-		closed := func(secret uint64) bool { return !catalog.SecretOpen(t.view(), c.site, s.id, secret) }
-		if suspects := slices.Clone(t.shards[c.site][s.id]); slices.ContainsFunc(suspects, closed) && t.barrier() == nil {
-			t.destroyShards(s.id, func(secret uint64) bool { return slices.Contains(suspects, secret) && closed(secret) })
+		isClosed := func(secret uint64) bool { return !catalog.SecretOpen(t.view(), c.site, s.id, secret) }
+		if suspects := slices.Clone(t.shards[c.site][s.id]); slices.ContainsFunc(suspects, isClosed) {
+			if err := t.barrier(); err != nil {
+				return err
+			}
+			t.destroyShards(s.id, func(secret uint64) bool { return slices.Contains(suspects, secret) && isClosed(secret) })
 		}
 	}
+	return nil
 }
 
 // rewriteKey moves a backup's key to a fresh secret, as repair does.

@@ -56,7 +56,7 @@ func (t *task) backUp(p plan) *story {
 	var begun *catalog.Upload
 	if t.persist(func() (err error) {
 		begun, err = call(t, p.cell.anyNode(), func(t *task) (*catalog.Upload, error) {
-			return t.begin(s.id, &catalog.Upload{Source: p.source, Keep: span(p.keep), Lock: span(p.lock)})
+			return t.begin(s.id, &catalog.Upload{Source: p.source, By: p.source, Keep: span(p.keep), Lock: span(p.lock)})
 		})
 		return err
 	}) != nil {
@@ -125,8 +125,7 @@ func (u *upload) finish(p plan) {
 	})
 	switch vault.KindOf(err) {
 	case vault.NotFound:
-		// A backup that was made and has gone again is answered so too.
-		u.refused = !u.made
+		u.refused = true
 	case vault.Denied:
 		u.fail(WorkResumes, "the commit of %v, by an honest client, is denied: %v", u.id, err)
 	default:
@@ -141,10 +140,7 @@ func (u *upload) finish(p plan) {
 
 // abort tries once. An upload that it misses times out.
 func (u *upload) abort() {
-	_ = u.tell(u.home.anyNode(), func(t *task) error {
-		_, err := t.propose(&catalog.Command{Id: u.id[:], Op: &catalog.Command_Abort{Abort: &catalog.Abort{}}})
-		return err
-	})
+	_ = u.tell(u.home.anyNode(), func(t *task) error { return t.steps().Abort(ctx, u.id) })
 }
 
 // recentBackup returns a backup that some listing has shown, or nil.

@@ -25,6 +25,9 @@ func (w *world) startStorm() {
 			t.strike()
 		}
 	})
+	if w.Night || w.chance(0.4) {
+		w.spawn(nil, func(t *task) { t.rollBack(t.anySite()) })
+	}
 	w.after(stormFor, func() {
 		w.trace("the faults stop")
 		w.weather = weather{wild: w.weather.wild}
@@ -90,6 +93,7 @@ func (w *world) crash(n *node, lasts time.Duration) {
 	}
 	n.life++
 	n.down, n.tenure, n.sessions = true, nil, map[vault.BackupID]session{}
+	n.waiting, n.twinEpoch = nil, 0
 	replace := func() {
 		if n.cell.leader.tenure == nil {
 			n.cell.elect(0)
@@ -112,7 +116,13 @@ func (w *world) delay() time.Duration {
 }
 
 // send delivers a message any number of times, in any order. A client, or a cell's log, is nil.
-func (w *world) send(from, to *node, deliver func()) {
+func (w *world) send(from, to *node, arrive func()) {
+	era := w.era
+	deliver := func() {
+		if w.era == era {
+			arrive()
+		}
+	}
 	if from != nil && to != nil && from.cell.site != to.cell.site && w.weather.muted[from.cell.site] || w.chance(w.weather.lost) {
 		w.Counts["lost messages"]++
 		return

@@ -1,17 +1,19 @@
 package sim
 
 import (
+	"context"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
-// This file restates the order of steps in packages gateway and claim, and in twin's uploads.
+// This file restates the order in which the gateway takes an upload of its own through twin.Steps and claim.Answer.
 
 // longestLag is how many changes a replica in a harsh run may be behind.
 const longestLag = 100
@@ -56,10 +58,7 @@ func decodeUpload(raw []byte) *catalog.Upload {
 }
 
 func (t *task) begin(id vault.BackupID, asked *catalog.Upload) (*catalog.Upload, error) {
-	if _, err := t.propose(&catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: asked}}}); err != nil {
-		return nil, err
-	}
-	u, err := find(t, id, catalog.GetUpload)
+	u, err := t.steps().OpenUpload(ctx, id, &catalog.Begin{Upload: asked})
 	if err == nil {
 		t.spawn(t.node, func(t *task) { _, _ = t.join(u) }) // later calls join too
 	}
@@ -76,32 +75,19 @@ func (t *task) relay(commands ...*catalog.Command) (result []byte, err error) {
 	return result, err
 }
 
-func (t *task) join(u *catalog.Upload) (joined twin.Joined, _ error) {
+func (t *task) join(u *catalog.Upload) (twin.Joined, error) {
 	if s, ok := t.node.sessions[u.ID()]; ok && s.checkpoints == u.Checkpoints {
 		return s.joined, nil
 	}
-	for commands := []*catalog.Command{catalog.ToJoin(u)}; len(commands) > 0; {
-		raw, err := t.relay(commands...)
-		if err != nil {
-			return joined, err
-		}
-		there, home := decodeUpload(raw), t.node.cell.site
-		if there.Checkpoints > u.Checkpoints {
-			return joined, catalog.StaleCheckpoint(u.ID())
-		}
-		if there.Checkpoints == u.Checkpoints {
-			joined.ParentPinned = len(u.Parent) > 0 && len(there.Parent) > 0
-			joined.Epochs[home], joined.Epochs[home.Other()] = vault.Cycle(u.Epoch), vault.Cycle(there.Epoch)
-			t.node.sessions[u.ID()] = session{u.Checkpoints, joined}
-			return joined, nil
-		}
-		commands = catalog.ToCheckpoint(t.view(), u.ID(), there.Checkpoints+1)
+	joined, err := t.steps().Join(ctx, u)
+	if err == nil {
+		t.node.sessions[u.ID()] = session{u.Checkpoints, joined}
 	}
-	return joined, catalog.NoSuchUpload(u.ID())
+	return joined, err
 }
 
 func (t *task) joinedUpload(id vault.BackupID) (u *catalog.Upload, joined twin.Joined, err error) {
-	if u, err = find(t, id, catalog.GetUpload); err == nil {
+	if u, err = t.steps().Upload(ctx, id); err == nil {
 		joined, err = t.join(u)
 	}
 	return u, joined, err
@@ -126,29 +112,31 @@ func (t *task) claim(refs refset.Set, epochs vault.Cycles) (refset.Set, error) {
 }
 
 func (t *task) answerClaim(refs refset.Set, epoch vault.Cycle) (refset.Set, error) {
-	state := t.view()
+	log := &replica{t: t}
 	if past := t.node.cell.past; len(past) > 0 {
-		state = pick(t.world, past[max(0, len(past)-longestLag):]...)
+		log.old = pick(t.world, past[max(0, len(past)-longestLag):]...)
 	}
-	view := func(read func(kv.Reader)) { read(state) }
-	v := claim.Judge(view, refs, epoch)
-	if v.Unsure || v.Behind {
-		if err := t.barrier(); err != nil {
-			return nil, err
-		}
-		state = t.view()
-		v = claim.Judge(view, refs, epoch)
+	return claim.Answer(ctx, rescuer{log}, nil, refs, epoch)
+}
+
+// rescuer is the log of a claim, which proposes only rescues.
+type rescuer struct{ *replica }
+
+func (r rescuer) Propose(ctx context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
+	if r.t.Bug == NoRescue {
+		return nil, nil
 	}
-	if v.Behind {
-		return nil, vault.Errorf(vault.Unavailable, "cycle %d is not applied", epoch)
+	r.t.Counts["rescues"]++
+	return r.replica.Propose(ctx, machine, command)
+}
+
+// tryClaim returns the refs that it did not get, for whatever reason.
+func (t *task) tryClaim(refs refset.Set, epochs vault.Cycles) refset.Set {
+	missed, err := t.claim(refs, epochs)
+	if err != nil {
+		return refs.Clone()
 	}
-	if len(v.Condemned) == 0 || t.Bug == NoRescue {
-		return v.Missed, nil
-	}
-	t.Counts["rescues"]++
-	result, err := t.proposePacks(&packdir.Command{Rescue: &packdir.Rescue{Refs: v.Condemned.Encode()}})
-	must(0, v.Missed.MergeEncoded(result.Missed))
-	return v.Missed, err
+	return missed
 }
 
 func (t *task) claimAll(refs refset.Set, epochs vault.Cycles) error {
@@ -177,9 +165,9 @@ func (t *task) query(id vault.BackupID, wanted []content) (granted, error) {
 			hits[c] = ref
 		}
 	}
-	missed, err := t.claim(hits.refs(), joined.Epochs)
+	missed := t.tryClaim(hits.refs(), joined.Epochs)
 	for c, ref := range hits {
-		if err != nil || missed.Has(ref) {
+		if missed.Has(ref) {
 			delete(hits, c)
 		}
 	}
@@ -187,35 +175,55 @@ func (t *task) query(id vault.BackupID, wanted []content) (granted, error) {
 	return t.grant(id, hits, joined.Epochs), nil
 }
 
-// put writes a pack to any cell. The index names its chunks before it is registered.
+// put writes a pack. The index names its chunks before it is registered.
 func (t *task) put(id vault.BackupID, sent []content) (granted, error) {
-	if _, err := find(t, id, catalog.GetUpload); err != nil {
+	if _, err := t.steps().Upload(ctx, id); err != nil {
 		return granted{}, err
 	}
-	pack, written := vault.NewPackID(pick(t.world, t.cells[0]...).id, 1, t.unique()), tree{}
+	pack, written := t.newPack(), tree{}
 	for slot, c := range sent {
 		written[c] = vault.Ref{Pack: pack, Slot: uint16(slot)}
 		t.index[c] = written[c]
 	}
-	var liveAfter vault.Cycles
-	for s, cells := range t.cells {
-		result, err := call(t, cells[pack.Cell()].anyNode(), func(t *task) (*packdir.Result, error) {
-			if known := packdir.Get(t.view(), pack); known != nil {
-				return &packdir.Result{Cycle: known.Registered}, nil
-			}
-			stripe := &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1, Begun: t.node.index}
-			for c, ref := range written {
-				t.chunks[s][ref] = stored{c, max(t.chunks[s][ref].begun, stripe.Begun)}
-			}
-			return t.proposePacks(&packdir.Command{Register: &packdir.Register{Pack: &packdir.Pack{Id: pack[:], Slots: uint32(len(sent)), Stripe: stripe}}})
-		})
-		if err != nil {
-			return granted{}, err
-		}
-		liveAfter[s] = vault.Cycle(result.Cycle)
+	liveAfter, err := t.storePack(pack, sent)
+	if err != nil {
+		return granted{}, err
 	}
-	t.Counts["chunks written"] += len(sent)
 	return t.grant(id, written, liveAfter), nil
+}
+
+func (w *world) newPack() vault.PackID {
+	return vault.NewPackID(pick(w, w.cells[0]...).id, 1, w.unique())
+}
+
+func (t *task) storePack(id vault.PackID, contents []content) (liveAfter vault.Cycles, err error) {
+	bySlot := map[uint16]content{}
+	for slot, c := range contents {
+		bySlot[uint16(slot)] = c
+	}
+	for s, cells := range t.cells {
+		if liveAfter[s], err = call(t, cells[id.Cell()].anyNode(), func(t *task) (vault.Cycle, error) {
+			return t.writePack(&packdir.Pack{Id: id[:], Slots: uint32(len(contents))}, bySlot)
+		}); err != nil {
+			return liveAfter, err
+		}
+	}
+	t.Counts["chunks written"] += len(contents)
+	return liveAfter, nil
+}
+
+// writePack stores a pack at this site, and returns the cycle after which it was live.
+func (t *task) writePack(p *packdir.Pack, contents map[uint16]content) (vault.Cycle, error) {
+	if known := packdir.Get(t.view(), p.PackID()); known != nil {
+		return vault.Cycle(known.Registered), nil
+	}
+	p.Stripe = &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1, Begun: t.node.index}
+	for slot, c := range contents {
+		disks, ref := t.chunks[t.node.cell.site], vault.Ref{Pack: p.PackID(), Slot: slot}
+		disks[ref] = stored{c, max(disks[ref].begun, p.Stripe.Begun)}
+	}
+	result, err := t.proposePacks(&packdir.Command{Register: &packdir.Register{Pack: p}})
+	return vault.Cycle(result.Cycle), err
 }
 
 func (t *task) checkpoint(id vault.BackupID, grants [][]byte) error {
@@ -231,10 +239,8 @@ func (t *task) checkpoint(id vault.BackupID, grants [][]byte) error {
 		return err
 	}
 	safe.Merge(stale)
-	raw, err := t.propose(catalog.CheckpointCommands(id, u.Checkpoints+1, t.unique(), safe.EncodeParts(t.partBytes))...)
-	if err == nil {
+	if err = t.steps().Checkpoint(ctx, u, safe); err == nil {
 		t.Counts["checkpoints"]++
-		_, err = t.join(decodeUpload(raw))
 	}
 	return err
 }
@@ -242,16 +248,17 @@ func (t *task) checkpoint(id vault.BackupID, grants [][]byte) error {
 func (t *task) commit(id vault.BackupID, refs refset.Set, grants [][]byte) error {
 	u, joined, err := t.joinedUpload(id)
 	if vault.KindOf(err) == vault.NotFound {
-		return t.committed(id)
+		return t.outcome(id)
 	} else if err != nil {
 		return err
 	}
 	held, stale, err := t.grants.Redeem(id, grants, joined.Epochs)
-	pins := catalog.Pinned(t.view(), id)
-	if must(0, err); pins == nil {
+	must(0, err)
+	parent, checkpoints, err := t.steps().Pinned(id)
+	if err != nil {
 		return vault.Busy
 	}
-	unheld, err := gateway.NewRights(held, stale, must(catalog.Union(pins.Parent)), must(catalog.Union(pins.Checkpoints)), joined).Unheld(refs)
+	unheld, err := gateway.NewRights(held, stale, parent, checkpoints, joined).Unheld(refs)
 	if err != nil {
 		if t.barrier() != nil || catalog.GetUpload(t.view(), id) == nil || catalog.GetUpload(t.view(), id).Checkpoints != u.Checkpoints {
 			return catalog.StaleCheckpoint(id)
@@ -273,24 +280,14 @@ func (t *task) commit(id vault.BackupID, refs refset.Set, grants [][]byte) error
 		return err
 	}
 	b.Created, b.Keep, b.Lock = dated.Date, catalog.NewPeriod(dated.Date, u.Keep), catalog.NewPeriod(dated.Date, u.Lock)
-	ahead, parts := catalog.Staged(id, t.unique(), refs.EncodeParts(t.partBytes))
-	record := &catalog.Commit{Backup: b, Refs: parts, Checkpoints: u.Checkpoints}
-	if _, err := t.propose(append(ahead, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: record}})...); err != nil {
-		return err
+	_, err = t.steps().LogCommit(ctx, id, &catalog.Commit{Backup: b, Checkpoints: u.Checkpoints}, refs.EncodeParts(t.partBytes))
+	if vault.KindOf(err) == vault.NotFound {
+		return t.outcome(id)
 	}
-	return t.committed(id)
+	return err
 }
 
-func (t *task) committed(id vault.BackupID) error {
-	b, err := find(t, id, catalog.GetBackup)
-	if err != nil || !b.Unconfirmed {
-		return err
-	}
-	err = t.decide(id, catalog.FirstSequence, false)
-	switch {
-	case err == nil, t.Bug == EarlyAck:
-		return nil
-	default:
-		return vault.Rekind(vault.Unknown, err)
-	}
+func (t *task) outcome(id vault.BackupID) error {
+	_, err := t.steps().Outcome(ctx, id)
+	return err
 }

@@ -8,13 +8,13 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
+	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
-// This file restates the order of steps in twin's chores and in packages cleanup and rebuild.
+// This file restates the order of steps in twin's chores and in package cleanup.
 
 const (
 	maxIntents = 64
@@ -31,6 +31,7 @@ type tenure struct {
 	since    time.Duration
 	measured time.Duration
 	leases   map[vault.BackupID]time.Duration
+	orphans  twin.Orphans
 
 	unions cleanup.Unions
 	marked vault.Cycle
@@ -42,18 +43,21 @@ func (w *world) lead(n *node) {
 	n.tenure = l
 	// A chore that fails runs again, and reads where things stand.
 	chores := []func(*task){
-		func(t *task) { t.tick(l) }, (*task).timeOutUploads, (*task).pursueIntents, (*task).expire, (*task).examineShards, (*task).trim,
+		func(t *task) { t.tick(l) }, (*task).timeOutUploads, (*task).pursueIntents, (*task).expire, (*task).trim,
+		func(t *task) { t.endOrphans(l) }, func(t *task) { _ = t.examineShards() },
 	}
 	if n.cell.id == 0 {
 		chores = append(chores, func(t *task) { _ = t.runCycle() })
 	}
-	if w.chance(0.3) {
+	if w.chance(0.3) && w.stages[n.cell.site] != closed {
 		w.spawn(n, func(t *task) { _ = t.compare() })
 	}
 	for _, chore := range chores {
 		w.spawn(n, func(t *task) {
 			for n.tenure == l {
-				chore(t)
+				if t.stages[n.cell.site] != closed {
+					chore(t)
+				}
 				if t.now < stormFor {
 					t.sleep(t.upTo(stormGap))
 				} else {
@@ -112,6 +116,14 @@ func (t *task) timeOutUploads() {
 	}
 }
 
+func (t *task) endOrphans(l *tenure) {
+	c := t.node.cell
+	if ends, _ := l.orphans.Find(t.view(), c.site, dawn.Add(t.now), func(id vault.NodeID) bool { return !c.nodes[id].down }); len(ends) > 0 {
+		t.Counts["groups: orphans ended"] += len(ends)
+		_, _ = t.propose(catalog.BatchOf(ends))
+	}
+}
+
 // pursueIntents gives drivers no grace, so it also cancels changes that are going well.
 func (t *task) pursueIntents() {
 	for _, o := range catalog.Intents(t.view(), maxIntents) {
@@ -139,36 +151,6 @@ func (t *task) expire() {
 			_ = t.decide(id, in.Sequence, false)
 		}
 	}
-}
-
-// compare adopts all in which the twin is ahead, as a cell does when all of its nodes have restarted (R16).
-func (t *task) compare() error {
-	there, err := call(t, t.node.cell.twin().anyNode(), func(t *task) (kv.Reader, error) {
-		err := t.barrier()
-		return t.view(), err
-	})
-	if err != nil {
-		return err
-	}
-	for u := range catalog.Uploads(there) {
-		if mine := catalog.GetUpload(t.view(), u.ID()); !catalog.Ended(t.view(), u.ID()) && (mine == nil || mine.Checkpoints < u.Checkpoints) {
-			if err := t.tell(t.cells[u.ID().Home()][u.ID().Cell()].anyNode(), func(t *task) error {
-				_, err := t.propose(catalog.ToAbandon(u.ID()))
-				return err
-			}); err != nil {
-				return err
-			}
-		}
-	}
-	for summary := range slices.Chunk(catalog.Summaries(there, nil, len(t.stories)), catalog.SummarySize) {
-		if catalog.Behind(t.view(), summary) {
-			t.Counts["records adopted"]++
-			if _, err := t.propose(catalog.BatchOf(catalog.ToAdopt(there, vault.BackupID(summary)))); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (t *task) runCycle() error {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,13 @@ type story struct {
 	tree     tree // nil until a commit is asked for
 	promised []promised
 
+	// These are a small backup's.
+	reading  bool             // its client has had the answer to its Hello
+	trees    map[content]tree // of each try, by its root
+	held     []held
+	servedBy *node
+	missed   bool // by a review that began while it was being read
+
 	saved, refused         bool // the commit's answer
 	keptUntil, lockedUntil time.Duration
 	holds                  []string // placed, with no release asked for
@@ -34,6 +42,19 @@ type story struct {
 type promised struct {
 	refs      refset.Set
 	liveAfter vault.Cycles
+}
+
+// held is what a group is about to commit for a member. It must stay for as long as the group is open.
+type held struct {
+	group vault.BackupID
+	refs  refset.Set
+}
+
+func (s *story) treeOf(b *catalog.Backup) tree {
+	if s.reading {
+		return s.trees[contentOf(b.SealedManifest)]
+	}
+	return s.tree
 }
 
 type sighting struct {
@@ -70,11 +91,15 @@ func (w *world) check(s *story) {
 	w.Counts["checks"]++
 	var listed [vault.Sites]*catalog.Backup
 	for at := range vault.Site(vault.Sites) {
+		if w.stages[at] == closed {
+			continue
+		}
 		state, seen := w.state(at, s.id.Cell()), &s.sites[at]
 		listed[at] = catalog.GetBackup(state, s.id)
 		seen.ended = listed[at] == nil && catalog.GetTombstone(state, s.id) != nil
 		switch {
 		case listed[at] != nil:
+			s.tree = s.treeOf(listed[at])
 			w.checkListed(s, at, listed[at])
 			s.made, seen.last = true, listed[at]
 		case seen.last != nil:
@@ -89,15 +114,31 @@ func (w *world) check(s *story) {
 		if u := catalog.GetUpload(state, s.id); u != nil {
 			w.checkUpload(s, at, u)
 		}
+		for _, h := range s.held {
+			if catalog.GetUpload(state, h.group) != nil {
+				w.checkKept(s, at, h.refs)
+			}
+		}
 		if slices.Contains(slices.Collect(catalog.Listed(state, s.source, nil)), s.id) != (listed[at] != nil) {
 			w.fail(ListingsAgree, "site %d's listing and its record of %v differ", at, s.id)
 		}
 	}
 	for at, b := range listed {
-		if b != nil && !b.Unconfirmed && listed[vault.Site(at).Other()] == nil {
+		switch other := vault.Site(at).Other(); {
+		case b == nil || w.stages[other] == closed:
+		case listed[other] == nil && !b.Unconfirmed:
 			w.fail(ListingsAgree, "site %d lists %v as committed, and the other does not list it", at, s.id)
+		case listed[other] != nil && !bytes.Equal(b.SealedManifest, listed[other].SealedManifest):
+			w.fail(ListingsAgree, "the sites have different tries at %v", s.id)
 		}
 	}
+}
+
+// hasKey demands one set of shards under the secret's name: of two, a read could get either.
+func (w *world) hasKey(at vault.Site, b *catalog.Backup) bool {
+	secrets := w.shards[at][b.ID()]
+	i := slices.Index(secrets, b.Wraps[at].Secret)
+	return i >= 0 && !slices.Contains(secrets[i+1:], secrets[i])
 }
 
 func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
@@ -109,8 +150,10 @@ func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
 		w.fail(ErasedIsGone, "site %d lists %v after its removal", at, s.id)
 	case b.Lock.GetUntil() < seen.last.GetLock().GetUntil():
 		w.fail(LocksHold, "site %d shortened the lock of %v", at, s.id)
-	case !slices.Contains(w.shards[at][s.id], b.Wraps[at].Secret):
-		w.fail(SavedTwice, "site %d has destroyed the key of %v", at, s.id)
+	case s.missed:
+		w.fail(ErasedIsGone, "site %d lists %v, which began before a review that did not see it", at, s.id)
+	case w.stages[at] == whole && !w.hasKey(at, b):
+		w.fail(SavedTwice, "site %d cannot read the key of %v", at, s.id)
 	}
 	refs := must(catalog.Refs(w.state(at, s.id.Cell()), b))
 	if !bytes.Equal(refs.Encode(), s.tree.refs().Encode()) {
@@ -118,7 +161,7 @@ func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
 	}
 	w.checkKept(s, at, refs)
 	for want, ref := range s.tree {
-		if got, ok := w.chunks[at][ref]; !ok || got.content != want {
+		if got, ok := w.chunks[at][ref]; w.stages[at] == whole && (!ok || got.content != want) {
 			w.fail(SavedTwice, "%v does not restore at site %d", s.id, at)
 		}
 	}
@@ -163,7 +206,7 @@ func (w *world) checkUpload(s *story, at vault.Site, u *catalog.Upload) {
 
 func (w *world) checkKept(s *story, at vault.Site, refs refset.Set) {
 	for id, slots := range refs {
-		if p := packdir.Get(w.state(at, id.Cell()), id); p == nil || !p.ReclaimedSlots().And(slots).Empty() {
+		if p := packdir.Get(w.state(at, id.Cell()), id); p == nil && w.stages[at] == whole || p != nil && !p.ReclaimedSlots().And(slots).Empty() {
 			w.fail(CleanupIsSafe, "site %d reclaimed a chunk that %v relies on", at, s.id)
 		}
 	}
@@ -171,6 +214,9 @@ func (w *world) checkKept(s *story, at vault.Site, refs refset.Set) {
 
 // checkSettled demands that the calm has finished all that the storm left undone.
 func (w *world) checkSettled() {
+	if w.stages != [vault.Sites]stage{} {
+		w.fail(WorkResumes, "a site has not caught up since it was put on old disks")
+	}
 	for _, s := range w.stories {
 		w.check(s)
 		if w.justFellDue(s) {
@@ -221,7 +267,7 @@ func (w *world) straySecret(s *story, at vault.Site) bool {
 	return len(w.shards[at][s.id]) > 0 && catalog.GetBackup(w.state(at, s.id.Cell()), s.id) == nil
 }
 
-// checkFreshWork demands that each cell takes a backup and an erasure at the first try, and
+// checkFreshWork demands that each cell takes a backup, an erasure and a group at the first try, and
 // that cleanup then leaves exactly the chunks that backups reach.
 func (t *task) checkFreshWork() {
 	for _, c := range slices.Concat(t.cells[:]...) {
@@ -229,6 +275,7 @@ func (t *task) checkFreshWork() {
 		if t.change(s, catalog.Action_ERASE, 0); !s.saved || !s.erased {
 			t.fail(WorkResumes, "%v does not take a backup and an erasure", c)
 		}
+		t.checkFreshGroup(c)
 	}
 	for deadline := t.now + calmFor; !t.tidy(); t.sleep(calmGap) {
 		if t.now > deadline {
@@ -238,6 +285,20 @@ func (t *task) checkFreshWork() {
 	for _, s := range t.stories {
 		t.checkListedAlike(s) // those too that had just fallen due
 	}
+}
+
+// checkFreshGroup demands that bad small backups fail none of the others that come with them.
+func (t *task) checkFreshGroup(c *cell) {
+	entry, flaws := c.anyNode(), []flaw{overQuota, sound, refusedByLog, sound}
+	var steps []func()
+	for _, f := range flaws {
+		steps = append(steps, func() {
+			if s := t.running.backUpSmall(plan{source: fmt.Sprint("fresh-", t.unique()), cell: c}, entry, f); s.saved != (f == sound) {
+				t.fail(WorkResumes, "%v gives %v, with flaw %d, the wrong answer", c, s.id, f)
+			}
+		})
+	}
+	t.together(steps...)
 }
 
 func (w *world) tidy() bool {

@@ -26,6 +26,7 @@ const (
 	sources       = 4
 	officers      = 2
 	readers       = 2
+	crowds        = 2
 )
 
 var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -55,6 +56,16 @@ const (
 	ForgottenLeases      // a new leader does not wait out the leases of the last
 	NoRescue             // a claim takes a condemned slot for live
 	HomeDecidesAlone     // the home takes the twin's silence for consent to a removal
+
+	GuessTrusted        // a group keeps claims that it made under too low a guess at the twin's epoch
+	PackTrusted         // a group does not claim a pack that was registered before its epoch
+	ParentAssumed       // a member builds on the parent that its client read, whatever the opening chose
+	TwinsPinAssumed     // a member takes the home's pin for the twin's too
+	ShardsBeforeOpening // the twin stores a group's shards before it has logged the group
+	TwinLetsGo          // the twin ends a group before it has decided the members
+	WithdrawalUnlogged  // a save that no log knows of yet is withdrawn without a tombstone
+	CutOffIgnored       // a save is dated by its arrival, and not by when its client began to read
+	CutOffForgotten     // a cell on old disks takes saves that began before it restarted
 )
 
 // Config chooses a run.
@@ -64,6 +75,9 @@ type Config struct {
 	// Harsh adds what chance seldom brings: claims meet replicas that are many cycles behind, and
 	// some requests have a second driver that gives up on it.
 	Harsh bool
+	// Night has only small backups, so that no long upload holds cleanup up. Many of one site's groups
+	// are slow to reach the twin, and a site is put on old disks just after a review.
+	Night bool
 	// Trace, if set, is told of every logged command and every fault.
 	Trace io.Writer
 }
@@ -105,6 +119,11 @@ type world struct {
 	index  map[content]vault.Ref
 	chunks [vault.Sites]map[vault.Ref]stored
 	shards [vault.Sites]map[vault.BackupID][]uint64
+	// packsOf has the group that wrote each pack, if one did.
+	packsOf map[vault.PackID]vault.BackupID
+
+	stages [vault.Sites]stage
+	era    int // counts the restarts on old disks
 
 	stories []*story
 	byID    map[vault.BackupID]*story
@@ -114,7 +133,7 @@ type world struct {
 func Run(config Config) Result {
 	w := &world{
 		Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), grants: gateway.NewGrantSigner([32]byte{}),
-		index: map[content]vault.Ref{}, byID: map[vault.BackupID]*story{},
+		index: map[content]vault.Ref{}, byID: map[vault.BackupID]*story{}, packsOf: map[vault.PackID]vault.BackupID{},
 	}
 	defer w.stopTasks()
 	w.Counts, w.partBytes = map[string]int{}, pick(w, 1, 48, 1<<16)
@@ -126,9 +145,16 @@ func Run(config Config) Result {
 		}
 	}
 	w.startStorm()
-	for i := range sources {
+	for i := 0; i < sources && !w.Night; i++ {
 		w.keepDoing(func(t *task) { t.backUp(t.planBackup(i)) })
 	}
+	for range crowds {
+		w.keepDoing((*task).crowd)
+	}
+	w.keepDoing(func(t *task) {
+		t.sleep(t.upTo(10 * time.Second))
+		t.review(pick(w, w.cells[w.anySite()]...))
+	})
 	for range officers {
 		w.keepDoing((*task).changeSomething)
 	}

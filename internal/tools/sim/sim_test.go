@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 24, "how many seeds to run, plain and harsh")
+	seeds = flag.Uint64("seeds", 24, "how many seeds to run of each kind")
 	first = flag.Uint64("first", 0, "the first of them")
 	trace = flag.Bool("trace-steps", false, "print every command and fault; use it with -seeds 1")
 )
@@ -26,11 +26,34 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestPromisesHold(t *testing.T) { runSeeds(t, false) }
+// What a few seeds must have had, and what a few hundred must have had besides.
+var (
+	ofUploads = []string{
+		"commits", "checkpoints", "rescues", "timeouts", "restores", "keys rewritten", "chunks inherited", "chunks reclaimed",
+		"changes done: ERASE", "changes done: LOCK", "changes done: RELEASE", "changes refused", "drivers crashed",
+	}
+	ofGroups = []string{
+		"saves", "saves: answered at a later try", "saves: repeated at another node", "saves: withdrawn", "saves: turned away after a review",
+		"groups: two copies of a save in one", "groups: bad members beside saved ones", "groups: epoch guessed low", "groups: orphans ended",
+		"groups: parent removed before the opening", "groups: stale index entries replaced", "groups: link cut at the join", "faults: old disks",
+	}
+	seldom = []string{
+		"saves: withdrawn too late", "groups: commit unanswered", "groups: ended before their commit", "groups: link cut at the decision",
+		"groups: own pack claimed", "groups: parent removed before the commit", "groups: members adopted before their decision",
+		"groups: races lost within a site", "groups: races lost to the other site",
+		"old disks: ended groups open again", "old disks: open groups forgotten", "old disks: members forgotten", "old disks: keys fetched",
+	}
+)
 
-func TestHarshRunsKeepThePromises(t *testing.T) { runSeeds(t, true) }
+func TestPromisesHold(t *testing.T) { runSeeds(t, Config{}, ofUploads, ofGroups) }
 
-func runSeeds(t *testing.T, harsh bool) {
+func TestHarshRunsKeepThePromises(t *testing.T) {
+	runSeeds(t, Config{Harsh: true}, ofUploads, ofGroups)
+}
+
+func TestNightsKeepThePromises(t *testing.T) { runSeeds(t, Config{Night: true}, ofGroups) }
+
+func runSeeds(t *testing.T, kind Config, wanted ...[]string) {
 	var (
 		runs   errgroup.Group
 		mu     sync.Mutex
@@ -39,7 +62,8 @@ func runSeeds(t *testing.T, harsh bool) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*seeds; seed++ {
 		runs.Go(func() error {
-			config := Config{Seed: seed, Harsh: harsh}
+			config := kind
+			config.Seed = seed
 			if *trace {
 				config.Trace = os.Stdout
 			}
@@ -59,11 +83,14 @@ func runSeeds(t *testing.T, harsh bool) {
 	for _, what := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%12d %s", totals[what], what)
 	}
+	if *seeds >= 200 {
+		wanted = append(wanted, seldom)
+		for _, step := range []string{"open", "join", "wrap", "claim", "store", "publish", "commit", "decide"} {
+			wanted = append(wanted, []string{"groups: node dies before " + step, "groups: node dies after " + step})
+		}
+	}
 	if *seeds > 1 {
-		for _, what := range []string{
-			"commits", "checkpoints", "rescues", "timeouts", "restores", "keys rewritten", "chunks inherited", "chunks reclaimed",
-			"changes done: ERASE", "changes done: LOCK", "changes done: RELEASE", "changes refused", "drivers crashed",
-		} {
+		for _, what := range slices.Concat(wanted...) {
 			assert.Positive(t, totals[what], "the runs had no %s", what)
 		}
 	}
@@ -76,15 +103,32 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	const most = 200
-	for bug, promise := range map[Bug]Promise{
-		EarlyAck: SavedTwice, WallClockTicks: LocksHold, ForgottenLeases: ErasedIsGone, NoRescue: CleanupIsSafe, HomeDecidesAlone: ListingsAgree,
+	const most = 400
+	for name, planted := range map[string]struct {
+		Config
+		breaks Promise
+	}{
+		"EarlyAck":         {Config{Bug: EarlyAck}, SavedTwice},
+		"WallClockTicks":   {Config{Bug: WallClockTicks}, LocksHold},
+		"ForgottenLeases":  {Config{Bug: ForgottenLeases}, ErasedIsGone},
+		"NoRescue":         {Config{Bug: NoRescue}, CleanupIsSafe},
+		"HomeDecidesAlone": {Config{Bug: HomeDecidesAlone}, ListingsAgree},
+
+		"GuessTrusted":        {Config{Bug: GuessTrusted, Night: true, Harsh: true}, CleanupIsSafe},
+		"PackTrusted":         {Config{Bug: PackTrusted, Night: true}, CleanupIsSafe},
+		"ParentAssumed":       {Config{Bug: ParentAssumed, Night: true}, CleanupIsSafe},
+		"TwinsPinAssumed":     {Config{Bug: TwinsPinAssumed, Night: true}, CleanupIsSafe},
+		"ShardsBeforeOpening": {Config{Bug: ShardsBeforeOpening, Night: true}, SavedTwice},
+		"TwinLetsGo":          {Config{Bug: TwinLetsGo, Night: true}, ListingsAgree},
+		"WithdrawalUnlogged":  {Config{Bug: WithdrawalUnlogged, Night: true}, SavedTwice},
+		"CutOffIgnored":       {Config{Bug: CutOffIgnored, Night: true}, ErasedIsGone},
+		"CutOffForgotten":     {Config{Bug: CutOffForgotten, Night: true}, ErasedIsGone},
 	} {
-		t.Run(string(promise), func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(most) {
-				if v := Run(Config{Seed: seed, Bug: bug}).Violation; v != nil && v.Promise == promise {
-					t.Logf("seed %d: %v", seed, v)
+			for config := planted.Config; config.Seed < most; config.Seed++ {
+				if v := Run(config).Violation; v != nil && v.Promise == planted.breaks {
+					t.Logf("seed %d: %v", config.Seed, v)
 					return
 				}
 			}

@@ -44,6 +44,8 @@ type scheduler struct {
 	made   uint64
 	agenda agenda
 	tasks  map[*task]bool
+	// running is the task that was last resumed.
+	running *task
 }
 
 func (s *scheduler) after(d time.Duration, do func()) {
@@ -69,6 +71,8 @@ type task struct {
 	node *node
 	life int // the node's, when the task began
 	turn int // tells this wait's wakers from earlier ones
+	// mending says that it works for a site that is closed.
+	mending bool
 
 	resume func() (struct{}, bool)
 	stop   func()
@@ -114,6 +118,7 @@ func (t *task) waker(deliver func()) func() {
 			return
 		}
 		deliver()
+		t.running = t
 		t.resume()
 	}
 }
@@ -121,9 +126,28 @@ func (t *task) waker(deliver func()) func() {
 // sleep also ends early if one of the task's wakers runs.
 func (t *task) sleep(d time.Duration) {
 	t.after(d, t.waker(func() {}))
+	t.wait()
+}
+
+// wait returns when one of the task's wakers runs.
+func (t *task) wait() {
 	if !t.yield(struct{}{}) {
 		panic(stopped{})
 	}
+}
+
+// together runs each step in a task of its own, and returns when all have.
+func (t *task) together(steps ...func()) {
+	wake, left := t.waker(func() {}), len(steps)
+	for _, i := range t.random.Perm(len(steps)) {
+		t.spawn(t.node, func(*task) {
+			steps[i]()
+			if left--; left == 0 {
+				t.after(0, wake)
+			}
+		})
+	}
+	t.wait()
 }
 
 // await returns the first answer that start's work gives within the timeout.
@@ -150,16 +174,19 @@ func await[T any](t *task, start func(answer func(T, error))) (value T, err erro
 func call[T any](t *task, to *node, serve func(*task) (T, error)) (T, error) {
 	return await(t, func(answer func(T, error)) {
 		t.send(t.node, to, func() {
-			if to.down {
+			if to.down || t.shutOutOf(to) {
 				return
 			}
 			t.spawn(to, func(there *task) {
+				there.mending = t.mending
 				value, err := serve(there)
 				t.send(to, t.node, func() { answer(value, err) })
 			})
 		})
 	})
 }
+
+func (t *task) shutOutOf(n *node) bool { return t.stages[n.cell.site] == closed && !t.mending }
 
 // tell is a call with no result.
 func (t *task) tell(to *node, serve func(*task) error) error {
