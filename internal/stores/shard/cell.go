@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -20,6 +21,8 @@ const (
 
 // Cell writes and reads the shards of this node's cell.
 type Cell struct {
+	usualAnswer atomic.Int64 // a time.Duration: how long reads have lately taken
+
 	peers site.Peers
 
 	mu   sync.Mutex

@@ -16,6 +16,11 @@ import (
 const (
 	// readHedge is how much longer than twice the last answer's time a read waits before it asks for parity.
 	readHedge = 50 * time.Millisecond
+	// It also waits this many times as long as answers have lately taken. In a storm every disk has a
+	// queue, some longer than others, and reading parity too would only add to them.
+	usualAnswers = 4
+	// usualMemory is about how many answers count as lately.
+	usualMemory = 16
 	// maxGets bounds one request.
 	maxGets = 2048
 )
@@ -128,13 +133,18 @@ func (c *Cell) fetchStored(ctx context.Context, wants []*Want, depth Depth) erro
 			return vault.Errorf(vault.Unavailable, "reading shards: %v", context.Cause(ctx))
 		case <-hedge.C:
 			f.hedge(wants)
-			hedge.Reset(readHedge + time.Since(start))
+			hedge.Reset(c.patience(start))
 		case a := <-f.answers:
 			open -= f.take(a)
-			hedge.Reset(readHedge + time.Since(start))
+			hedge.Reset(c.patience(start))
 		}
 	}
 	return nil
+}
+
+// patience is how long a fetch that began at start waits for its next answer.
+func (c *Cell) patience(start time.Time) time.Duration {
+	return readHedge + max(time.Since(start), usualAnswers*time.Duration(c.usualAnswer.Load()))
 }
 
 func (f *fetch) settled(w *Want) bool { return w.whole >= f.need || w.waiting == 0 }
@@ -242,6 +252,7 @@ func (f *fetch) call(ctx context.Context, node vault.NodeID, questions []questio
 		get.Pack, get.Index, get.Slots, get.IdsOnly = q.want.Pack[:], uint32(q.index), q.want.slots, f.depth == IDsOnly
 		request.Gets[i] = get
 	}
+	asked := time.Now()
 	reply, loan, err := getMethod.CallOnLoan(ctx, f.cell.peers.Node(node), request)
 	if err == nil && (len(reply.Shards) == 0 || len(reply.Shards) > len(questions)) {
 		err = vault.Errorf(vault.Failed, "node %d gave %d answers to %d questions", node, len(reply.Shards), len(questions))
@@ -249,6 +260,7 @@ func (f *fetch) call(ctx context.Context, node vault.NodeID, questions []questio
 	if err != nil {
 		return answer{node: node, questions: questions, err: err}
 	}
+	f.cell.usualAnswer.Add((int64(time.Since(asked)) - f.cell.usualAnswer.Load()) / usualMemory)
 	parse := pack.Parse
 	if f.depth == IDsOnly {
 		parse = pack.ParseTable
