@@ -119,3 +119,39 @@ func TestThePrefixOfAnErasedBackupNeverNamesAnother(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, live, id)
 }
+
+func TestAnAgedFileComesBackFromChunksThatWereFetchedEarly(t *testing.T) {
+	g := newGateways(t)
+	const nights, perNight, size = 3, 400, 32 << 10
+	var chunks [nights][]tree.Extent
+	for night := range chunks {
+		for i := range vault.MaxSlots { // each night fills a pack
+			plain := fmt.Appendf(nil, "%d %d", night, i)
+			if i < perNight {
+				plain = append(plain, make([]byte, size-len(plain))...)
+			}
+			chunks[night] = append(chunks[night], tree.Extent{Pointer: g.store.Put(plain), Length: int64(len(plain))})
+		}
+	}
+	writer, want := tree.NewContentWriter(g.store), make([]byte, nights*perNight*size)
+	for i := range nights * perNight {
+		require.NoError(t, writer.Add(chunks[i%nights][i/nights]))
+		copy(want[i*size:], fmt.Sprintf("%d %d", i%nights, i/nights))
+	}
+	file := stamped(tree.Entry{Path: "image", Kind: tree.File, Mode: 0o600})
+	var err error
+	file.Content, file.Size, err = writer.Finish()
+	require.NoError(t, err)
+	id := g.save(file)
+	g.lost[east].Store(chunks[0][perNight-1].Ref, nil)
+	g.spoiled[east].Store(chunks[1][perNight-1].Ref, nil)
+
+	dest, err := restoreTo(t, g.client(""), id, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.True(t, contents(t, dest)["image"] == string(want))
+	var streamed strings.Builder
+	require.NoError(t, g.client("").WriteFile(t.Context(), &streamed, id, "image", client.ReadOptions{}))
+	require.True(t, streamed.String() == string(want))
+	_, err = restoreTo(t, g.client("east"), id, client.RestoreOptions{})
+	require.ErrorIs(t, err, client.Damaged)
+}

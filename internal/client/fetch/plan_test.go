@@ -1,0 +1,49 @@
+package fetch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// agedSteps is a file whose every step takes one chunk from each night's pack.
+func agedSteps(plan *Plan, steps, nights int, size uint32) (all []*Step) {
+	for step := range steps {
+		var wants []Want
+		for night := range nights {
+			wants = append(wants, Want{vault.Ref{Pack: vault.PackID{byte(night)}, Slot: uint16(step)}, size})
+		}
+		all = append(all, plan.Add(wants))
+	}
+	return all
+}
+
+func TestEachPackIsFetchedByOneStep(t *testing.T) {
+	plan := new(Reader).NewPlan()
+	steps := agedSteps(plan, 16, 30, 64<<10)
+	for _, s := range steps {
+		plan.Fix(s)
+	}
+	require.Len(t, steps[0].wants, 16*30)
+	for _, s := range steps[1:] {
+		require.Empty(t, s.wants)
+		require.Equal(t, steps[:1], s.givers)
+	}
+	require.Empty(t, plan.uses)
+}
+
+func TestChunksThatComeEarlyStayWithinTheirBound(t *testing.T) {
+	plan, fetched := new(Reader).NewPlan(), map[vault.Ref]int{}
+	for _, s := range agedSteps(plan, 100, 30, 256<<10) {
+		plan.Fix(s)
+		require.LessOrEqual(t, plan.early, int64(earlyBytes))
+		for _, want := range s.wants {
+			fetched[want.Ref]++
+			require.Equal(t, 1, fetched[want.Ref])
+		}
+	}
+	require.Len(t, fetched, 100*30)
+	require.Zero(t, plan.early)
+}
