@@ -149,6 +149,7 @@ func (s *Service) readHere(ctx context.Context, into *pack.Buffer, refs []vault.
 		s.clients.Served()
 	}
 	if priority == Critical {
+		ctx = shard.Critical(ctx)
 		s.ExpectCritical()
 		defer s.ExpectCritical()
 	}

@@ -25,6 +25,11 @@ const (
 	maxGets = 2048
 )
 
+type criticalKey struct{}
+
+// Critical marks a Fetch's context, so that its reads go ahead of others at each disk.
+func Critical(ctx context.Context) context.Context { return context.WithValue(ctx, criticalKey{}, true) }
+
 // Depth says how much a Fetch reads.
 type Depth uint8
 
@@ -246,7 +251,7 @@ func (f *fetch) send(ctx context.Context, over <-chan struct{}) {
 }
 
 func (f *fetch) call(ctx context.Context, node vault.NodeID, questions []question) answer {
-	gets, request := make([]Get, len(questions)), &GetRequest{Gets: make([]*Get, len(questions))}
+	gets, request := make([]Get, len(questions)), &GetRequest{Gets: make([]*Get, len(questions)), Critical: ctx.Value(criticalKey{}) != nil}
 	for i, q := range questions {
 		get := &gets[i]
 		get.Pack, get.Index, get.Slots, get.IdsOnly = q.want.Pack[:], uint32(q.index), q.want.slots, f.depth == IDsOnly

@@ -3,14 +3,21 @@ package shard
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// replyBytes is where a reply takes no further shard.
-const replyBytes = 4 << 20
+const (
+	// replyBytes is where a reply takes no further shard.
+	replyBytes = 4 << 20
+	// ordinaryGets is how many requests that are not critical reach the disk at once. They keep it busy,
+	// and the rest wait here and not in its queue, where a critical one could not pass them.
+	ordinaryGets = 8
+)
 
 var (
 	putMethod = wire.NewMethod[PutRequest, PutReply]("shard.put", vault.RoleNode, wire.Prompt)
@@ -40,7 +47,16 @@ func (s *Store) Serve(on wire.Registrar) {
 		err := s.Put(ctx, request.Shard, request.Begun, false)
 		return &PutReply{FreeBytes: s.Space().Free}, err
 	})
-	serveGetMethod.Handle(on, s.serveGet)
+	turns := semaphore.NewWeighted(ordinaryGets)
+	serveGetMethod.Handle(on, func(ctx context.Context, _ *vault.Identity, request *GetRequest) (*bufferedReply, error) {
+		if !request.Critical {
+			if turns.Acquire(ctx, 1) != nil {
+				return nil, vault.Errorf(vault.Unavailable, "waiting for the disk: %v", context.Cause(ctx))
+			}
+			defer turns.Release(1)
+		}
+		return s.serveGet(request)
+	})
 	patchMethod.Handle(on, s.servePatch)
 }
 
@@ -56,7 +72,7 @@ func (r *Reader) expectAll(gets []*Get) {
 	}
 }
 
-func (s *Store) serveGet(_ context.Context, _ *vault.Identity, request *GetRequest) (*bufferedReply, error) {
+func (s *Store) serveGet(request *GetRequest) (*bufferedReply, error) {
 	reader := s.NewReader()
 	defer reader.Close()
 	reply, size := &bufferedReply{}, 0

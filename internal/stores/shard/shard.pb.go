@@ -119,8 +119,10 @@ func (x *PutReply) GetFreeBytes() int64 {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gets          []*Get                 `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gets  []*Get                 `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
+	// Takes no turn behind other reads.
+	Critical      bool `protobuf:"varint,2,opt,name=critical,proto3" json:"critical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *GetRequest) GetGets() []*Get {
 		return x.Gets
 	}
 	return nil
+}
+
+func (x *GetRequest) GetCritical() bool {
+	if x != nil {
+		return x.Critical
+	}
+	return false
 }
 
 // Get asks for some slots of one shard.
@@ -446,10 +455,11 @@ const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\x05begun\x18\x02 \x01(\x04R\x05begun\")\n" +
 	"\bPutReply\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"6\n" +
+	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"R\n" +
 	"\n" +
 	"GetRequest\x12(\n" +
-	"\x04gets\x18\x01 \x03(\v2\x14.lockvault.shard.GetR\x04gets\"`\n" +
+	"\x04gets\x18\x01 \x03(\v2\x14.lockvault.shard.GetR\x04gets\x12\x1a\n" +
+	"\bcritical\x18\x02 \x01(\bR\bcritical\"`\n" +
 	"\x03Get\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
