@@ -114,7 +114,7 @@ func knowCell(ctx context.Context, cluster *remote.Cluster, id vault.BackupID) e
 
 func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {
 	sent := clock.Boot()
-	reply, err := api.Open.Call(ctx, node, &api.OpenRequest{Backup: s.chunks.ID[:]})
+	reply, err := api.Open.Call(ctx, node, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical})
 	if err == nil && reply.Alone {
 		err = s.checkAt(ctx, site.Other())
 	}

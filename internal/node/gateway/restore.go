@@ -39,6 +39,13 @@ func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.O
 	if err != nil {
 		return nil, err
 	}
+	if request.Critical && from.MayBeCritical() {
+		g.Packs.ExpectCritical()
+		defer g.Packs.ExpectCritical()
+	} else {
+		g.Packs.GiveWay(ctx)
+		defer g.Packs.GiveWay(ctx) // in a storm, the first critical one may have come meanwhile
+	}
 	// The key comes while the lease is taken, and is used only after that (R15).
 	key := g.Keys.StartRead(first)
 	backup, lease, leaseFor, err := g.Twin.Open(ctx, from, id)

@@ -22,8 +22,10 @@ const (
 )
 
 type OpenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Has other restores make way before the first read.
+	Critical      bool `protobuf:"varint,2,opt,name=critical,proto3" json:"critical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *OpenRequest) GetBackup() []byte {
 		return x.Backup
 	}
 	return nil
+}
+
+func (x *OpenRequest) GetCritical() bool {
+	if x != nil {
+		return x.Critical
+	}
+	return false
 }
 
 type OpenReply struct {
@@ -778,9 +787,10 @@ var File_internal_protocol_api_restore_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"+\n" +
+	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"A\n" +
 	"\vOpenRequest\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backupJ\x04\b\x02\x10\x03\"\xb8\x01\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x1a\n" +
+	"\bcritical\x18\x02 \x01(\bR\bcritical\"\xb8\x01\n" +
 	"\tOpenReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x123\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x14\n" +

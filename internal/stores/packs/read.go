@@ -150,6 +150,8 @@ func (s *Service) readHere(ctx context.Context, into *pack.Buffer, refs []vault.
 	}
 	if priority == Critical {
 		ctx = shard.Critical(ctx)
+		s.ExpectCritical()
+		defer s.ExpectCritical()
 	}
 	leave, err := s.gate.enter(ctx, priority, len(refs))
 	if err != nil {

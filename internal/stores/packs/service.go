@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
@@ -61,6 +62,7 @@ type Service struct {
 	pulling            *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
 	gate               gate
+	notices            rate.Sometimes
 	clients            *yield.Meter
 	cache              cache
 
@@ -76,6 +78,7 @@ func New(config Config) (*Service, error) {
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		pulling: semaphore.NewWeighted(maxPullBytes),
 	}
+	s.notices.Interval = noticeGap
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
 		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.noteDamage, Clients: s.clients,
@@ -87,6 +90,7 @@ func New(config Config) (*Service, error) {
 	s.store.Serve(config.Server)
 	storeMethod.Borrow(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
+	holdMethod.Handle(config.Server, s.serveHold)
 	s.sizes = batch.New(sizeLimits, s.measure)
 	sizeMethod.Handle(config.Server, s.serveSize)
 	piecesMethod.Handle(config.Server, s.servePieces)
