@@ -18,15 +18,20 @@ func TestAHoldThatIsSpreadingDoesNotFailErasuresOfOtherSources(t *testing.T) {
 	inOffice(t, func(o office) {
 		o.save(text("f"), client.BackupOptions{Source: "db"})
 		var ids []client.BackupID
-		for i := range 20 {
+		for i := range 40 {
 			ids = append(ids, o.save(text("f"), client.BackupOptions{Source: fmt.Sprint("laptop-", i)}))
 		}
 		o.cluster.ail(&ailment{sync: 5 * time.Millisecond}) // so that the change takes time to spread
 		var erasing sync.WaitGroup
 		for i, id := range ids {
 			erasing.Go(func() {
-				time.Sleep(time.Duration(i) * 4 * time.Millisecond)
-				_, err := o.Erase(o.ctx, id)
+				time.Sleep(time.Duration(i) * 2 * time.Millisecond)
+				var err error
+				if i%2 == 0 {
+					_, err = o.Erase(o.ctx, id)
+				} else {
+					_, _, err = o.Redact(o.ctx, id, []string{"f"})
+				}
 				assert.NoError(o, err)
 			})
 		}

@@ -19,6 +19,7 @@ func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalo
 	}
 	erasure := &catalog.Intent{Action: catalog.Action_ERASE}
 	s.stamp(erasure, here, here)
+	erasure.HoldsRevision = 0 // an erasure waits for the holds that are on their way
 	return func(b *catalog.Backup) *catalog.Refusal {
 		return view(s, func(r kv.Reader) *catalog.Refusal { return catalog.Check(r, b, erasure) })
 	}, nil
