@@ -152,7 +152,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	}
 	defer r.upload.end()
 	if how.small {
-		r.draft = &draft{request: api.SaveRequest{Begin: r.upload.unopened, Since: begun.Since, Parent: begun.Parent}}
+		r.draft = &draft{request: api.SaveRequest{Begin: r.upload.unopened, CutOff: begun.CutOff, Parent: begun.Parent}}
 		defer func() { r.release(r.draft.buffer) }()
 	}
 	r.startReview()

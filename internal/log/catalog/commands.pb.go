@@ -1129,7 +1129,9 @@ func (x *OpenGroup) GetMembers() []*GroupMember {
 
 // CutOff keeps the small backups that have begun to read out of every later group.
 type CutOff struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, since a log that takes the place of a lost one uses the same indexes again.
+	Token         uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1164,13 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
 	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CutOff) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 type GroupMember struct {
@@ -2208,8 +2217,9 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"allowEmpty\"Y\n" +
 	"\tOpenGroup\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
-	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\"\b\n" +
-	"\x06CutOff\"j\n" +
+	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\"\x1e\n" +
+	"\x06CutOff\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"j\n" +
 	"\vGroupMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1b\n" +

@@ -29,12 +29,14 @@ func Groups(r kv.Reader) iter.Seq[vault.BackupID] {
 	}
 }
 
-// LastCutOff returns the log index of the last CutOff. No log knows of a small backup until its group opens,
+// LastCutOff returns the token of the last CutOff. No log knows of a small backup until its group opens,
 // so whoever must see all that began before some moment turns away those that it cannot wait for.
 func LastCutOff(r kv.Reader) uint64 { return numberIn(r.Get(cutOffTable.key())) }
 
-// ToCutOff returns the command that LastCutOff tells of.
-func ToCutOff() *Command { return &Command{Op: &Command_CutOff{CutOff: &CutOff{}}} }
+// ToCutOff returns the command that LastCutOff tells of. The token must be random.
+func ToCutOff(token uint64) *Command {
+	return &Command{Op: &Command_CutOff{CutOff: &CutOff{Token: token}}}
+}
 
 // Parent returns the backup that the group pins for a member, or the zero ID.
 func (g *Group) Parent(member int) vault.BackupID { return vault.BackupID(g.Parents[member*idSize:]) }

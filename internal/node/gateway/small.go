@@ -23,7 +23,8 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.BeginReply{Upload: id[:], MapVersion: g.MapVersion(), Since: g.Log.Applied()}
+	reply := &api.BeginReply{Upload: id[:], MapVersion: g.MapVersion()}
+	g.Log.View(func(state kv.Reader) { reply.CutOff = catalog.LastCutOff(state) })
 	var parent *catalog.Backup
 	if !request.NoParent {
 		g.Log.View(func(state kv.Reader) { parent = catalog.Newest(state, request.Source) })
@@ -111,7 +112,7 @@ func (b *smallBackup) check(ctx context.Context) (err error) {
 		return vault.Errorf(vault.Invalid, "a save holds up to %d chunks, of %d bytes in all, and a tree of %d",
 			api.MaxSaveChunks, api.MaxSaveBytes, api.MaxSaveTreeBytes)
 	}
-	b.member = group.Member{ID: b.upload.ID(), Source: b.upload.Source, NoParent: r.Begin.NoParent, Since: r.Since, Content: b}
+	b.member = group.Member{ID: b.upload.ID(), Source: b.upload.Source, NoParent: r.Begin.NoParent, CutOff: r.CutOff, Content: b}
 	parent, err := b.readParent()
 	if err != nil {
 		return err

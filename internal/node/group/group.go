@@ -67,8 +67,8 @@ type Member struct {
 	// Parent is the backup that it builds on, or the zero ID. NoParent says that it wants none.
 	Parent   vault.BackupID
 	NoParent bool
-	// Since is an index that the home's log had reached before its client began to read.
-	Since uint64
+	// CutOff is the home's last one from before its client began to read.
+	CutOff uint64
 	// Inherited is the part of the parent's refset that it reaches, and Chunks all else but its root.
 	// Each chunk has been checked against its key (R1).
 	Inherited refset.Set

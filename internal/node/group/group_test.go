@@ -67,10 +67,10 @@ func TestR14_ARepeatedSaveIsInAGroupOnlyOnce(t *testing.T) {
 	require.ErrorIs(t, again.Err, vault.Busy)
 }
 
-// Its index cannot be compared with that of a cut-off.
+// It names a cut-off that this log never had.
 func TestR16_ASaveThatBeganOnALogWhichHasBeenLostStartsAgain(t *testing.T) {
-	old := &group.Member{ID: vault.NewBackupID(0, 0, 1, 2), Source: "a", Since: logLength}
-	fresh := &group.Member{ID: vault.NewBackupID(0, 0, 1, 3), Source: "b", Since: logLength - 1}
+	old := &group.Member{ID: vault.NewBackupID(0, 0, 1, 2), Source: "a", CutOff: 1}
+	fresh := &group.Member{ID: vault.NewBackupID(0, 0, 1, 3), Source: "b"}
 	require.Len(t, prepare(t, old, fresh).joined, 1)
 	require.ErrorIs(t, old.Err, vault.Stale)
 }

@@ -109,10 +109,8 @@ func (g *Group) open(ctx context.Context) error {
 	g.keep(func(p *place) bool {
 		if opened.Group.Parent(p.at) != p.Parent {
 			p.Err = vault.Errorf(vault.Stale, "backup %s does not build on the last backup of %q", p.ID, p.Source)
-		} else if p.Since < cutOff {
-			p.Err = vault.Errorf(vault.Stale, "backup %s began before an erasure case was reviewed", p.ID)
-		} else if p.Since >= opened.Began {
-			p.Err = vault.Errorf(vault.Stale, "backup %s began before its cell was rebuilt", p.ID) // and perhaps before a cut-off
+		} else if p.CutOff != cutOff {
+			p.Err = vault.Errorf(vault.Stale, "backup %s began before an erasure case was reviewed, or its cell restarted", p.ID)
 		}
 		return p.Err == nil
 	})

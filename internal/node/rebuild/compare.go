@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -81,7 +82,7 @@ func (st *starter) compare(ctx context.Context) error {
 		}
 	}
 	// The twin keeps no cut-offs, so this cell cannot tell whether it has forgotten one.
-	if err := st.adopt(ctx, []*catalog.Command{catalog.ToCutOff()}); err != nil {
+	if err := st.adopt(ctx, []*catalog.Command{catalog.ToCutOff(rand.Uint64())}); err != nil {
 		return err
 	}
 	if _, err := st.Log.Propose(ctx, rsm.Rebuild, []byte{establishCommand}); err != nil {

@@ -130,7 +130,7 @@ type BeginReply struct {
 	// A client with an older map should fetch the newest.
 	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Only from Hello: hand it back with the Save.
-	Since uint64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	CutOff uint64 `protobuf:"varint,7,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Only if a Hello asked for it.
 	ParentRoot []byte `protobuf:"bytes,8,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
 	// An encoded refset: the parent's chunks that are second copies. Look them up as if they were new.
@@ -204,9 +204,9 @@ func (x *BeginReply) GetMapVersion() uint64 {
 	return 0
 }
 
-func (x *BeginReply) GetSince() uint64 {
+func (x *BeginReply) GetCutOff() uint64 {
 	if x != nil {
-		return x.Since
+		return x.CutOff
 	}
 	return 0
 }
@@ -727,7 +727,7 @@ type SaveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As sent with the Hello, and as it answered.
 	Begin  *BeginRequest `protobuf:"bytes,1,opt,name=begin,proto3" json:"begin,omitempty"`
-	Since  uint64        `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	CutOff uint64        `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	Parent []byte        `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The chunks that the parent lacks. Their upload is not set.
 	Chunks *PutRequest `protobuf:"bytes,4,opt,name=chunks,proto3" json:"chunks,omitempty"`
@@ -778,9 +778,9 @@ func (x *SaveRequest) GetBegin() *BeginRequest {
 	return nil
 }
 
-func (x *SaveRequest) GetSince() uint64 {
+func (x *SaveRequest) GetCutOff() uint64 {
 	if x != nil {
-		return x.Since
+		return x.CutOff
 	}
 	return 0
 }
@@ -928,7 +928,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x1b\n" +
 	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xa3\x02\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xa6\x02\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -937,8 +937,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\vrenew_every\x18\x04 \x01(\x03R\n" +
 	"renewEvery\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
-	"mapVersion\x12\x14\n" +
-	"\x05since\x18\a \x01(\x04R\x05since\x12\x1f\n" +
+	"mapVersion\x12\x17\n" +
+	"\acut_off\x18\a \x01(\x04R\x06cutOff\x12\x1f\n" +
 	"\vparent_root\x18\b \x01(\fR\n" +
 	"parentRoot\x12\x1e\n" +
 	"\n" +
@@ -985,10 +985,10 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\vsealed_root\x18\x02 \x01(\fR\n" +
 	"sealedRoot\x12\x19\n" +
 	"\broot_key\x18\x03 \x01(\fR\arootKey\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\bR\x05known\"\xab\x02\n" +
+	"\x05known\x18\x04 \x03(\bR\x05known\"\xae\x02\n" +
 	"\vSaveRequest\x121\n" +
-	"\x05begin\x18\x01 \x01(\v2\x1b.lockvault.api.BeginRequestR\x05begin\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
+	"\x05begin\x18\x01 \x01(\v2\x1b.lockvault.api.BeginRequestR\x05begin\x12\x17\n" +
+	"\acut_off\x18\x02 \x01(\x04R\x06cutOff\x12\x16\n" +
 	"\x06parent\x18\x03 \x01(\fR\x06parent\x121\n" +
 	"\x06chunks\x18\x04 \x01(\v2\x19.lockvault.api.PutRequestR\x06chunks\x12\x12\n" +
 	"\x04tree\x18\x05 \x01(\fR\x04tree\x123\n" +

@@ -52,7 +52,7 @@ func (m *BeginReply) CloneVT() *BeginReply {
 	r.ParentManifest = m.ParentManifest.CloneVT()
 	r.RenewEvery = m.RenewEvery
 	r.MapVersion = m.MapVersion
-	r.Since = m.Since
+	r.CutOff = m.CutOff
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -322,7 +322,7 @@ func (m *SaveRequest) CloneVT() *SaveRequest {
 	}
 	r := new(SaveRequest)
 	r.Begin = m.Begin.CloneVT()
-	r.Since = m.Since
+	r.CutOff = m.CutOff
 	r.Chunks = m.Chunks.CloneVT()
 	r.Manifest = m.Manifest.CloneVT()
 	r.Incomplete = m.Incomplete
@@ -523,8 +523,8 @@ func (m *BeginReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.Since != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
+	if m.CutOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutOff))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -1122,8 +1122,8 @@ func (m *SaveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Since != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
+	if m.CutOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutOff))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1281,8 +1281,8 @@ func (m *BeginReply) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
-	if m.Since != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
+	if m.CutOff != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutOff))
 	}
 	l = len(m.ParentRoot)
 	if l > 0 {
@@ -1484,8 +1484,8 @@ func (m *SaveRequest) SizeVT() (n int) {
 		l = m.Begin.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Since != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
+	if m.CutOff != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutOff))
 	}
 	l = len(m.Parent)
 	if l > 0 {
@@ -1938,9 +1938,9 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
 			}
-			m.Since = 0
+			m.CutOff = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1950,7 +1950,7 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
+				m.CutOff |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3358,9 +3358,9 @@ func (m *SaveRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
 			}
-			m.Since = 0
+			m.CutOff = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3370,7 +3370,7 @@ func (m *SaveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
+				m.CutOff |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4144,9 +4144,9 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
 			}
-			m.Since = 0
+			m.CutOff = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4156,7 +4156,7 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
+				m.CutOff |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5514,9 +5514,9 @@ func (m *SaveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
 			}
-			m.Since = 0
+			m.CutOff = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5526,7 +5526,7 @@ func (m *SaveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
+				m.CutOff |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

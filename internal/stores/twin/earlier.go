@@ -12,7 +12,7 @@ import (
 // is 0, this node's state has every backup that those uploads made.
 func (s *Steps) EarlierUploads(ctx context.Context, asked uint64, sources []string) (_ uint64, count uint32, err error) {
 	if asked == 0 {
-		_, err = s.propose(ctx, catalog.ToCutOff())
+		_, err = s.propose(ctx, catalog.ToCutOff(s.Nonce()))
 		asked = s.Log.Applied()
 	} else {
 		err = s.Log.Barrier(ctx)

@@ -32,7 +32,7 @@ type request struct {
 	plan
 	flaw      flaw
 	parent    vault.BackupID
-	since     uint64
+	cutOff    uint64
 	inherited tree
 	sent      []content
 	keepsRoot bool
@@ -79,7 +79,7 @@ func (t *task) backUpSmall(p plan, entry *node, f flaw) *story {
 }
 
 func (t *task) hello(s *story, p plan) *request {
-	r := &request{story: s, plan: p, since: t.node.index, inherited: tree{}}
+	r := &request{story: s, plan: p, cutOff: catalog.LastCutOff(t.view()), inherited: tree{}}
 	if parent := catalog.Newest(t.view(), p.source); parent != nil && !parent.Unconfirmed {
 		r.parent = parent.ID()
 		maps.Copy(r.inherited, t.byID[r.parent].treeOf(parent))
@@ -158,11 +158,11 @@ func (t *task) withdraw(r *request) error {
 
 func (t *task) serveSave(r *request) error {
 	m := &group.Member{
-		ID: r.id, Source: r.plan.source, Parent: r.parent, Since: r.since, Inherited: r.inherited.refs(),
+		ID: r.id, Source: r.plan.source, Parent: r.parent, CutOff: r.cutOff, Inherited: r.inherited.refs(),
 		Content: &save{request: r, world: t.world},
 	}
 	if t.Bug == CutOffIgnored {
-		m.Since = t.node.index
+		m.CutOff = catalog.LastCutOff(t.view())
 	}
 	for _, c := range r.sent {
 		m.Chunks = append(m.Chunks, c.chunk())
