@@ -1,6 +1,7 @@
 package refset
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -46,4 +47,35 @@ func FuzzPatch(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, string(other), string(got[0]))
 	})
+}
+
+// BenchmarkCommit is the work of a tiny change that still follows the whole refset: the gateway's, and one replica's.
+func BenchmarkCommit(b *testing.B) {
+	for _, packs := range []int{15_000, 150_000} {
+		set := Set{}
+		for i := range packs {
+			set[vault.NewPackID(0, int64(i), 7)] = Slots{}.WithRange(0, 64)
+		}
+		parent := set.EncodeParts(256 << 10)
+		var patch []byte
+		b.Run(fmt.Sprint("gateway/", packs), func(b *testing.B) {
+			for b.Loop() {
+				inherited := Set{}
+				for _, part := range parent {
+					require.NoError(b, inherited.MergeEncoded(part))
+				}
+				refs := inherited.Clone()
+				refs.Add(vault.Ref{Pack: vault.NewPackID(0, int64(packs), 7)})
+				require.Len(b, refs.Without(inherited), 1)
+				patch = Diff(parent, refs.EncodeParts(256<<10), 1<<20)
+			}
+			b.ReportMetric(float64(len(patch)), "logged-B")
+		})
+		b.Run(fmt.Sprint("replica/", packs), func(b *testing.B) {
+			for b.Loop() {
+				_, err := Patch(parent, patch)
+				require.NoError(b, err)
+			}
+		})
+	}
 }
