@@ -91,3 +91,24 @@ func TestAnInterruptedBackupCausesNoRefusal(t *testing.T) {
 		require.ErrorContains(t, err, "full")
 	})
 }
+
+func TestClosingACaseEndsTheSparingInItsSources(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOf(t, shape{cleanupInterval: 5 * time.Second})
+		defer c.close()
+		admin := c.client("")
+		require.NoError(t, admin.WaitHealthy(t.Context(), patience))
+		_, err := admin.Backup(t.Context(), text("other"), client.BackupOptions{Source: "ward-1"})
+		require.NoError(t, err)
+		c.interrupt("ward-1", 1, true)
+		c.interrupt("office", 2, true)
+		open, err := admin.OpenCase(t.Context(), "DSR", []string{"data"}, []string{"ward-*"}, time.Now())
+		require.NoError(t, err)
+		require.NoError(t, admin.CloseCase(t.Context(), open))
+		time.Sleep(30 * time.Second)
+		stored, _ := c.storedBytes()
+		for _, bytes := range stored {
+			require.InEpsilon(t, interruptedBytes, bytes, 0.1)
+		}
+	})
+}

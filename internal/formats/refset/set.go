@@ -57,19 +57,20 @@ func (s Set) Subtract(o Set) {
 
 // Without returns a new set of the refs that are not in o.
 func (s Set) Without(o Set) Set {
-	rest := s.Clone()
-	rest.Subtract(o)
+	rest := Set{}
+	for pack, slots := range s {
+		if other := o[pack]; !other.covers(slots) {
+			rest[pack] = slices.Clone(slots).AndNot(other)
+		}
+	}
 	return rest
 }
 
 // Covers reports whether every ref of o is in s.
 func (s Set) Covers(o Set) bool {
 	for pack, slots := range o {
-		have := s[pack]
-		for i, word := range slots {
-			if word != 0 && (i >= len(have) || word&^have[i] != 0) {
-				return false
-			}
+		if !s[pack].covers(slots) {
+			return false
 		}
 	}
 	return true

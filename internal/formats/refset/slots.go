@@ -64,6 +64,15 @@ func (s Slots) AndNot(o Slots) Slots {
 	return s
 }
 
+func (s Slots) covers(o Slots) bool {
+	for i, word := range o {
+		if word != 0 && (i >= len(s) || word&^s[i] != 0) {
+			return false
+		}
+	}
+	return true
+}
+
 // Len counts the slots.
 func (s Slots) Len() (count int) {
 	for _, word := range s {

@@ -54,7 +54,7 @@ type leftover struct {
 	source   string
 	open     bool
 	released int64 // a date, or 0
-	outdated bool  // the source has committed since
+	outdated bool  // it was committed after all, or another of its source has been
 }
 
 // leftovers yields the rows, each of which is valid only until the next.
@@ -65,7 +65,8 @@ func leftovers(r kv.Reader) iter.Seq[*leftover] {
 			source, rest, _ := bytes.Cut(l.key[prefixSize:], []byte{0})
 			if l.heading = len(rest) == idSize; l.heading {
 				l.source, l.released = string(source), int64(numberIn(l.value))
-				l.open, l.outdated = storedUpload(r, vault.BackupID(rest)) != nil, !bytes.Equal(l.value[8:], headOf(r, l.source))
+				fate := FateOf(r, vault.BackupID(rest))
+				l.open, l.outdated = fate == StillOpen, fate == Live || fate == Removed || !bytes.Equal(l.value[8:], headOf(r, l.source))
 			}
 			if !yield(&l) {
 				return

@@ -40,10 +40,10 @@ func (r *Rights) allows(ref vault.Ref) bool {
 
 // Unheld returns those of the refs that must still be claimed, or refuses them all.
 func (r *Rights) Unheld(refs refset.Set) (refset.Set, error) {
-	unheld := refs.Without(r.held)
 	if r.parentPinned {
-		unheld.Subtract(r.parent)
+		refs = refs.Without(r.parent) // first, as it leaves little to copy
 	}
+	unheld := refs.Without(r.held)
 	if len(unheld.Without(r.stale).Without(r.parent)) > 0 {
 		return nil, errForeignRefs
 	}
