@@ -123,7 +123,7 @@ func (w *world) requireLevel(id vault.BackupID, s vault.Site, truth kv.Reader) {
 
 func (w *world) backupRoots(s vault.Site) (all []string) {
 	for b := range Backups(w.state[s].Clone()) {
-		refs, err := Refs(w.at(s), b)
+		refs, err := Union(b.EncodedRefs(w.at(s)))
 		require.NoError(w, err)
 		all = append(all, string(refs.Encode()))
 	}

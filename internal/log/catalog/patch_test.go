@@ -46,7 +46,7 @@ func TestR2_ARefsetLoggedAsAPatchIsStoredWholeAtBothSites(t *testing.T) {
 			}
 			w.carry(id)
 			for s := range vault.Site(vault.Sites) {
-				stored, err := Refs(w.at(s), GetBackup(w.at(s), id))
+				stored, err := Union(GetBackup(w.at(s), id).EncodedRefs(w.at(s)))
 				require.NoError(t, err)
 				require.Equal(t, after.Encode(), stored.Encode())
 			}

@@ -123,9 +123,6 @@ func pinnedParents(r kv.Reader) map[vault.BackupID]bool {
 	return pinned
 }
 
-// Refs returns a backup's refset.
-func Refs(r kv.Reader, b *Backup) (refset.Set, error) { return Union(b.EncodedRefs(r)) }
-
 // Pins are the encoded refsets that an upload keeps from cleanup.
 type Pins struct{ Parent, Checkpoints [][]byte }
 
@@ -163,12 +160,12 @@ func Union(parts [][]byte) (refset.Set, error) {
 // Epoch returns the epoch that new uploads and checkpoints take.
 func Epoch(r kv.Reader) vault.Cycle { return vault.Cycle(readMeta(r).epoch) }
 
-// OldestEpoch returns the oldest epoch that an open upload holds, and whether one is open.
-// With none it returns the current epoch.
-func OldestEpoch(r kv.Reader) (oldest vault.Cycle, open bool) {
-	oldest = Epoch(r)
+// UploadsBefore returns the open uploads that hold an epoch before this one. Cleanup waits for them (R9).
+func UploadsBefore(r kv.Reader, epoch vault.Cycle) (ids []vault.BackupID) {
 	for u := range Uploads(r) {
-		oldest, open = min(oldest, vault.Cycle(u.Epoch)), true
+		if vault.Cycle(u.Epoch) < epoch {
+			ids = append(ids, u.ID())
+		}
 	}
-	return oldest, open
+	return ids
 }

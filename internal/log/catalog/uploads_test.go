@@ -123,7 +123,7 @@ func TestR12_ACheckpointLogsItsRefsAndTakesTheEpochInOneStep(t *testing.T) {
 	u, refs := w.begin(east, laptop()), refsOf(1, 2, 3, 4, 5, 6, 7)
 	w.doRaw(east, EpochCommand(3))
 	w.doRaw(west, EpochCommand(8))
-	oldest, open := OldestEpoch(w.at(east))
+	oldest, open := oldestEpoch(w.at(east))
 	require.True(t, open)
 	require.Zero(t, oldest)
 
@@ -135,7 +135,7 @@ func TestR12_ACheckpointLogsItsRefsAndTakesTheEpochInOneStep(t *testing.T) {
 	w.doRaw(west, EpochCommand(9))
 	w.replay()
 	for s, epoch := range []vault.Cycle{3, 8} {
-		oldest, _ = OldestEpoch(w.at(vault.Site(s)))
+		oldest, _ = oldestEpoch(w.at(vault.Site(s)))
 		require.Equal(t, epoch, oldest, "a repeat takes no newer epoch")
 		require.Equal(t, refs, w.roots(vault.Site(s)))
 	}
@@ -289,4 +289,14 @@ func TestR5_AnErasedBackupIsToldFromOneThatWasNeverCommitted(t *testing.T) {
 	require.Equal(t, Removed, FateOf(w.at(0), id))
 	require.Equal(t, NeverCommitted, FateOf(w.at(0), aborted))
 	require.Equal(t, NeverCommitted, FateOf(w.at(0), w.newID(0)))
+}
+
+// oldestEpoch returns the oldest epoch that an open upload holds, and whether one is open.
+// With none it returns the current epoch.
+func oldestEpoch(r kv.Reader) (oldest vault.Cycle, open bool) {
+	oldest = Epoch(r)
+	for u := range Uploads(r) {
+		oldest, open = min(oldest, vault.Cycle(u.Epoch)), true
+	}
+	return oldest, open
 }

@@ -78,7 +78,7 @@ func TestGenerationsGiveTheMarksOfAFullTrace(t *testing.T) {
 func agreesWithFullTrace(w *world, m *marker) bool {
 	state, want, got := w.cells[east][0].state(), refset.Set{}, refset.Set{}
 	for b := range catalog.Backups(state) {
-		refs, err := catalog.Refs(state, b)
+		refs, err := catalog.Union(b.EncodedRefs(state))
 		require.NoError(w, err)
 		want.Merge(refs)
 	}

@@ -46,13 +46,8 @@ func (m *marker) take(ctx context.Context, cycle vault.Cycle) (*Marks, error) {
 // drain waits until no open upload holds an epoch before this one, which has been
 // logged, so that no more can come. Such an upload may rely on slots that no root reaches.
 func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
-	var old []vault.BackupID
 	state, release := m.Log.Snapshot()
-	for u := range catalog.Uploads(state) {
-		if vault.Cycle(u.Epoch) < epoch {
-			old = append(old, u.ID())
-		}
-	}
+	old := catalog.UploadsBefore(state, epoch)
 	release()
 	for len(old) > 0 {
 		changed := m.catalogChanged.Next()

@@ -214,8 +214,8 @@ func (t *task) mark(cycle vault.Cycle) (*cleanup.Marks, error) {
 	if _, err := t.proposeRaw(rsm.Catalog, catalog.EpochCommand(cycle-1)); err != nil {
 		return nil, err
 	}
-	if oldest, _ := catalog.OldestEpoch(t.view()); oldest < cycle-1 {
-		return nil, vault.Errorf(vault.Busy, "an upload holds epoch %d", oldest)
+	if catalog.Epoch(t.view()) < cycle-1 || len(catalog.UploadsBefore(t.view(), cycle-1)) > 0 {
+		return nil, vault.Errorf(vault.Busy, "an upload holds an older epoch")
 	}
 	l.marks, l.marked = must(l.unions.Mark(context.Background(), t.view(), new(atomic.Uint64))), cycle
 	return l.marks, nil

@@ -155,7 +155,7 @@ func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
 	case w.stages[at] == whole && !w.hasKey(at, b):
 		w.fail(SavedTwice, "site %d cannot read the key of %v", at, s.id)
 	}
-	refs := must(catalog.Refs(w.state(at, s.id.Cell()), b))
+	refs := must(catalog.Union(b.EncodedRefs(w.state(at, s.id.Cell()))))
 	if !bytes.Equal(refs.Encode(), s.tree.refs().Encode()) {
 		w.fail(SavedTwice, "the refset of %v at site %d is not what its tree reaches", s.id, at)
 	}
@@ -233,7 +233,7 @@ func (w *world) checkSettled() {
 	}
 	for at, cells := range w.cells {
 		for _, c := range cells {
-			if _, open := catalog.OldestEpoch(c.newest.state); open {
+			if len(slices.Collect(catalog.Uploads(c.newest.state))) > 0 {
 				w.fail(WorkResumes, "%v still has an upload open", c)
 			}
 			w.Counts["chunks reclaimed"] += int(packdir.Sum(c.newest.state).ReclaimedChunks)
