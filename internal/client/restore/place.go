@@ -56,7 +56,7 @@ func (j *job) fill() error {
 	}
 	moved := 0
 	for err == nil {
-		if err = j.snapshot.Hold(); err != nil || moved == len(names) {
+		if err = j.snapshot.EnsureLease(); err != nil || moved == len(names) {
 			break
 		}
 		if err = move(j.staging, j.root, names[moved]); err == nil {
@@ -113,12 +113,12 @@ func (j *job) merge(from, to handle, path string) error {
 			return err
 		}
 	}
-	return j.snapshot.Hold()
+	return j.snapshot.EnsureLease()
 }
 
 // mergeEntry fails only for a reason to stop.
 func (j *job) mergeEntry(from, to handle, name, path string) error {
-	if err := j.snapshot.Hold(); err != nil {
+	if err := j.snapshot.EnsureLease(); err != nil {
 		return err
 	}
 	err := j.replace(from, to, name, path)

@@ -137,7 +137,7 @@ func (p *pruner) pruneIn(in handle, name, path string, names []string) (gone boo
 }
 
 func (p *pruner) prune(in handle, folder status, name, path string) (gone bool, err error) {
-	if err := p.snapshot.Hold(); err != nil {
+	if err := p.snapshot.EnsureLease(); err != nil {
 		return false, err
 	}
 	found, err := in.stat(name)
@@ -182,5 +182,5 @@ func (p *pruner) run() error {
 		p.firstCause = fmt.Errorf("%w; so nothing was deleted", p.firstCause)
 		return nil
 	}
-	return cmp.Or(p.walk(p.mirror(), nil), p.snapshot.Hold())
+	return cmp.Or(p.walk(p.mirror(), nil), p.snapshot.EnsureLease())
 }

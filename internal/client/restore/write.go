@@ -30,7 +30,7 @@ func (s *stager) write(batch *snapshot.Batch[*node]) error {
 	made := 0
 	for i := range parts {
 		p := &parts[i]
-		if err := s.snapshot.Hold(); err != nil {
+		if err := s.snapshot.EnsureLease(); err != nil {
 			return err
 		}
 		if i == made {

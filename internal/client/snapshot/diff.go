@@ -74,7 +74,7 @@ func (c *cursor) fill() (err error) {
 			return err
 		}
 	}
-	return c.snapshot.Hold()
+	return c.snapshot.EnsureLease()
 }
 
 func sameMetadata(a, b *tree.Entry) bool {

@@ -88,7 +88,7 @@ func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
 	top = s.locate(reader, top)
 	e, err := reader.Lookup(top)
 	for err == nil && tree.Within(e.Path, top) {
-		if err = s.Hold(); err == nil {
+		if err = s.EnsureLease(); err == nil {
 			err = visit(e)
 		}
 		if errors.Is(err, fs.SkipDir) {
@@ -156,7 +156,7 @@ func (s *Snapshot) scan(reader *tree.Reader, top string, deep bool, yield func(*
 			return true
 		}
 		if err == nil {
-			err = s.Hold()
+			err = s.EnsureLease()
 		}
 		if err != nil {
 			yield(nil, err)

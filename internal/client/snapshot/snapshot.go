@@ -53,12 +53,12 @@ type Snapshot struct {
 	cluster *remote.Cluster
 	chunks  fetch.Reader
 
-	leases    [vault.Sites]atomic.Pointer[lease]
-	heldUntil atomic.Int64 // by clock.Boot
-	gone      atomic.Bool
+	leases      [vault.Sites]atomic.Pointer[lease]
+	leasedUntil atomic.Int64 // by clock.Boot
+	gone        atomic.Bool
 	// These are held across calls, so a wait for one must end with its context.
-	opening [vault.Sites]*semaphore.Weighted // so that a site is opened once
-	holding *semaphore.Weighted              // so that one caller renews a lease that has run out
+	opening  [vault.Sites]*semaphore.Weighted // so that a site is opened once
+	renewing *semaphore.Weighted              // so that one caller renews a lease that has run out
 }
 
 type lease struct {
@@ -75,7 +75,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	// Only the home lists a backup that is unconfirmed (R6).
 	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home())
 	s := &Snapshot{cluster: config.Cluster, chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
-	s.opening, s.holding = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
+	s.opening, s.renewing = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
 	var reply *api.OpenReply
 	var opened vault.Site
 	err := route.With(remote.RetryPolicy{Patience: remote.Patience, OnceReached: patience, NoEffect: true}).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
@@ -138,7 +138,7 @@ func (s *Snapshot) checkAt(ctx context.Context, site vault.Site) error {
 func (s *Snapshot) granted(site vault.Site, sent time.Duration, l *lease) {
 	s.leases[site].Store(l)
 	for until := int64(sent + l.length); ; {
-		if old := s.heldUntil.Load(); old >= until || s.heldUntil.CompareAndSwap(old, until) {
+		if old := s.leasedUntil.Load(); old >= until || s.leasedUntil.CompareAndSwap(old, until) {
 			return
 		}
 	}
@@ -206,20 +206,20 @@ func (s *Snapshot) renew() error {
 		if err != nil {
 			return s.noticeErasure(err)
 		}
-		if s.granted(site, sent, &lease{id, time.Duration(reply.LeaseFor), node}); !s.held() {
+		if s.granted(site, sent, &lease{id, time.Duration(reply.LeaseFor), node}); !s.leased() {
 			return errLate
 		}
 		return nil
 	})
 }
 
-func (s *Snapshot) held() bool { return int64(clock.Boot()) < s.heldUntil.Load() }
+func (s *Snapshot) leased() bool { return int64(clock.Boot()) < s.leasedUntil.Load() }
 
-// Hold returns nil if a lease is running now. If none is, it renews one first.
-func (s *Snapshot) Hold() error {
-	if !s.held() && s.holding.Acquire(s.ctx, 1) == nil {
-		defer s.holding.Release(1)
-		if !s.held() {
+// EnsureLease returns nil if a lease is running now. If none is, it renews one first.
+func (s *Snapshot) EnsureLease() error {
+	if !s.leased() && s.renewing.Acquire(s.ctx, 1) == nil {
+		defer s.renewing.Release(1)
+		if !s.leased() {
 			return s.Confirm()
 		}
 	}

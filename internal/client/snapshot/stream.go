@@ -42,7 +42,7 @@ func (s *Snapshot) Stream(entries iter.Seq2[*tree.Entry, error], visit Visit) er
 		if more, err := r.nextPart(); !more {
 			return s.Finish(err)
 		}
-		err := s.Hold()
+		err := s.EnsureLease()
 		if err == nil {
 			err = visit(r.part.Item, r)
 		}
@@ -160,7 +160,7 @@ func (r *contentReader) Read(into []byte) (int, error) {
 	}
 	plain, length := r.advance(int64(len(into)))
 	if r.err == nil {
-		r.err = r.snapshot.Hold()
+		r.err = r.snapshot.EnsureLease()
 	}
 	switch {
 	case r.err != nil:

@@ -10,70 +10,70 @@ import (
 )
 
 const (
-	// holdFor is how long other restores stand still after a sign of a critical one. It covers
+	// pauseFor is how long other restores stand still after a sign of a critical one. It covers
 	// that one's time between calls, and spares it the others' work on the nodes and the network.
-	holdFor = 80 * time.Millisecond
+	pauseFor = 80 * time.Millisecond
 	// noticeGap is the least time between a node's notices to its cell.
-	noticeGap = holdFor / 4
-	// Others stand still for longestHold at a stretch, and then for one part in holdShare of the
+	noticeGap = pauseFor / 4
+	// Others stand still for longestPause at a stretch, and then for one part in pauseShare of the
 	// time: a critical restore may be long, and too slow to use what they leave it.
-	longestHold = 5 * time.Second
-	holdShare   = 4
+	longestPause = 5 * time.Second
+	pauseShare   = 4
 )
 
-var holdMethod = wire.NewMethod[Notice, Notice]("packs.hold", vault.RoleNode, wire.Ordinary)
+var pauseMethod = wire.NewMethod[Notice, Notice]("packs.pause", vault.RoleNode, wire.Ordinary)
 
-// ExpectCritical holds other restores back for a moment, on all nodes of the cell: they share its disks.
+// ExpectCritical pauses other restores for a moment, on all nodes of the cell: they share its disks.
 func (s *Service) ExpectCritical() {
-	s.gate.hold()
+	s.gate.pause()
 	s.notices.Do(func() {
 		for _, node := range s.config.Peers.Members() {
 			if to := s.config.Peers.Node(node.NodeID()); node.Id != s.self.Id && !wire.Down(to) {
-				go func() { _, _ = holdMethod.Call(s.life, to, &Notice{}) }() // a lost notice costs only speed
+				go func() { _, _ = pauseMethod.Call(s.life, to, &Notice{}) }() // a lost notice costs only speed
 			}
 		}
 	})
 }
 
-// GiveWay waits out the hold that is in force, which is holdFor at most.
+// GiveWay waits out the pause that is in force, which is pauseFor at most.
 func (s *Service) GiveWay(ctx context.Context) {
 	s.gate.mu.Lock()
-	left := time.Until(s.gate.heldUntil)
+	left := time.Until(s.gate.pausedUntil)
 	s.gate.mu.Unlock()
 	if left > 0 {
 		retry.Sleep(ctx, left)
 	}
 }
 
-func (s *Service) serveHold(context.Context, *vault.Identity, *Notice) (*Notice, error) {
-	s.gate.hold()
+func (s *Service) servePause(context.Context, *vault.Identity, *Notice) (*Notice, error) {
+	s.gate.pause()
 	return &Notice{}, nil
 }
 
-// hold stops reads of priority Restore until holdFor from now, if their share of the time allows.
-func (g *gate) hold() {
+// pause stops reads of priority Restore until pauseFor from now, if their share of the time allows.
+func (g *gate) pause() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	added := holdFor - max(g.heldUntil.Sub(now), 0)
-	// Each moment of holding is paid off in holdShare moments.
-	debt := max(g.holdsPaid.Sub(now), 0) + holdShare*added
-	if debt > (holdShare-1)*longestHold {
+	added := pauseFor - max(g.pausedUntil.Sub(now), 0)
+	// Each moment of pause takes the allowance of pauseShare moments.
+	used := max(g.allowanceBack.Sub(now), 0) + pauseShare*added
+	if used > (pauseShare-1)*longestPause {
 		return
 	}
-	g.heldUntil, g.holdsPaid = now.Add(holdFor), now.Add(debt)
+	g.pausedUntil, g.allowanceBack = now.Add(pauseFor), now.Add(used)
 	if g.release != nil {
-		g.release.Reset(holdFor)
+		g.release.Reset(pauseFor)
 		return
 	}
-	g.release = time.AfterFunc(holdFor, func() {
+	g.release = time.AfterFunc(pauseFor, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.admit()
 	})
 }
 
-// held reports whether a priority must stand still. The caller holds mu.
-func (g *gate) held(priority Priority) bool {
-	return priority == Restore && time.Now().Before(g.heldUntil)
+// paused reports whether a priority must stand still. The caller holds mu.
+func (g *gate) paused(priority Priority) bool {
+	return priority == Restore && time.Now().Before(g.pausedUntil)
 }

@@ -22,30 +22,30 @@ func TestOtherRestoresStandStillForACriticalOneButNotForLong(t *testing.T) {
 			leave()
 			return time.Since(began)
 		}
-		g.hold()
+		g.pause()
 		assert.Zero(t, wait(Critical, mostCost))
 		assert.Zero(t, wait(Backup, mostCost))
 		assert.Zero(t, wait(Restore, leastCost), "a listing, or one small file")
-		assert.Equal(t, holdFor, wait(Restore, mostCost))
+		assert.Equal(t, pauseFor, wait(Restore, mostCost))
 
 		endless, stop := context.WithCancel(t.Context())
 		defer stop()
 		go func() {
-			for g.hold(); retry.Sleep(endless, noticeGap); {
-				g.hold()
+			for g.pause(); retry.Sleep(endless, noticeGap); {
+				g.pause()
 			}
 		}()
 		synctest.Wait()
-		assert.InDelta(t, longestHold, wait(Restore, mostCost), float64(3*holdFor))
+		assert.InDelta(t, longestPause, wait(Restore, mostCost), float64(3*pauseFor))
 		var waited time.Duration
 		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
 			waited += wait(Restore, mostCost)
 		}
-		assert.InDelta(t, time.Minute/holdShare, waited, float64(time.Second))
+		assert.InDelta(t, time.Minute/pauseShare, waited, float64(time.Second))
 	})
 }
 
-func TestAnOpeningGivesWayForOneHoldAtMost(t *testing.T) {
+func TestAnOpeningGivesWayForOnePauseAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s Service
 		wait := func() time.Duration {
@@ -54,8 +54,8 @@ func TestAnOpeningGivesWayForOneHoldAtMost(t *testing.T) {
 			return time.Since(began)
 		}
 		assert.Zero(t, wait())
-		s.gate.hold()
-		time.AfterFunc(noticeGap, s.gate.hold)
-		assert.Equal(t, holdFor, wait())
+		s.gate.pause()
+		time.AfterFunc(noticeGap, s.gate.pause)
+		assert.Equal(t, pauseFor, wait())
 	})
 }

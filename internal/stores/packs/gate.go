@@ -20,15 +20,15 @@ const (
 	maxWaiting = 8192
 )
 
-// gate lets reads in by priority. Each priority may run one unless it is held, so none starves.
+// gate lets reads in by priority. Each priority may run one unless it is paused, so none starves.
 type gate struct {
 	mu           sync.Mutex
 	running      [priorities]int
 	waiting      [priorities][]*waiter
 	lastCritical time.Time
 
-	heldUntil, holdsPaid time.Time
-	release              *time.Timer // fires at heldUntil
+	pausedUntil, allowanceBack time.Time
+	release                    *time.Timer // fires at pausedUntil
 }
 
 type waiter struct {
@@ -39,7 +39,7 @@ type waiter struct {
 func (g *gate) enter(ctx context.Context, priority Priority, refs int) (leave func(), err error) {
 	w := &waiter{cost: min(max(refs, leastCost), mostCost), admitted: make(chan struct{})}
 	g.mu.Lock()
-	if g.held(priority) && refs <= leastCost { // too small to be in the way
+	if g.paused(priority) && refs <= leastCost { // too small to be in the way
 		priority = Backup
 	}
 	if len(g.waiting[priority]) >= maxWaiting {
@@ -78,7 +78,7 @@ func (g *gate) admit() {
 	above, room := 0, gateRoom
 	for priority := range priorities {
 		queue := g.waiting[priority]
-		for ; len(queue) > 0 && !g.held(priority) && (g.running[priority] == 0 || above+g.running[priority]+queue[0].cost <= room); queue = queue[1:] {
+		for ; len(queue) > 0 && !g.paused(priority) && (g.running[priority] == 0 || above+g.running[priority]+queue[0].cost <= room); queue = queue[1:] {
 			g.running[priority] += queue[0].cost
 			close(queue[0].admitted)
 		}

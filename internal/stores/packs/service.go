@@ -90,7 +90,7 @@ func New(config Config) (*Service, error) {
 	s.store.Serve(config.Server)
 	storeMethod.Borrow(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
-	holdMethod.Handle(config.Server, s.serveHold)
+	pauseMethod.Handle(config.Server, s.servePause)
 	s.sizes = batch.New(sizeLimits, s.measure)
 	sizeMethod.Handle(config.Server, s.serveSize)
 	piecesMethod.Handle(config.Server, s.servePieces)

@@ -243,8 +243,8 @@ func (l *life) firstToKnow() int {
 
 func otherSite(site int) int { return 3 - site }
 
-// inDoubt says whether the site that answered may have the backup though the other has not.
-func (l *life) inDoubt(e *Event, s *state) bool {
+// mayBeOneSided says whether the site that answered may have the backup though the other has not.
+func (l *life) mayBeOneSided(e *Event, s *state) bool {
 	if s.phase == offered {
 		return e.Site == 0 || e.Site == l.firstToKnow()
 	}
@@ -252,7 +252,7 @@ func (l *life) inDoubt(e *Event, s *state) bool {
 }
 
 func (l *life) restored(e *Event) step {
-	return func(s *state) bool { return s.phase == live || l.inDoubt(e, s) }
+	return func(s *state) bool { return s.phase == live || l.mayBeOneSided(e, s) }
 }
 
 func (l *life) listing(e *Event) step {
@@ -265,7 +265,7 @@ func (l *life) listing(e *Event) step {
 	policyLock := l.showsPolicyLock(e, row)
 	return func(s *state) bool {
 		if row.Unconfirmed || s.phase == offered && l.original != nil {
-			return l.inDoubt(e, s)
+			return l.mayBeOneSided(e, s)
 		}
 		if policyLock {
 			s.lockEnds = max(s.lockEnds, l.backup.Start+sevenYears)
