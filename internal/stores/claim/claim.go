@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -22,8 +21,6 @@ import (
 const (
 	// partBytes is about the most that one upload adds to a request, and that one rescue logs.
 	partBytes = 128 << 10
-	// callTimeout bounds one request, through a change of leader at the far end.
-	callTimeout = 20 * time.Second
 )
 
 // Weights are bytes of encoded refs. Enough batches overlap to fill a link of some tens of milliseconds.
@@ -152,7 +149,7 @@ func joined(parts []part) *Request {
 
 // send gives every part the misses of the whole batch.
 func (s *Service) send(to target, parts []part) ([]refset.Set, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 	defer cancel()
 	reply, err := method.Call(ctx, s.peers.Cell(to.site, to.cell), joined(parts))
 	if err != nil {
