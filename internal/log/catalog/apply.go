@@ -104,7 +104,7 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		m.logEpoch(op.NextEpoch, lingerEpochs)
 		return nil, nil
 	case *Command_CutOff:
-		m.Set(cutOffTable.key(), number(op.CutOff.GetToken()))
+		m.cutOff(op.CutOff)
 		return nil, nil
 	case *Command_Release:
 		m.release(op.Release)

@@ -29,7 +29,7 @@ func Groups(r kv.Reader) iter.Seq[vault.BackupID] {
 	}
 }
 
-// LastCutOff returns the token of the last CutOff. No log knows of a small backup until its group opens,
+// LastCutOff returns a number that each CutOff changes for good. No log knows of a small backup until its group opens,
 // so whoever must see all that began before some moment turns away those that it cannot wait for.
 func LastCutOff(r kv.Reader) uint64 { return numberIn(r.Get(cutOffTable.key())) }
 
@@ -37,6 +37,9 @@ func LastCutOff(r kv.Reader) uint64 { return numberIn(r.Get(cutOffTable.key())) 
 func ToCutOff(token uint64) *Command {
 	return &Command{Op: &Command_CutOff{CutOff: &CutOff{Token: token}}}
 }
+
+// cutOff adds the token, so that a late repeat brings no earlier number back.
+func (m *machine) cutOff(c *CutOff) { m.Set(cutOffTable.key(), number(LastCutOff(m)+(c.GetToken()|1))) }
 
 // Parent returns the backup that the group pins for a member, or the zero ID.
 func (g *Group) Parent(member int) vault.BackupID { return vault.BackupID(g.Parents[member*idSize:]) }

@@ -207,3 +207,13 @@ func TestR16_EitherSiteMayForgetAnyStepsOfAGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestALateRepeatOfACutOffLetsNoEarlierBackupIn(t *testing.T) {
+	w := newWorld(t)
+	var seen []uint64
+	for _, token := range []uint64{7, 9, 7, 0} {
+		seen = append(seen, LastCutOff(w.at(east)))
+		w.do(east, ToCutOff(token))
+		require.NotContains(t, seen, LastCutOff(w.at(east)))
+	}
+}

@@ -163,7 +163,7 @@ func (t *task) compare() error {
 		}
 	}
 	if t.Bug != CutOffForgotten {
-		_, err = t.propose(catalog.ToCutOff(t.unique()))
+		_, err = t.propose(catalog.ToCutOff(t.random.Uint64()))
 	}
 	return err
 }
