@@ -82,7 +82,7 @@ func (n *node) start(job func(context.Context)) {
 func (n *node) openCell() (err error) {
 	n.clients = yield.NewMeter()
 	n.cell, err = cell.Open(cell.Config{
-		Peers: n.peers, Server: n.server, FS: paceCompactions(n.host.FS, n.clients), Dir: n.dir("cell"), Logger: n.logger,
+		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
 		WatchDisk:          n.peers.WatchDisk,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
@@ -130,8 +130,8 @@ func (n *node) openRebuild() error {
 
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: paceCompactions(n.host.FS, n.clients), Dir: n.dir("index"),
-		Clock: &n.clock, Logger: n.logger, Clients: n.clients,
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("index"),
+		Clock: &n.clock, Logger: n.logger, Clients: n.clients, Stop: n.abandon,
 	}); err != nil {
 		return err
 	}

@@ -64,6 +64,7 @@ type node struct {
 	roll     atomic.Pointer[roll]
 	retired  chan struct{} // closed once a map leaves this node out
 	retiring sync.Once
+	ended    chan error                      // has room for the cell, the index and serve
 	gateway  atomic.Pointer[gateway.Gateway] // once it is built
 
 	clients *yield.Meter
@@ -101,7 +102,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	n.server = wire.NewServer(wire.ServerConfig{
 		TLS: accepting, Identify: pki.Identify, Admit: n.admit, Logger: n.logger, ClientBytes: host.ClientBytes,
 	})
-	n.identity, n.retired = identity, make(chan struct{})
+	n.identity, n.retired, n.ended = identity, make(chan struct{}), make(chan error, 3)
 	known, err := n.knownMap()
 	if err != nil {
 		return err
@@ -157,11 +158,9 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	group.Go(func() error { return n.server.Serve(listener) })
 	group.Go(func() error { return n.watchMap(running) })
-	ended := make(chan error, 2)
 	group.Go(func() error {
 		if err := n.cell.Run(running); err != nil {
-			// Other goroutines may be stuck in its store, so none is waited for.
-			ended <- fmt.Errorf("%w: %w", ErrRestart, err)
+			n.abandon(err)
 			return err
 		}
 		return nil
@@ -181,8 +180,8 @@ func (n *node) serve(ctx context.Context) error {
 		<-running.Done()
 		return nil
 	})
-	go func() { ended <- group.Wait() }()
-	err = <-ended
+	go func() { n.ended <- group.Wait() }()
+	err = <-n.ended
 	if n.roll.Load().retiresSelf && !errors.Is(err, ErrRestart) {
 		n.logger.Error("stopping", "reason", n.errRetired())
 		return nil
@@ -192,6 +191,9 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	return nil
 }
+
+// abandon ends the node without waiting for its goroutines, since some may be stuck in a store.
+func (n *node) abandon(err error) { n.ended <- fmt.Errorf("%w: %w", ErrRestart, err) }
 
 func (n *node) report(report *api.NodeReport) {
 	n.cell.Report(report)

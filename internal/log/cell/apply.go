@@ -9,7 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/base/wake"
-	"github.com/lockvault/lockvault/internal/log/cell/state"
+	"github.com/lockvault/lockvault/internal/log/lsm"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -35,7 +35,7 @@ type event struct {
 // applier applies one run of entries, and gathers what follows once they can be seen.
 type applier struct {
 	*replica
-	writer   *state.Writer
+	writer   *lsm.Writer
 	at       rsm.Entry
 	machine  rsm.Machine
 	apply    rsm.Apply // the machine's

@@ -15,8 +15,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/cell/state"
 	"github.com/lockvault/lockvault/internal/log/cell/wal"
+	"github.com/lockvault/lockvault/internal/log/lsm"
 )
 
 const (
@@ -36,7 +36,7 @@ type hardState struct{ term, vote, commit uint64 }
 type disk struct {
 	*raft.MemoryStorage
 	config  Config
-	state   *state.Store
+	state   *lsm.Store
 	log     *wal.Log
 	id      uint64
 	hard    hardState // only the goroutine that appends uses this and log
@@ -68,14 +68,14 @@ func (d *disk) path(name string) string { return d.config.FS.PathJoin(d.config.D
 // and keeps the cell from being founded anew.
 func (d *disk) openState() (err error) {
 	files := d.config.FS
-	config := state.Config{FS: files, Dir: d.path(stateFolder), Logger: d.config.Logger, FlushBytes: d.config.flushBytes, Uses: d.config.Uses}
-	if d.state, err = state.Open(config); vault.KindOf(err) == vault.Damaged {
+	config := lsm.Config{FS: files, Dir: d.path(stateFolder), Logger: d.config.Logger, FlushBytes: d.config.flushBytes, Uses: d.config.Uses}
+	if d.state, err = lsm.Open(config); vault.KindOf(err) == vault.Damaged {
 		d.config.Logger.Warn("setting the cell's damaged state aside; this node will copy it from the others", "error", err)
 		aside := d.path(damagedFolder)
 		if err := cmp.Or(files.RemoveAll(aside), files.Rename(config.Dir, aside), folder.Sync(files, d.config.Dir)); err != nil {
 			return fmt.Errorf("set the cell's damaged state aside: %w", err)
 		}
-		d.state, err = state.Open(config)
+		d.state, err = lsm.Open(config)
 	}
 	_, statErr := files.Stat(d.path(damagedFolder))
 	d.scarred.Store(!errors.Is(statErr, fs.ErrNotExist))
@@ -184,7 +184,7 @@ func (d *disk) record() *Record {
 // begin gives an empty disk the state that its cell was founded with.
 func (d *disk) begin(of *Charter) error {
 	charter := &Charter{Lineage: of.Lineage, Founders: of.Founders, Roster: of.Founders}
-	return d.replaceState(state.Point{Index: genesis.Index, Term: genesis.Term, Note: encode(charter)})
+	return d.replaceState(lsm.Point{Index: genesis.Index, Term: genesis.Term, Note: encode(charter)})
 }
 
 // forget drops a history that the cell has left behind. The new ID goes first, so that
@@ -196,10 +196,10 @@ func (d *disk) forget() error {
 	if err := d.log.Append(0, record); err != nil {
 		return err
 	}
-	return d.replaceState(state.Point{})
+	return d.replaceState(lsm.Point{})
 }
 
-func (d *disk) replaceState(at state.Point) error {
+func (d *disk) replaceState(at lsm.Point) error {
 	stage, err := d.state.Stage()
 	if err != nil {
 		return err
@@ -211,7 +211,7 @@ func (d *disk) replaceState(at state.Point) error {
 }
 
 // charterOf returns the charter at a point, or nil if there is no history yet.
-func charterOf(at state.Point) *Charter {
+func charterOf(at lsm.Point) *Charter {
 	charter := new(Charter)
 	if at.Index == 0 || charter.UnmarshalVT(at.Note) != nil {
 		return nil

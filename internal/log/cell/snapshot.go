@@ -10,7 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/base/wake"
-	"github.com/lockvault/lockvault/internal/log/cell/state"
+	"github.com/lockvault/lockvault/internal/log/lsm"
 )
 
 const pieceBytes = 1 << 20
@@ -20,12 +20,12 @@ type incomingSnapshot struct {
 	mu       wake.Lock
 	transfer uint64
 	pieces   uint64
-	stage    *state.Stage
+	stage    *lsm.Stage
 }
 
 // stagedSnapshot is a whole snapshot that Raft has been offered.
 type stagedSnapshot struct {
-	stage     *state.Stage
+	stage     *lsm.Stage
 	at        *Position
 	charter   *Charter
 	accepted  bool
@@ -116,7 +116,7 @@ func (r *replica) wants(piece *Piece) (wanted bool) {
 
 // offerSnapshot returns once Raft has refused the snapshot or it is installed, so that
 // the leader goes on keeping the entries that follow it.
-func (r *replica) offerSnapshot(last *Piece, stage *state.Stage) {
+func (r *replica) offerSnapshot(last *Piece, stage *lsm.Stage) {
 	staged := &stagedSnapshot{stage: stage, at: last.At, charter: last.Charter, installed: make(chan struct{})}
 	r.do(func() {
 		r.staged = staged
@@ -163,7 +163,7 @@ func (r *replica) awaitInstall(s *stagedSnapshot) error {
 }
 
 func (r *replica) applySnapshot(s *stagedSnapshot) error {
-	if err := s.stage.Install(state.Point{Index: s.at.Index, Term: s.at.Term, Note: encode(s.charter)}); err != nil {
+	if err := s.stage.Install(lsm.Point{Index: s.at.Index, Term: s.at.Term, Note: encode(s.charter)}); err != nil {
 		return err
 	}
 	r.config.Logger.Info("copied the cell's state from its leader", "index", s.at.Index)

@@ -55,10 +55,9 @@ func (s *Service) Duplicates(ctx context.Context) refset.Set {
 
 // serveCopies also forgets the copies that are gone, so that the count of duplicates is true.
 func (s *Service) serveCopies(ctx context.Context, _ *vault.Identity, _ *CopiesRequest) (*CopiesReply, error) {
-	var contested map[vault.ChunkID]entry
-	if err := s.store.view(func() error { contested = maps.Clone(s.store.contested); return nil }); err != nil {
-		return nil, err
-	}
+	s.store.mu.Lock()
+	contested := maps.Clone(s.store.contested)
+	s.store.mu.Unlock()
 	refs := refset.Set{}
 	for _, e := range contested {
 		for _, ref := range e.copies() {

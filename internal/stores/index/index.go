@@ -38,6 +38,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Clients is the node's meter. Without one, the service never gives way.
 	Clients *yield.Meter
+	// Stop is told if Pebble gives up. Calls may then never return, so the process must end.
+	Stop func(error)
 }
 
 // Service asks the index on behalf of this node, and keeps this node's partitions.
@@ -62,17 +64,17 @@ type Service struct {
 	debts  debts
 	recent recent
 
-	dirty, brimming wake.Bell // the store has changes; it has many
-	life            context.Context
-	end             context.CancelFunc
+	brimming wake.Bell // the store has many changes
+	life     context.Context
+	end      context.CancelFunc
 }
 
 // New opens this node's part of the index, and starts answering for it.
 func New(config Config) (*Service, error) {
 	s := &Service{
 		peers: config.Peers, log: config.Log, clock: config.Clock, logger: config.Logger,
-		clients: cmp.Or(config.Clients, yield.NewMeter()),
-		dirty:   wake.NewBell(), brimming: wake.NewBell(),
+		clients:  cmp.Or(config.Clients, yield.NewMeter()),
+		brimming: wake.NewBell(),
 	}
 	_, err := config.FS.Stat(config.Dir)
 	s.isNew = err != nil
@@ -80,7 +82,7 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	var wholeUntil int64
-	if s.store, wholeUntil, err = openStore(config.FS, config.FS.PathJoin(config.Dir, "entries"), s.logger); err != nil {
+	if s.store, wholeUntil, err = openStore(config.FS, config.FS.PathJoin(config.Dir, "entries"), s.logger, config.Stop); err != nil {
 		return nil, err
 	}
 	s.life, s.end = context.WithCancel(context.Background())

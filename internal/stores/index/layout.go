@@ -25,12 +25,12 @@ func (p partition) primary() vault.Site { return vault.Site(p & 1) }
 
 // first returns the least key of the partition, and end the least key after it.
 func (p partition) first() []byte {
-	return binary.BigEndian.AppendUint16([]byte{entryPrefix}, uint16(p)<<(16-partitionBits))
+	return binary.BigEndian.AppendUint16(nil, uint16(p)<<(16-partitionBits))
 }
 
 func (p partition) end() []byte {
 	if p == partitions-1 {
-		return []byte{entryPrefix + 1}
+		return nil
 	}
 	return (p + 1).first()
 }

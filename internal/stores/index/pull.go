@@ -119,7 +119,7 @@ func (s *Service) servePull(ctx context.Context, from *vault.Identity, request *
 	var spans []span
 	for i, keys := range spansOf(asked) {
 		if i == 0 && len(request.After) > 0 {
-			keys.from = slices.Concat([]byte{entryPrefix}, request.After, []byte{0})
+			keys.from = slices.Concat(request.After, []byte{0})
 		}
 		if own[i] != request.Digests[i] {
 			spans = append(spans, keys)

@@ -96,7 +96,7 @@ func (s *Service) purge(ctx context.Context) error {
 		)
 		err := s.store.scan([]span{keys}, func(id, stored []byte) bool {
 			if len(rows) >= purgeRefs*pairBytes {
-				next = append([]byte{entryPrefix}, id...)
+				next = slices.Clone(id)
 				return false
 			}
 			for ref := range slices.Chunk(stored, vault.RefSize) {
@@ -119,10 +119,9 @@ func (s *Service) purge(ctx context.Context) error {
 
 // remove also finds the entries with several copies, of which a restarted node knows nothing.
 func (s *Service) remove(rows []byte, gone refset.Set) error {
-	defer s.dirty.Ring()
 	var last vault.ChunkID
 	for part := range slices.Chunk(rows, maxRows*pairBytes) {
-		_, err := s.store.update(func() error {
+		_, err := s.store.update(func(t txn) error {
 			l := s.current.Load()
 			for row := range slices.Chunk(part, pairBytes) {
 				id, ref := (*vault.ChunkID)(row), refAt(row[idBytes:])
@@ -130,12 +129,12 @@ func (s *Service) remove(rows []byte, gone refset.Set) error {
 				if last = *id; !stale && !second {
 					continue
 				}
-				old, err := s.store.get(id)
+				old, err := t.get(id)
 				if err != nil {
 					return err
 				}
 				if stale {
-					s.store.set(id, old, old.without(ref))
+					t.set(id, old, old.without(ref))
 				} else {
 					s.store.noteCopies(id, old)
 				}

@@ -87,14 +87,14 @@ func (s *Service) apply(o op, rows []byte) answers {
 		certainty = unsure
 	}
 	touched := refset.Set{}
-	run := func() error {
+	run := func(t txn) error {
 		for i := range len(rows) / size {
 			row := rows[i*size:][:size]
 			if !l.owned[partitionOf(row)] {
 				continue
 			}
 			id := (*vault.ChunkID)(row)
-			old, err := s.store.get(id)
+			old, err := t.get(id)
 			if err != nil {
 				return err
 			}
@@ -104,7 +104,7 @@ func (s *Service) apply(o op, rows []byte) answers {
 				s.gaps.open(gap{since: since, sole: row[size-1] != 0, kept: since == whole})
 			} else if o != opLookup {
 				e = o.change(old, row[idBytes:], touched)
-				s.store.set(id, old, e)
+				t.set(id, old, e)
 			}
 			out.set(i, certainty, e.winner)
 		}
@@ -112,14 +112,11 @@ func (s *Service) apply(o op, rows []byte) answers {
 	}
 	// After an error the rest of the rows stay unreached, which is all that a caller can use.
 	if o == opLookup || o == opNudge {
-		if s.store.view(run) != nil {
-			s.dirty.Ring()
-		}
+		_ = s.store.view(run)
 		return out
 	}
 	buffered, _ := s.store.update(run)
 	s.recent.note(touched, o != opDrop)
-	s.dirty.Ring()
 	if buffered >= flushEntries {
 		s.brimming.Ring()
 	}

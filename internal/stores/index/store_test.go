@@ -25,17 +25,17 @@ var quiet = slog.New(slog.DiscardHandler)
 func TestTheStoreMatchesAMapThroughFlushesAndRestarts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fs, model := vfs.NewMem(), map[vault.ChunkID]entry{}
-		s, _, err := openStore(fs, "entries", quiet)
+		s, _, err := openStore(fs, "entries", quiet, nil)
 		require.NoError(t, err)
 		defer func() { require.NoError(t, s.close(false)) }()
 		change := func(t *rapid.T) {
 			id := vault.ChunkID{rapid.SampledFrom([]byte{0, 1, 128, 255}).Draw(t, "id")}
 			ref := vault.Ref{Pack: vault.PackID{1}, Slot: rapid.Uint16Max(3).Draw(t, "slot")}
 			edit := rapid.SampledFrom([]func(entry, vault.Ref) entry{entry.with, entry.without, entry.ledBy}).Draw(t, "edit")
-			_, err := s.update(func() error {
-				old, err := s.get(&id)
+			_, err := s.update(func(tx txn) error {
+				old, err := tx.get(&id)
 				require.Equal(t, vault.AppendRefs(model[id].winner.Append(nil), model[id].losers), vault.AppendRefs(old.winner.Append(nil), old.losers))
-				s.set(&id, old, edit(old, ref))
+				tx.set(&id, old, edit(old, ref))
 				return err
 			})
 			require.NoError(t, err)
@@ -49,7 +49,7 @@ func TestTheStoreMatchesAMapThroughFlushesAndRestarts(t *testing.T) {
 			"restart": func(t *rapid.T) {
 				require.NoError(t, s.flush(1))
 				require.NoError(t, s.close(false))
-				s, _, err = openStore(fs, "entries", quiet)
+				s, _, err = openStore(fs, "entries", quiet, nil)
 				require.NoError(t, err)
 			},
 			"": func(t *rapid.T) {
@@ -83,29 +83,48 @@ func benchNewChunks(b *testing.B, lookUp, put func([]vault.ChunkID), flush func(
 }
 
 func BenchmarkNewChunks(b *testing.B) {
-	s, _, err := openStore(vfs.Default, b.TempDir(), quiet)
+	s, _, err := openStore(vfs.Default, b.TempDir(), quiet, nil)
 	require.NoError(b, err)
 	defer func() { require.NoError(b, s.close(false)) }()
 	require.NoError(b, s.flush(1))
-	benchNewChunks(b, func(ids []vault.ChunkID) {
+	benchNewChunks(b, func(ids []vault.ChunkID) { lookUp(b, s, ids) }, func(ids []vault.ChunkID) { put(b, s, ids) }, func() error { return s.flush(1) })
+}
+
+// lookUp returns how many of the IDs the store has.
+func lookUp(tb testing.TB, s *store, ids []vault.ChunkID) (found int) {
+	require.NoError(tb, s.view(func(t txn) error {
 		for i := range ids {
-			_, _ = s.get(&ids[i])
+			if e, err := t.get(&ids[i]); err != nil {
+				return err
+			} else if e.winner == benchRef {
+				found++
+			}
 		}
-	}, func(ids []vault.ChunkID) {
+		return nil
+	}))
+	return found
+}
+
+func put(tb testing.TB, s *store, ids []vault.ChunkID) {
+	buffered, err := s.update(func(t txn) error {
 		for i := range ids {
-			old, _ := s.get(&ids[i])
-			s.set(&ids[i], old, old.with(benchRef))
+			old, err := t.get(&ids[i])
+			if err != nil {
+				return err
+			}
+			t.set(&ids[i], old, old.with(benchRef))
 		}
-		if len(s.active.winners) >= flushEntries {
-			require.NoError(b, s.flush(1))
-		}
-	}, func() error { return s.flush(1) })
+		return nil
+	})
+	if require.NoError(tb, err); buffered >= flushEntries {
+		require.NoError(tb, s.flush(1))
+	}
 }
 
 // BenchmarkNewChunksInPlainPebble is the simple way, for comparison.
 func BenchmarkNewChunksInPlainPebble(b *testing.B) {
-	options := &pebble.Options{DisableWAL: true, CacheSize: cacheBytes, Logger: pebbleLogger{quiet}}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options := &pebble.Options{DisableWAL: true, CacheSize: 32 << 20}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(b.TempDir(), options)
 	require.NoError(b, err)
 	defer func() { require.NoError(b, db.Close()) }()
@@ -136,14 +155,66 @@ func TestAFailingCompactionDoesNotSpin(t *testing.T) {
 		return syscall.ENOSPC
 	}))
 	began := time.Now()
-	d, _, err := openDisk(full, "entries", quiet, func(error) {})
+	s, _, err := openStore(full, "entries", quiet, nil)
 	require.NoError(t, err)
-	changes := newBuffer()
-	changes.set(&vault.ChunkID{1}, entry{}, entry{winner: vault.Ref{Slot: 1}})
 	for failures.Load() == 0 {
-		require.NoError(t, d.ingest(changes, summary{}))
+		put(t, s, []vault.ChunkID{randomID()})
+		put(t, s, []vault.ChunkID{randomID()})
+		require.NoError(t, s.flush(1))
 	}
-	time.Sleep(compactionPause / 4)
-	require.LessOrEqual(t, failures.Load(), 2+int64(time.Since(began)/compactionPause))
-	require.NoError(t, d.db.Close())
+	time.Sleep(time.Second / 4)
+	require.LessOrEqual(t, failures.Load(), 2+int64(time.Since(began)/time.Second))
+	require.Nil(t, s.damage.Load())
+	require.NoError(t, s.close(false))
+}
+
+func randomID() (id vault.ChunkID) {
+	_, _ = rand.Read(id[:])
+	return id
+}
+
+func TestAFlushThatFindsTheDiskFullLosesNothing(t *testing.T) {
+	var isFull atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	s, _, err := openStore(fs, "entries", quiet, nil)
+	require.NoError(t, err)
+	isFull.Store(true)
+	ids := []vault.ChunkID{randomID(), randomID(), randomID()}
+	for i := range ids {
+		put(t, s, ids[i:i+1])
+		require.ErrorIs(t, s.flush(1), syscall.ENOSPC)
+		require.Equal(t, i+1, lookUp(t, s, ids))
+	}
+	isFull.Store(false)
+	require.NoError(t, s.flush(7))
+	require.NoError(t, s.close(true))
+
+	s, wholeUntil, err := openStore(fs, "entries", quiet, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, wholeUntil)
+	require.Equal(t, len(ids), lookUp(t, s, ids))
+	require.NoError(t, s.close(false))
+}
+
+func TestAFailedWriteOfTheManifestStopsTheNode(t *testing.T) {
+	var broken atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && strings.Contains(op.Path, "MANIFEST") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	ended := make(chan error, 2)
+	s, _, err := openStore(fs, "entries", quiet, func(err error) { ended <- err })
+	require.NoError(t, err)
+	put(t, s, []vault.ChunkID{randomID()})
+	broken.Store(true)
+	go func() { ended <- s.flush(1) }()
+	require.ErrorContains(t, <-ended, "MANIFEST")
+	require.Error(t, s.db.Load().Err())
 }

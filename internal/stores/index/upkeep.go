@@ -29,7 +29,7 @@ func (s *Service) flush() error {
 }
 
 func (s *Service) keepFlushed(ctx context.Context) {
-	for ok := true; ok; ok = s.dirty.Wait(ctx) && s.awaitLull(ctx) {
+	for ok := true; ok; ok = s.store.dirty.Wait(ctx) && s.awaitLull(ctx) {
 		var err error
 		if damage := s.store.damage.Load(); damage != nil {
 			s.logger.Warn("this node's part of the index is damaged, and will be refilled", "error", *damage)
@@ -42,7 +42,7 @@ func (s *Service) keepFlushed(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot write the index", "error", err)
 			retry.Sleep(ctx, longestMendPause)
-			s.dirty.Ring()
+			s.store.dirty.Ring()
 		}
 	}
 }
@@ -57,7 +57,7 @@ func (s *Service) awaitLull(ctx context.Context) bool {
 		case <-time.After(quietTime):
 		}
 		select {
-		case <-s.dirty:
+		case <-s.store.dirty:
 		default:
 			return true
 		}

@@ -1,4 +1,4 @@
-package state
+package lsm
 
 import (
 	"bytes"
@@ -49,7 +49,7 @@ func (t *table) sorted(at step) []ref {
 			if len(fresh) == cap(fresh) {
 				fresh = slices.Grow(fresh, 3*len(fresh)+1)
 			}
-			fresh = append(fresh, keyedOf(c, r))
+			fresh = append(fresh, t.keyedOf(c, r))
 		}
 		r = ref(c.number(earlierAt))
 	}
@@ -89,8 +89,8 @@ type keyed struct {
 
 var spareKeyed = sync.Pool{New: func() any { return new([]keyed) }}
 
-func keyedOf(c change, r ref) keyed {
-	return keyed{numberAt(c.key(), prefixBytes), numberAt(c.key(), prefixBytes+8), r, c.traceless()}
+func (t *table) keyedOf(c change, r ref) keyed {
+	return keyed{numberAt(c.key(), t.use.shared), numberAt(c.key(), t.use.shared+8), r, c.traceless()}
 }
 
 func (t *table) compare(a, b keyed) int {
@@ -137,6 +137,7 @@ func (t *table) search(sorted []ref, key []byte) (int, bool) {
 
 // cursor walks a layer's changes to the keys in [from, to), as of one step.
 type cursor struct {
+	layout   *layout
 	asOf     step
 	from, to []byte
 	ahead    prefixList[table]
@@ -153,7 +154,7 @@ func (c *cursor) next() change {
 		prefix, t := c.ahead.prefixes[0], c.ahead.items[0]
 		c.ahead = prefixList[table]{c.ahead.prefixes[1:], c.ahead.items[1:]}
 		first := bytes.TrimSuffix([]byte{byte(prefix >> 8), byte(prefix)}, []byte{0})
-		if prefix < prefixOf(c.from) || c.to != nil && prefix > 0 && bytes.Compare(first, c.to) >= 0 {
+		if prefix < c.layout.prefixOf(c.from) || c.to != nil && prefix > 0 && bytes.Compare(first, c.to) >= 0 {
 			continue
 		}
 		c.table, c.changes = t, t.sorted(c.asOf)
@@ -172,7 +173,7 @@ func (c *cursor) next() change {
 // over lays the layer's changes to [from, to) over the pairs below.
 func (l *layer) over(asOf step, from, to []byte, below iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		changes := &cursor{asOf: asOf, from: from, to: to, ahead: l.tables.all()}
+		changes := &cursor{layout: l.layout, asOf: asOf, from: from, to: to, ahead: l.tables.all()}
 		head := changes.next()
 		pass := func() bool {
 			if value := head.value(); value != nil && !yield(head.key(), value) {

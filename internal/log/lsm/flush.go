@@ -1,7 +1,8 @@
-package state
+package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,35 +26,67 @@ const (
 	keptFlushes = 1.5
 )
 
-// lockDisk waits for the running flush, and reports false if the store has failed.
+// lockDisk waits for the running flush, and reports false if the store has failed or closed.
 func (s *Store) lockDisk() bool {
 	select {
 	case s.disk <- struct{}{}:
-		return true
-	case <-s.failed.Done():
+		return s.life.Err() == nil
+	case <-s.life.Done():
 		return false
 	}
 }
 
+func (s *Store) unlockDisk() { <-s.disk }
+
+func (s *Store) whyEnded() error { return cmp.Or(s.Err(), errClosed) }
+
+// freeze starts a new layer. The caller is the writer, and holds disk.
+func (s *Store) freeze() {
+	s.logBytes, s.commits = 0, 0
+	s.frozen = s.publish(func(v *Version) { v.flushing, v.recent, v.asOf = v.recent, s.newLayer(), 0 })
+}
+
 // startFlush takes over the disk lock. After a failure it is never released.
 func (s *Store) startFlush() {
-	s.logBytes, s.commits = 0, 0
-	v := s.publish(func(v *Version) { v.flushing, v.recent, v.asOf = v.recent, s.newLayer(), 0 })
+	s.freeze()
 	go func() {
-		if err := s.flush(v); err != nil {
-			s.fail(err)
+		if err := s.flush(); err != nil {
+			s.fail(s.report(err))
 			return
 		}
-		kept := s.keep(v.base.kept, v.flushing)
-		s.rebase(v.base.half, v.base.filter, kept, func(v *Version) { v.flushing = nil })
-		s.durable.Store(v.Index)
-		<-s.disk
+		s.unlockDisk()
 	}()
+}
+
+// flush moves the frozen layer to disk, if there is one. The caller holds disk.
+func (s *Store) flush() error {
+	if s.frozen == nil {
+		return nil
+	}
+	v, b := s.frozen, s.current.Load().base
+	if err := s.ingest(v.flushing, v.Point, b); err != nil {
+		return err
+	}
+	s.rebase(b.space, b.filter, s.keep(b.kept, v.flushing), func(v *Version) { v.flushing = nil })
+	s.durable.Store(v.Index)
+	if s.frozen = nil; b.filter.outgrown() {
+		s.startSurvey()
+	}
+	return nil
+}
+
+// Compact rewrites the files without their deleted keys.
+func (s *Store) Compact() error {
+	space := s.current.Load().base.space
+	return s.db.Compact(s.life, []byte{space}, []byte{space + 1}, false)
 }
 
 // keep adds a flushed layer to those in memory. Small ones are merged, so that a quiet
 // day does not push a busy night out.
 func (s *Store) keep(kept []*layer, flushed *layer) []*layer {
+	if s.config.Hashes {
+		return nil
+	}
 	flushed = forLookups(flushed)
 	if small := s.config.FlushBytes / 8; flushed.bytes < small && len(kept) > 0 && kept[0].bytes < 3*small {
 		flushed, kept = forLookups(kept[0], flushed), kept[1:]
@@ -67,18 +100,23 @@ func (s *Store) keep(kept []*layer, flushed *layer) []*layer {
 	return all[:min(len(all), keptLayers)]
 }
 
-// flush writes the layer as finished table files, which Pebble takes all at once.
-func (s *Store) flush(v *Version) (err error) {
+// ingest writes a layer as finished table files, which Pebble takes all at once. Neither its
+// log nor its memtable is used, so a full disk is only an error.
+func (s *Store) ingest(l *layer, at Point, b *base) (err error) {
 	files := &tableFiles{store: s}
 	defer func() { err = errors.Join(err, files.finish()) }()
-	if err := files.add([]byte(pointKey), encodePoint(v.base.half, v.Point)); err != nil {
-		return err
+	pointKey, point := []byte(s.config.Format.PointKey), s.config.Format.Encode(b.space, at)
+	pointFirst := pointKey[0] < b.space
+	if pointFirst {
+		if err := files.add(pointKey, point); err != nil {
+			return err
+		}
 	}
-	runs, err := s.runs(v.flushing, v.base.half)
+	runs, err := s.runs(l, b.space)
 	if err != nil {
 		return err
 	}
-	key, wasLarge := []byte{v.base.half}, false
+	key, wasLarge := []byte{b.space}, false
 	for _, run := range runs {
 		large := len(run.changes) >= ownFileKeys
 		if large || wasLarge || run.spanned >= spannedBytes {
@@ -90,10 +128,16 @@ func (s *Store) flush(v *Version) (err error) {
 		for _, r := range run.changes {
 			c := run.table.at(r)
 			key = append(key[:1], c.key()...)
-			v.base.filter.add(c.key())
+			b.filter.add(c.key())
+			s.nextFilter.add(c.key())
 			if err := files.add(key, c.value()); err != nil {
 				return err
 			}
+		}
+	}
+	if !pointFirst {
+		if err := files.add(pointKey, point); err != nil {
+			return err
 		}
 	}
 	if err := files.finish(); err != nil {
@@ -110,26 +154,29 @@ type run struct {
 }
 
 // runs returns the layer's changes in order, cut wherever a table ends and wherever a file on disk does.
-func (s *Store) runs(l *layer, half byte) (runs []run, _ error) {
+func (s *Store) runs(l *layer, space byte) (runs []run, _ error) {
 	levels, err := s.db.SSTables()
 	if err != nil {
 		return nil, err
 	}
 	files := slices.Concat(levels...)
 	slices.SortFunc(files, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
-	last := []byte(pointKey)
+	if s.config.Hashes { // they overlap every file however they are cut
+		files = nil
+	}
+	last := []byte{space}
 	for _, t := range l.tables.all().items {
 		for changes := t.sorted(newest); len(changes) > 0; {
-			first, cut, spanned := diskKey(half, t.at(changes[0]).key()), len(changes), uint64(0)
+			first, cut, spanned := diskKey(space, t.at(changes[0]).key()), len(changes), uint64(0)
 			for ; len(files) > 0 && bytes.Compare(files[0].Largest.UserKey, first) < 0; files = files[1:] {
 				if bytes.Compare(files[0].Smallest.UserKey, last) > 0 {
 					spanned += files[0].Size
 				}
 			}
-			if len(files) > 0 && files[0].Largest.UserKey[0] == half {
+			if len(files) > 0 && files[0].Largest.UserKey[0] == space {
 				cut, _ = t.search(changes, slices.Concat(files[0].Largest.UserKey[1:], []byte{0}))
 			}
-			last = diskKey(half, t.at(changes[cut-1]).key())
+			last = diskKey(space, t.at(changes[cut-1]).key())
 			runs, changes = append(runs, run{t, changes[:cut], spanned}), changes[cut:]
 		}
 	}
@@ -152,7 +199,8 @@ func (f *tableFiles) add(key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		f.paths, f.open = append(f.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.tableOptions)
+		options := s.options.MakeWriterOptions(0, s.db.TableFormat())
+		f.paths, f.open = append(f.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	}
 	if value == nil {
 		return f.open.Delete(key)

@@ -1,4 +1,4 @@
-package state
+package lsm
 
 import (
 	"bytes"
@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	prefixBytes     = 2
 	chunkShift      = 20
 	firstChunkBytes = 1 << 10
 	firstSlots      = 1 << 4
@@ -36,8 +35,6 @@ func numberAt(key []byte, at int) uint64 {
 	copy(padded[:], key[min(at, len(key)):])
 	return binary.BigEndian.Uint64(padded[:])
 }
-
-func prefixOf(key []byte) uint16 { return uint16(numberAt(key, 0) >> (64 - 8*prefixBytes)) }
 
 // ref is where a table's change starts: a chunk and an offset. Later changes have higher refs. Zero is none.
 type ref uint32

@@ -14,7 +14,7 @@ import (
 func TestAManifestThatIsCutAnywhereNeverHidesATable(t *testing.T) {
 	whole, key := vfs.NewCrashableMem(), []byte("key")
 	for run := range 2 { // the second starts a manifest whose first record has the table
-		db, err := Open("", &pebble.Options{FS: whole, DisableWAL: true})
+		db, err := openPebble("", &pebble.Options{FS: whole, DisableWAL: true})
 		require.NoError(t, err)
 		if run == 0 {
 			require.NoError(t, db.Set(key, key, pebble.NoSync))
@@ -36,7 +36,7 @@ func TestAManifestThatIsCutAnywhereNeverHidesATable(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.Write(slices.Clone(manifest[:length]))
 		require.NoError(t, err)
-		db, err := Open("", &pebble.Options{FS: cut, DisableWAL: true})
+		db, err := openPebble("", &pebble.Options{FS: cut, DisableWAL: true})
 		if err != nil {
 			require.Less(t, length, len(manifest), err)
 			continue

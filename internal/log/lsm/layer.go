@@ -1,39 +1,9 @@
-package state
+package lsm
 
 import (
-	"hash/maphash"
 	"slices"
 	"sync/atomic"
-
-	"github.com/lockvault/lockvault/internal/log/kv"
 )
-
-var seed = maphash.MakeSeed()
-
-// sought is a key, with what every layer and the filter need to know of it.
-type sought struct {
-	key    []byte
-	hash   uint64
-	prefix uint16
-}
-
-func seek(key []byte) sought {
-	return sought{key: key, hash: maphash.Bytes(seed, key), prefix: prefixOf(key)}
-}
-
-type uses []kv.Use
-
-func (all uses) of(prefix uint16) use {
-	if at := slices.IndexFunc(all, func(u kv.Use) bool { return prefixOf(u.Prefix) == prefix }); at >= 0 {
-		return use(all[at])
-	}
-	return use{}
-}
-
-type use kv.Use
-
-// rank is the eight bytes of a key that are likeliest to grow with time.
-func (u *use) rank(s *sought) uint64 { return numberAt(s.key, prefixBytes+u.GrowsAfter) }
 
 // step counts a layer's changes, so it also names the layer's state just after one.
 type step uint32
@@ -44,7 +14,7 @@ const newest = ^step(0)
 // layer is a run of changes, by table. It holds next to no pointers, so the garbage collector
 // does not walk it. One goroutine adds to it while any number read it, each as of its own step.
 type layer struct {
-	uses   uses
+	layout *layout
 	tables byPrefix[table]
 
 	// The writer's own, and fixed once the layer is full.
@@ -72,7 +42,7 @@ func (l *layer) find(s *sought, asOf step) change {
 func (l *layer) add(s *sought, value []byte, flags uint32) {
 	t := l.tables.get(s.prefix)
 	if t == nil {
-		t = newTable(l.uses.of(s.prefix))
+		t = newTable(l.layout.use(s.prefix))
 		l.tables.put(s.prefix, t)
 	}
 	l.last++
@@ -85,7 +55,7 @@ func (l *layer) add(s *sought, value []byte, flags uint32) {
 func (l *layer) absorb(full *table) {
 	for _, r := range full.sorted(newest) {
 		c := full.at(r)
-		s := seek(c.key())
+		s := l.layout.seek(c.key())
 		l.add(&s, c.value(), 0)
 	}
 }
@@ -93,7 +63,7 @@ func (l *layer) absorb(full *table) {
 // forLookups returns a layer with what lookups need of some full ones, oldest first.
 // Of a single one it shares the tables that hold little else.
 func forLookups(full ...*layer) *layer {
-	l := &layer{uses: full[0].uses}
+	l := &layer{layout: full[0].layout}
 	for _, from := range full {
 		tables := from.tables.all()
 		for i, t := range tables.items {

@@ -1,0 +1,119 @@
+package lsm
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	keysPerWord      = 4 // about one absent key in 150 then passes a full level
+	firstFilterWords = 1 << 8
+	// A level is eight times the last up to largeFilterWords, and later a quarter of all the others.
+	largeFilterWords = 1 << 20
+	// mostLargeLevels bounds the cost of asking, and the room that deleted keys take.
+	mostLargeLevels = 5
+)
+
+// filter is a Bloom filter of the keys on disk, so that looking up a new key costs no
+// disk read. It only gains keys. Every key passes a nil filter.
+type filter struct {
+	layout *layout
+	tables byPrefix[tableRange]
+	levels atomic.Pointer[[][]uint64]
+
+	adding sync.Mutex
+	room   int // keys that the last level still takes
+}
+
+// tableRange spares keys that grow with time a look at the levels, which are too large for any cache.
+type tableRange struct {
+	highest atomic.Uint64 // of any key's rank
+	use     use
+}
+
+// newFilter has room for so many keys in its first level.
+func newFilter(l *layout, keys int) *filter {
+	words := max(keys/keysPerWord+1, firstFilterWords)
+	f := &filter{layout: l, room: words * keysPerWord}
+	f.levels.Store(&[][]uint64{make([]uint64, words)})
+	return f
+}
+
+// probe returns a key's word in a level, and its five bits there.
+func probe(level []uint64, h uint64) (word *uint64, bits uint64) {
+	return &level[(h>>32)*uint64(len(level))>>32], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
+}
+
+func (f *filter) empty() bool { return f != nil && len(f.tables.all().items) == 0 }
+
+func (f *filter) mayHold(s *sought) bool { return f.inRange(s) && f.passes(s) }
+
+func (f *filter) inRange(s *sought) bool {
+	if f == nil {
+		return true
+	}
+	t := f.tables.get(s.prefix)
+	return t != nil && t.use.rank(s) <= t.highest.Load()
+}
+
+// passes is for a key that is in range.
+func (f *filter) passes(s *sought) bool {
+	return f == nil || f.tables.get(s.prefix).use.unfiltered() || f.hasBits(s.hash)
+}
+
+func (f *filter) hasBits(hash uint64) bool {
+	for _, level := range slices.Backward(*f.levels.Load()) {
+		if word, bits := probe(level, hash); atomic.LoadUint64(word)&bits == bits {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *filter) add(key []byte) {
+	if f == nil {
+		return
+	}
+	s := f.layout.seek(key)
+	f.adding.Lock()
+	defer f.adding.Unlock()
+	t := f.tables.get(s.prefix)
+	if t == nil {
+		t = &tableRange{use: f.layout.use(s.prefix)}
+		f.tables.put(s.prefix, t)
+	}
+	rank := t.use.rank(&s)
+	highest := rank > t.highest.Load()
+	if highest {
+		t.highest.Store(rank)
+	}
+	if t.use.unfiltered() || !highest && f.hasBits(s.hash) {
+		return
+	}
+	if f.room == 0 {
+		f.grow()
+	}
+	f.room--
+	levels := *f.levels.Load()
+	atomic.OrUint64(probe(levels[len(levels)-1], s.hash))
+}
+
+func (f *filter) grow() {
+	levels, total := *f.levels.Load(), 0
+	for _, level := range levels {
+		total += len(level)
+	}
+	words := max(min(8*len(levels[len(levels)-1]), largeFilterWords), total/4)
+	f.levels.Store(new(append(levels, make([]uint64, words))))
+	f.room = words * keysPerWord
+}
+
+// outgrown reports whether a filter that is built anew would be much better.
+func (f *filter) outgrown() bool {
+	if f == nil {
+		return true
+	}
+	levels := *f.levels.Load()
+	return len(levels) > mostLargeLevels && len(levels[len(levels)-1-mostLargeLevels]) >= largeFilterWords
+}

@@ -1,0 +1,51 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// maxCopies bounds the refs that one entry remembers.
+const maxCopies = 4096
+
+// entry is every stored copy of one chunk. The zero entry has none.
+type entry struct {
+	winner vault.Ref   // the copy that uploads are told to use
+	losers []vault.Ref // never changed in place
+}
+
+func (e entry) has(ref vault.Ref) bool { return e.winner == ref || slices.Contains(e.losers, ref) }
+
+// with adds a copy, which wins only if it is the first.
+func (e entry) with(ref vault.Ref) entry {
+	switch {
+	case e.winner.IsZero():
+		return entry{winner: ref}
+	case ref.IsZero() || e.has(ref) || len(e.losers) >= maxCopies:
+		return e
+	}
+	return entry{e.winner, append(slices.Clip(e.losers), ref)}
+}
+
+// without removes a copy. If that was the winner, the oldest loser succeeds it.
+func (e entry) without(ref vault.Ref) entry {
+	if at := slices.Index(e.losers, ref); at >= 0 {
+		return entry{e.winner, slices.Concat(e.losers[:at], e.losers[at+1:])}
+	}
+	switch {
+	case e.winner != ref:
+		return e
+	case len(e.losers) == 0:
+		return entry{}
+	}
+	return entry{e.losers[0], e.losers[1:]}
+}
+
+// ledBy makes a copy the winner.
+func (e entry) ledBy(ref vault.Ref) entry {
+	if rest := e.without(ref); e.winner != ref && !rest.winner.IsZero() {
+		return entry{ref, append([]vault.Ref{rest.winner}, rest.losers...)}
+	}
+	return e.with(ref)
+}
