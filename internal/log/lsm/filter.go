@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 )
 
@@ -16,14 +15,14 @@ const (
 )
 
 // filter is a Bloom filter of the keys on disk, so that looking up a new key costs no
-// disk read. It only gains keys. Every key passes a nil filter.
+// disk read. It only gains keys, from the holder of the disk lock. Every key passes a nil filter.
 type filter struct {
 	layout *layout
 	tables byPrefix[tableRange]
 	levels atomic.Pointer[[][]uint64]
 
-	adding sync.Mutex
 	room   int // keys that the last level still takes
+	coming int // and that the flush under way may bring
 }
 
 // tableRange spares keys that grow with time a look at the levels, which are too large for any cache.
@@ -71,13 +70,18 @@ func (f *filter) hasBits(hash uint64) bool {
 	return false
 }
 
+// expect keeps one flush from filling many levels.
+func (f *filter) expect(keys int) {
+	if f != nil {
+		f.coming = keys
+	}
+}
+
 func (f *filter) add(key []byte) {
 	if f == nil {
 		return
 	}
 	s := f.layout.seek(key)
-	f.adding.Lock()
-	defer f.adding.Unlock()
 	t := f.tables.get(s.prefix)
 	if t == nil {
 		t = &tableRange{use: f.layout.use(s.prefix)}
@@ -88,7 +92,8 @@ func (f *filter) add(key []byte) {
 	if highest {
 		t.highest.Store(rank)
 	}
-	if t.use.unfiltered() || !highest && f.hasBits(s.hash) {
+	// A key that is written again takes no more room. That is too rare among hashes to look for.
+	if t.use.unfiltered() || !highest && !f.layout.hashes && f.hasBits(s.hash) {
 		return
 	}
 	if f.room == 0 {
@@ -104,7 +109,7 @@ func (f *filter) grow() {
 	for _, level := range levels {
 		total += len(level)
 	}
-	words := max(min(8*len(levels[len(levels)-1]), largeFilterWords), total/4)
+	words := max(min(8*len(levels[len(levels)-1]), largeFilterWords), total/4, f.coming/keysPerWord)
 	f.levels.Store(new(append(levels, make([]uint64, words))))
 	f.room = words * keysPerWord
 }

@@ -20,6 +20,8 @@ const (
 	ownFileKeys = 1024
 	// A file does not reach across spannedBytes of others, which its compaction would rewrite for nothing.
 	spannedBytes = 1 << 20
+	// gatherChanges are fetched in one short loop, so that their cache misses overlap.
+	gatherChanges = 64
 	// Up to keptLayers stay in memory after their flush, until they hold keptFlushes
 	// times FlushBytes: tonight's backups read last night's.
 	keptLayers  = 3
@@ -116,6 +118,9 @@ func (s *Store) ingest(l *layer, at Point, b *base) (err error) {
 	if err != nil {
 		return err
 	}
+	type pair struct{ key, value []byte }
+	var pairs []pair
+	b.filter.expect(int(l.last))
 	key, wasLarge := []byte{b.space}, false
 	for _, run := range runs {
 		large := len(run.changes) >= ownFileKeys
@@ -125,13 +130,23 @@ func (s *Store) ingest(l *layer, at Point, b *base) (err error) {
 			}
 		}
 		wasLarge = large
-		for _, r := range run.changes {
-			c := run.table.at(r)
-			key = append(key[:1], c.key()...)
-			b.filter.add(c.key())
-			s.nextFilter.add(c.key())
-			if err := files.add(key, c.value()); err != nil {
-				return err
+		for some := range slices.Chunk(run.changes, gatherChanges) {
+			pairs = pairs[:0]
+			for _, r := range some {
+				c := run.table.at(r)
+				pairs = append(pairs, pair{c.key(), c.value()})
+			}
+			for _, p := range pairs {
+				if p.value != nil {
+					b.filter.add(p.key)
+					s.nextFilter.add(p.key)
+				}
+			}
+			for _, p := range pairs {
+				key = append(key[:1], p.key...)
+				if err := files.add(key, p.value); err != nil {
+					return err
+				}
 			}
 		}
 	}

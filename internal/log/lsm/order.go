@@ -107,12 +107,14 @@ func (t *table) merge(old []ref, fresh []keyed) []ref {
 	if len(fresh) == 0 {
 		return old
 	}
-	slices.SortFunc(fresh, func(a, b keyed) int {
-		if order := t.compare(a, b); order != 0 {
-			return order
-		}
-		return cmp.Compare(b.ref, a.ref)
-	})
+	for _, part := range t.deal(fresh) {
+		slices.SortFunc(part, func(a, b keyed) int {
+			if order := t.compare(a, b); order != 0 {
+				return order
+			}
+			return cmp.Compare(b.ref, a.ref)
+		})
+	}
 	if t.use.ScanOnly { // nothing has told a key's earlier changes from its last
 		fresh = slices.CompactFunc(fresh, func(a, b keyed) bool { return t.compare(a, b) == 0 })
 	}
@@ -129,6 +131,25 @@ func (t *table) merge(old []ref, fresh []keyed) []ref {
 		}
 	}
 	return append(merged, old...)
+}
+
+// deal divides keys into parts that follow each other. It moves many hashes by their first bits, which leaves little to compare.
+func (t *table) deal(all []keyed) [][]keyed {
+	const bits = 14
+	if t.use.shared > 0 || len(all) < 1<<bits {
+		return [][]keyed{all}
+	}
+	parts, counts, rest := make([][]keyed, 1<<bits), make([]int, 1<<bits), all
+	for _, k := range all {
+		counts[k.high>>(64-bits)]++
+	}
+	for i, count := range counts {
+		parts[i], rest = rest[:0], rest[count:]
+	}
+	for _, k := range slices.Clone(all) {
+		parts[k.high>>(64-bits)] = append(parts[k.high>>(64-bits)], k)
+	}
+	return parts
 }
 
 func (t *table) search(sorted []ref, key []byte) (int, bool) {

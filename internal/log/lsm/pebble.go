@@ -29,7 +29,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 16, L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if s.report(err); s.Err() == nil && !pebble.IsCorruptionError(err) {
+				if vault.KindOf(s.report(err)) != vault.Damaged && s.Err() == nil {
 					time.Sleep(compactionPause)
 				}
 			},

@@ -111,6 +111,36 @@ func TestKeysThatGrowWithTimeAreFoundAsOfEveryVersion(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
+func TestHashesAreFoundAndScannedInOrder(t *testing.T) {
+	config := config(vfs.NewMem())
+	config.Hashes = true
+	store, err := Open(config)
+	require.NoError(t, err)
+	model, random := new(kv.Mem), rand.NewChaCha8([32]byte{})
+	var keys [][]byte
+	for range 2 {
+		save(t, store, func(w kv.Writer) {
+			for n := range 20_000 {
+				key := make([]byte, 32)
+				_, _ = random.Read(key)
+				keys = append(keys, key)
+				for _, writer := range []kv.Writer{w, model} {
+					writer.Set(key, key[:1])
+					writer.Delete(keys[n/10])
+				}
+			}
+			require.Equal(t, pairs(model, keys[1], nil), pairs(w, keys[1], nil))
+		})
+	}
+	version := store.Acquire()
+	for n := 0; n < len(keys); n += 7 {
+		require.Equal(t, model.Get(keys[n]), version.Get(keys[n]))
+	}
+	require.Equal(t, pairs(model, nil, nil), pairs(version, nil, nil))
+	version.Release()
+	require.NoError(t, store.Close())
+}
+
 // Each commit moves a window of ten keys on by one, so any version can be checked alone.
 func TestReadersSeeWholeVersionsWhileTheWriterRuns(t *testing.T) {
 	store, err := Open(config(vfs.NewMem()))

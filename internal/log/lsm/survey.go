@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +23,7 @@ const (
 	// suspectFile is there from an error until a start has found the whole store sound.
 	suspectFile = "SUSPECT"
 	// surveyKeys are read at a time, since an iterator keeps compacted files on the disk.
-	surveyKeys = 1 << 16
+	surveyKeys = 1 << 14
 )
 
 func (s *Store) firstSurvey() error {
@@ -86,20 +85,27 @@ func (s *Store) refilter() error {
 	s.nextFilter = fresh
 	s.unlockDisk()
 
-	for from := []byte{}; from != nil && s.life.Err() == nil; {
-		var next []byte
-		left := surveyKeys
+	var found [][]byte
+	var all []byte // their bytes
+	for from := []byte{}; from != nil; {
+		found, all = found[:0], all[:0]
 		if err := scanDisk(s.db, space, from, nil, func(key, _ []byte) bool {
-			if left--; left < 0 {
-				next = bytes.Clone(key)
-				return false
-			}
-			fresh.add(key)
-			return true
+			all = append(all, key...)
+			found = append(found, all[len(all)-len(key):])
+			return len(found) < surveyKeys
 		}); err != nil {
 			return err
 		}
-		from = next
+		if from = nil; len(found) == surveyKeys {
+			from = slices.Concat(found[surveyKeys-1], []byte{0})
+		}
+		if !s.lockDisk() {
+			return s.whyEnded()
+		}
+		for _, key := range found {
+			fresh.add(key)
+		}
+		s.unlockDisk()
 	}
 
 	if !s.lockDisk() {
