@@ -62,6 +62,19 @@ func Backups(r kv.Reader) iter.Seq[*Backup] {
 	}
 }
 
+// Wraps yields each backup's wrap at a site, in the order of their IDs. Each is valid only until the next.
+func Wraps(r kv.Reader, s vault.Site) iter.Seq2[vault.BackupID, *Wrap] {
+	return func(yield func(vault.BackupID, *Wrap) bool) {
+		b := new(Backup)
+		for k, raw := range kv.ScanPrefix(r, backupTable.key()) {
+			*b = Backup{Wraps: b.Wraps[:0]}
+			if mustDecode(b.UnmarshalVTUnsafe(raw)); b.Gone == nil && !yield(idAtEnd(k), b.Wraps[s]) {
+				return
+			}
+		}
+	}
+}
+
 // Erased yields the IDs of the erased backups that match.
 func Erased(r kv.Reader, match func(vault.BackupID) bool) iter.Seq[vault.BackupID] {
 	return func(yield func(vault.BackupID) bool) {

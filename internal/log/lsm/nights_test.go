@@ -59,6 +59,11 @@ func BenchmarkMillionBackups(b *testing.B) {
 	}
 	version := store.Acquire()
 	backups, _ := catalog.Totals(version)
+	began, wraps := time.Now(), 0
+	for range catalog.Wraps(version, 0) { // as a node does at its start, to check its key slots
+		wraps++
+	}
+	b.Log("read", wraps, "wraps in", time.Since(began))
 	version.Release()
 	require.EqualValues(b, nights*sources, backups)
 	b.Log("nights:", took, "compactions:", store.db.Metrics().Compact.Count, "bytes:", store.db.Metrics().DiskSpaceUsage())
