@@ -13,15 +13,15 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/retry"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/cell/state"
 	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/lsm"
 )
 
 // onDisk is a node's own store, as a testnet.State.
-type onDisk struct{ *state.Store }
+type onDisk struct{ *lsm.Store }
 
 func openOnDisk(dir string) (onDisk, error) {
-	store, err := state.Open(state.Config{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler), Uses: catalog.Uses()})
+	store, err := lsm.Open(lsm.Config{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler), Uses: catalog.Uses()})
 	return onDisk{store}, err
 }
 
