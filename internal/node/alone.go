@@ -14,28 +14,29 @@ import (
 // A cell that has started without its twin may be on old disks, and must restore all the same (R16).
 // So it looks for the twin before each answer, and gives none that would confirm something.
 
-// wary is the Registrar of the services that answer clients.
-type wary struct{ *node }
+// twinChecked is the Registrar of the services that answer clients. Until the cell has caught up with its twin,
+// it has each of their calls checked against the twin first (R16).
+type twinChecked struct{ *node }
 
-func (w wary) Register(route wire.Route) {
+func (r twinChecked) Register(route wire.Route) {
 	if serve := route.Serve; route.Roles != vault.RoleNode && !route.Is(wire.Leased) || route.Is(wire.ForClient) {
 		route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
-			if w.rebuild.Stage() >= rebuild.Stage_OPEN {
+			if r.rebuild.Stage() >= rebuild.Stage_OPEN {
 				return serve(ctx, from, request)
 			}
-			alone, err := w.rebuild.Vouch(ctx)
+			alone, err := r.rebuild.Vouch(ctx)
 			if err == nil {
-				err = w.enrol.Admit(from, route.Spec) // the twin may have told of a revocation
+				err = r.enrol.Admit(from, route.Spec) // the twin may have told of a revocation
 			}
 			if err != nil {
 				return nil, err
 			}
 			if alone && route.Is(wire.NeedsTwin) {
-				return nil, w.errAlone("can change or confirm nothing")
+				return nil, r.errAlone("can change or confirm nothing")
 			}
 			reply, err := serve(ctx, from, request)
-			if alone && w.deniesUnsurely(request, reply, err) {
-				return nil, w.errAlone("has no record of that, and cannot tell whether it has lost one")
+			if alone && r.deniesUnsurely(request, reply, err) {
+				return nil, r.errAlone("has no record of that, and cannot tell whether it has lost one")
 			}
 			if err == nil {
 				noteAlone(reply, alone)
@@ -43,7 +44,7 @@ func (w wary) Register(route wire.Route) {
 			return reply, err
 		}
 	}
-	w.server.Register(route)
+	r.server.Register(route)
 }
 
 // noteAlone has the client check, with the other site, an answer that may hold an erased backup.
@@ -57,7 +58,7 @@ func noteAlone(reply wire.Message, alone bool) {
 }
 
 // deniesUnsurely reports whether an answer says that a backup of this cell, or its erasure, does not exist, with no tombstone to show for it.
-func (w wary) deniesUnsurely(request, reply wire.Message, err error) (unsure bool) {
+func (r twinChecked) deniesUnsurely(request, reply wire.Message, err error) (unsure bool) {
 	var id vault.BackupID
 	var unnamed error
 	switch request := request.(type) {
@@ -74,12 +75,12 @@ func (w wary) deniesUnsurely(request, reply wire.Message, err error) (unsure boo
 	default:
 		return false
 	}
-	if unnamed == nil && id.Cell() == w.peers.Self().CellID() {
-		w.cell.View(func(state kv.Reader) { unsure = catalog.GetTombstone(state, id) == nil })
+	if unnamed == nil && id.Cell() == r.peers.Self().CellID() {
+		r.cell.View(func(state kv.Reader) { unsure = catalog.GetTombstone(state, id) == nil })
 	}
 	return unsure
 }
 
-func (w wary) errAlone(so string) error {
-	return vault.Errorf(vault.Unavailable, "%s has not reached the other site since its cell started, so it %s", w.peers.Self().Name, so)
+func (r twinChecked) errAlone(so string) error {
+	return vault.Errorf(vault.Unavailable, "%s has not reached the other site since its cell started, so it %s", r.peers.Self().Name, so)
 }

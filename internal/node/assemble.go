@@ -27,6 +27,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/repair"
+	"github.com/lockvault/lockvault/internal/stores/retention"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
@@ -100,7 +101,7 @@ func (n *node) openCell() (err error) {
 
 func (n *node) openSettings() (err error) {
 	n.settings, err = settings.New(settings.Config{
-		Peers: n.peers, Server: wary{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
+		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)
@@ -170,14 +171,16 @@ func (n *node) openStorage() (err error) {
 
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
-		UpdateMap: n.settings.Update,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 	}); err != nil {
 		return err
 	}
 	n.server.OnDenied(n.twin.AuditDenial)
+	keeper := retention.New(retention.Config{
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, UpdateMap: n.settings.Update,
+	})
 	cleaner, err := cleanup.New(cleanup.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Twin: n.twin, Packs: n.repair,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Retention: keeper, Packs: n.repair,
 		SpaceIsLow: n.packs.SpaceIsLow,
 		FS:         n.host.FS, Dir: n.dir("marks"),
 	})
@@ -188,12 +191,12 @@ func (n *node) openCatalog() (err error) {
 	n.rebuild.AfterCatchingUp(cleaner.Reclaim)
 	n.cleaner = cleaner
 	shaper := reshape.New(reshape.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger,
 		Settings: n.settings, Rebuild: n.rebuild, Enlist: cleaner.Enlist, Audit: n.twin.Audit,
 	})
 	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)
-	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, rehearsal.Serve(wary{n}, n.cell, &n.clock))
+	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, rehearsal.Serve(twinChecked{n}, n.cell, &n.clock))
 	return nil
 }
 
@@ -203,7 +206,7 @@ func (n *node) openEnrolment() error {
 		return err
 	}
 	n.enrol, err = enrol.New(enrol.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
 	})
 	if err == nil {
@@ -218,13 +221,13 @@ func (n *node) openGateway() error {
 		return err
 	}
 	quotas, err := quota.New(quota.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
 	})
 	if err != nil {
 		return err
 	}
 	door, err := gateway.New(gateway.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.cell, Logger: n.logger,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning), Clock: &n.clock, Cleanup: n.cleaner,
 	})
@@ -233,12 +236,12 @@ func (n *node) openGateway() error {
 	}
 	n.gateway.Store(door)
 	cases.Register(cases.Config{
-		Peers: n.gated, Server: wary{n}, Log: n.cell, Twin: n.twin, Opener: door, Local: n.server.Local,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
 	})
-	details.Register(details.Config{Server: wary{n}, Log: n.cell, Keys: n.keys, MapVersion: func() uint64 { return n.peers.Map().Version }})
+	details.Register(details.Config{Server: twinChecked{n}, Log: n.cell, Keys: n.keys, MapVersion: func() uint64 { return n.peers.Map().Version }})
 	check.Register(check.Config{
-		Server: wary{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
+		Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background),
 	})
 	return nil

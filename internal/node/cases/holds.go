@@ -60,7 +60,7 @@ func (s *service) holdSources(ctx context.Context, from *vault.Identity, change 
 		list   *HoldList
 		latest *site.Map
 	)
-	_, err = s.Twin.UpdateMap(ctx, func(m *site.Map) (err error) {
+	_, err = s.UpdateMap(ctx, func(m *site.Map) (err error) {
 		if list, err = s.unsealHolds(holdsIn(m)); err != nil {
 			return err
 		}

@@ -66,6 +66,8 @@ type Config struct {
 	DedupSecret [32]byte
 	// PathSecret keeps paths, which may name a patient, out of the log.
 	PathSecret [32]byte
+	// UpdateMap changes the map, which carries the holds on sources, at both sites.
+	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
 }
 
 type service struct {

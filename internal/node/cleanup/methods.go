@@ -29,7 +29,7 @@ func (s *Service) register() {
 	})
 	s.handleThenSurvey(surveyMethod, func(context.Context) error { return nil })
 	s.handleThenSurvey(expireMethod, func(ctx context.Context) error {
-		if err := s.Twin.ExpireDue(ctx); err != nil {
+		if err := s.Retention.ExpireDue(ctx); err != nil {
 			return err
 		}
 		return s.release(ctx, allSources)

@@ -37,8 +37,8 @@ type Config struct {
 	// Dir is a folder for this service alone, for the marks that do not fit in memory. Without an FS they all must.
 	FS  vfs.FS
 	Dir string
-	// Twin expires this cell's backups whose time has come.
-	Twin interface{ ExpireDue(context.Context) error }
+	// Retention expires this cell's backups whose time has come.
+	Retention interface{ ExpireDue(context.Context) error }
 	// Packs takes this cell's reclaimed chunks out of the index and off the disks.
 	Packs interface {
 		Compact(context.Context) error

@@ -120,7 +120,7 @@ func simulate(t *testing.T, cells int, tune func(*site.Map), test func(w *world)
 }
 
 func (w *world) start(node *testnet.Node, log rsm.Log, rig *cellRig) *Service {
-	s, err := New(Config{Peers: node, Server: node, Log: log, Clock: new(clock.Wall), Logger: slog.New(slog.DiscardHandler), Twin: rig, Packs: rig})
+	s, err := New(Config{Peers: node, Server: node, Log: log, Clock: new(clock.Wall), Logger: slog.New(slog.DiscardHandler), Retention: rig, Packs: rig})
 	require.NoError(w, err)
 	w.claims, err = claim.New(claim.Config{Peers: node, Server: node, Log: log})
 	require.NoError(w, err)

@@ -102,7 +102,7 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	}
 	pending, err := g.appendFor(u, chunks)
 	if err != nil {
-		return nil, harmless(err)
+		return nil, vault.NoEffect(err)
 	}
 	refs, liveAfter, err := g.settle(ctx, u, chunkIDs(chunks), pending)
 	if err != nil {
@@ -121,7 +121,7 @@ func (g *Gateway) settle(ctx context.Context, u *upload, ids []vault.ChunkID, pe
 		if ctx.Err() == nil {
 			_ = g.Index.Drop(ctx, ids, pending.Refs)
 		}
-		return nil, liveAfter, harmless(err)
+		return nil, liveAfter, vault.NoEffect(err)
 	}
 	if time.Since(began) > index.Grace {
 		winners = g.Index.Publish(ctx, ids, pending.Refs) // the first entries may have been purged

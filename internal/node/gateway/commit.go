@@ -42,7 +42,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		err = g.unlessBehind(ctx, u, err)
 	}
 	if err != nil {
-		return nil, g.unlessRoomComes(ctx, vault.Busy, harmless(err))
+		return nil, g.unlessRoomComes(ctx, vault.Busy, vault.NoEffect(err))
 	}
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {

@@ -95,11 +95,3 @@ func New(config Config) (g *Gateway, err error) {
 	g.Log.Lead(g.endDeserted)
 	return g, nil
 }
-
-// harmless is for steps that cannot make a backup: whatever became of them, nothing has changed.
-func harmless(err error) error {
-	if vault.KindOf(err) == vault.Unknown {
-		return vault.Rekind(vault.Unavailable, err)
-	}
-	return err
-}

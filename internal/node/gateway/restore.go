@@ -26,7 +26,7 @@ func (g *Gateway) readable(ctx context.Context, from *vault.Identity, rawID []by
 	}
 	backup, err := g.Twin.Backup(ctx, id)
 	if err != nil {
-		return id, nil, harmless(err)
+		return id, nil, vault.NoEffect(err)
 	}
 	if !from.Has(vault.RoleRestore) && !from.Owns(backup.Source) {
 		return id, nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
@@ -50,7 +50,7 @@ func (g *Gateway) open(ctx context.Context, from *vault.Identity, request *api.O
 	key := g.Keys.StartRead(first)
 	backup, lease, leaseFor, err := g.Twin.Open(ctx, from, id)
 	if err != nil {
-		return nil, harmless(err)
+		return nil, vault.NoEffect(err)
 	}
 	if !slices.EqualFunc(first.Wraps, backup.Wraps, func(a, b *catalog.Wrap) bool { return proto.Equal(a, b) }) {
 		key = g.Keys.StartRead(backup) // a repair has replaced a secret meanwhile
@@ -69,7 +69,7 @@ func (g *Gateway) lease(ctx context.Context, from *vault.Identity, request *api.
 		return nil, err
 	}
 	leaseFor, err := g.Twin.Lease(ctx, id, request.Lease, request.Release)
-	return &api.LeaseReply{LeaseFor: int64(leaseFor)}, harmless(err)
+	return &api.LeaseReply{LeaseFor: int64(leaseFor)}, vault.NoEffect(err)
 }
 
 func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.ReadRequest) (*api.Chunks, error) {
@@ -94,7 +94,7 @@ func (g *Gateway) read(ctx context.Context, from *vault.Identity, request *api.R
 	buffer := pack.NewBuffer()
 	chunks, err := g.Packs.ReadInto(ctx, buffer, refs, priority)
 	if err != nil {
-		return nil, harmless(err)
+		return nil, vault.NoEffect(err)
 	}
 	count := 0
 	for total := 0; count < len(chunks) && (total == 0 || total+len(chunks[count]) <= api.MaxBatchBytes); count++ {
@@ -115,7 +115,7 @@ func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request 
 		// An upload has no lease, so this replica must not lack its parent's erasure. Nor may it
 		// take a restore for an upload because it has yet to apply the commit.
 		if err := g.Log.Barrier(ctx); err != nil {
-			return nil, 0, harmless(err)
+			return nil, 0, vault.NoEffect(err)
 		}
 		open = g.isOpen(id)
 	}
@@ -150,7 +150,7 @@ func (g *Gateway) parentRefs(ctx context.Context, from *vault.Identity, id vault
 	}
 	// The pin keeps the parent's chunks for the commit, but not for reading (R15).
 	if _, err := g.Twin.Backup(ctx, vault.BackupID(u.Parent)); err != nil {
-		return nil, harmless(err)
+		return nil, vault.NoEffect(err)
 	}
 	return g.refset(vault.BackupID(u.Parent), func() (refset.Set, error) {
 		parent, _, err := g.Twin.Pinned(id)

@@ -45,7 +45,7 @@ func (g *Gateway) upload(ctx context.Context, from *vault.Identity, rawID []byte
 	}
 	record, err := g.Twin.Upload(ctx, id)
 	if err != nil {
-		return nil, harmless(err)
+		return nil, vault.NoEffect(err)
 	}
 	if !from.Owns(record.Source) || record.Group != nil {
 		return nil, vault.Errorf(vault.Denied, "upload %s belongs to another source", id)
@@ -70,7 +70,7 @@ func (g *Gateway) join(ctx context.Context, u *upload) (twin.Joined, error) {
 	if u.joined == nil || u.joinedAt != u.Checkpoints {
 		joined, err := g.Twin.Join(ctx, u.Upload)
 		if err != nil {
-			return joined, harmless(err)
+			return joined, vault.NoEffect(err)
 		}
 		u.joined, u.joinedAt = &joined, u.Checkpoints
 	}

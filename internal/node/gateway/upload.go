@@ -32,7 +32,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	}
 	record, err := g.Twin.Begin(ctx, from, request)
 	if err != nil {
-		return nil, harmless(err)
+		return nil, vault.NoEffect(err)
 	}
 	u := &upload{record, newSession(), vault.BackupID(record.Id)}
 	current := g.Peers.Map()
@@ -68,10 +68,10 @@ func (g *Gateway) renew(ctx context.Context, from *vault.Identity, request *api.
 		return nil, err
 	}
 	if request.Checkpoint {
-		return &api.RenewReply{}, harmless(g.checkpoint(ctx, u, request.Grants))
+		return &api.RenewReply{}, vault.NoEffect(g.checkpoint(ctx, u, request.Grants))
 	}
 	wanted, err := g.Twin.Touch(ctx, u.id)
-	return &api.RenewReply{CheckpointWanted: wanted}, harmless(err)
+	return &api.RenewReply{CheckpointWanted: wanted}, vault.NoEffect(err)
 }
 
 // checkpoint makes the granted refs roots, and lets the upload's old epochs go (R12).
@@ -103,7 +103,7 @@ func (g *Gateway) claimAll(ctx context.Context, u *upload, refs refset.Set, epoc
 	}
 	missed, err := g.Claims.Claim(ctx, refs, epochs)
 	if err != nil || len(missed) == 0 {
-		return harmless(err)
+		return vault.NoEffect(err)
 	}
 	g.disownParent(ctx, u, missed)
 	return vault.Errorf(vault.Unavailable, "upload %s: %d chunks that it relies on are no longer stored; back up again", u.id, missed.Len())

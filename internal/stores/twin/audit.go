@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -82,7 +83,7 @@ func (s *Service) AuditDenial(from *vault.Identity, method string, why error) {
 	// Both texts may hold whatever the caller sent.
 	event := &catalog.Event{Action: "denied", By: from.Name, Detail: clip(method), Refused: clip(why.Error())}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 		defer cancel()
 		if err := s.Note(ctx, rand.Uint64(), event); err != nil {
 			s.config.Logger.Warn("a denied call is missing from the audit trail", "credential", from.Serial, "error", err)
@@ -99,7 +100,7 @@ func (s *Service) serveTrail(ctx context.Context, _ *vault.Identity, request *ap
 		return nil, vault.Errorf(vault.Invalid, "there is no site %d", request.Origin)
 	}
 	if err := s.config.Log.Barrier(ctx); err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()
@@ -120,7 +121,7 @@ func (s *Service) copyTrail(ctx context.Context) { _, _ = s.trailCopies.Do(ctx, 
 
 // copyTrailBatch sends the entries of all the changes that wait, once.
 func (s *Service) copyTrailBatch(waiting []struct{}) ([]struct{}, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), site.ElectionPatience)
 	defer cancel()
 	length := view(s, func(r kv.Reader) uint64 {
 		length, _ := catalog.TrailEnd(r, s.site)

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -81,14 +82,14 @@ func (s *Service) serveChange(ctx context.Context, _ *vault.Identity, change *Ch
 	if err != nil || change.Intent == nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed change")
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	if err := s.config.Log.Barrier(ctx); err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	r := request{s, change, id, time.Now()}
 	// Patience runs out first for the probe and for a wait, which then log a refusal.
-	err = retry.For(ctx, 2*patience, func() (err error) {
+	err = retry.For(ctx, 2*site.ElectionPatience, func() (err error) {
 		for range maxSteps {
 			if reply, err = r.step(ctx); reply != nil || err != nil {
 				return err
@@ -132,7 +133,7 @@ func (r request) intend(ctx context.Context, progress catalog.Progress) error {
 	if r.Refusal != nil {
 		return r.refuse(ctx, in, r.Refusal)
 	}
-	if _, err := r.checkLock(r.Lock); err != nil {
+	if _, err := r.CheckLock(r.Lock); err != nil {
 		return r.refuse(ctx, in, catalog.Refused(vault.KindOf(err), "%v", err))
 	}
 	here, err := r.probe(ctx, probe)
@@ -176,7 +177,7 @@ func (r request) complete(in *catalog.Intent, here, there *Reading) error {
 
 // refuseOnceImpatient returns cause, so that the step is repeated, until it is time to give up.
 func (r request) refuseOnceImpatient(ctx context.Context, in *catalog.Intent, cause error) error {
-	if time.Since(r.began) < patience {
+	if time.Since(r.began) < site.ElectionPatience {
 		return vault.Rekind(vault.Unavailable, cause)
 	}
 	return r.refuse(ctx, in, catalog.Refused(vault.Unavailable, "backup %s was not changed: %v", r.id, cause))

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
@@ -73,7 +74,7 @@ func (s *Service) readVoters(ctx context.Context) (dates []int64, majority int, 
 // probe reads this cell's clocks. Callers share a reading, but only one that starts after they ask.
 func (s *Service) probe(ctx context.Context, request *ProbeRequest) (*Reading, error) {
 	reading, err := s.probes[kindOf(request)].here.Do(ctx, request, 1)
-	return reading, unavailable(err)
+	return reading, vault.NoEffect(err)
 }
 
 // probers read the clocks of each site for one kind of request.
@@ -96,7 +97,7 @@ func kindOf(request *ProbeRequest) int {
 
 func newProber(read func(context.Context, *ProbeRequest) (*Reading, error)) *batch.Batcher[*ProbeRequest, *Reading] {
 	return batch.New(probeLimits, func(alike []*ProbeRequest) ([]*Reading, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 		defer cancel()
 		reading, err := read(ctx, alike[0])
 		return slices.Repeat([]*Reading{reading}, len(alike)), err
@@ -112,7 +113,7 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 		err = s.config.Log.Barrier(ctx)
 	}
 	if err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	dates, majority, err := s.readVoters(ctx)
 	if err != nil {
@@ -129,7 +130,7 @@ func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *Pr
 func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Reading, error) {
 	reading, err := s.probes[kindOf(request)].there.Do(ctx, request, 1)
 	if err != nil {
-		return nil, unavailable(twinFailed(err))
+		return nil, vault.NoEffect(twinFailed(err))
 	}
 	return reading, nil
 }
@@ -170,7 +171,7 @@ type dating struct {
 func (d *dating) youngerThan(age time.Duration) bool { return d != nil && time.Since(d.at) < age }
 
 func (s *Service) refreshCalendar(waiting []struct{}) ([]*dating, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 	defer cancel()
 	defer s.calendar.refreshing.Store(false)
 	here, there, err := s.probeBoth(ctx, &ProbeRequest{})
@@ -194,7 +195,7 @@ func (s *Service) Today(ctx context.Context) (date int64, err error) {
 	last := s.calendar.last.Load()
 	if !last.youngerThan(calendarLife) || s.calendar.failing.Load() {
 		if last, err = s.calendar.refreshes.Do(ctx, struct{}{}, 1); err != nil {
-			return 0, unavailable(err)
+			return 0, vault.NoEffect(err)
 		}
 	}
 	return last.date + time.Since(last.at).Milliseconds(), nil

@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // Commit is a backup whose packs and key shards are durable at both sites.
@@ -62,7 +63,7 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 // The members of a group, which all come at once after their node's death, share one try.
 func (s *Service) RollForward(ctx context.Context, id vault.BackupID) error {
 	id = view(s, func(r kv.Reader) vault.BackupID { return catalog.DecidedAs(r, id) })
-	return retry.For(ctx, patience, func() error {
+	return retry.For(ctx, site.ElectionPatience, func() error {
 		select {
 		case <-ctx.Done():
 			return vault.Errorf(vault.Unknown, "gave up waiting: %w", context.Cause(ctx))

@@ -3,6 +3,7 @@ package twin
 import (
 	"context"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 )
@@ -18,7 +19,7 @@ func (s *Steps) EarlierUploads(ctx context.Context, asked uint64, sources []stri
 		err = s.Log.Barrier(ctx)
 	}
 	if err != nil {
-		return 0, 0, unavailable(err)
+		return 0, 0, vault.NoEffect(err)
 	}
 	state, release := s.Log.Snapshot()
 	defer release()

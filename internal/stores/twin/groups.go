@@ -7,10 +7,11 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // GroupLife is the longest that a node drives a group of small backups.
-const GroupLife = stepTimeout
+const GroupLife = site.CallTimeout
 
 // Orphans finds a home's groups whose nodes have died or given up, since cleanup waits for them.
 // Ending one is always safe: its commit is then refused, and its members try again (R7).

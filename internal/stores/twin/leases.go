@@ -36,7 +36,7 @@ func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.Backu
 		err = s.Note(ctx, rand.Uint64(), &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source})
 	}
 	if err != nil {
-		return nil, 0, 0, unavailable(err)
+		return nil, 0, 0, vault.NoEffect(err)
 	}
 	return b, lease, LeaseFor, nil
 }

@@ -24,7 +24,8 @@ func spanLength(what string, span *api.Span) (time.Duration, error) {
 	return time.Duration(years*int64(site.Year) + rest), nil
 }
 
-func (s *Service) checkLock(span *api.Span) (time.Duration, error) {
+// CheckLock returns a lock's length, and refuses one that is past the cluster's limit.
+func (s *Service) CheckLock(span *api.Span) (time.Duration, error) {
 	length, err := spanLength("lock", span)
 	if limit := time.Duration(s.settings().MaxLock); err == nil && length > limit {
 		err = vault.Errorf(vault.Invalid, "the lock is longer than the cluster's limit of %s", spanText(limit))
@@ -40,7 +41,7 @@ func (s *Service) checkBegin(from *vault.Identity, request *api.BeginRequest) er
 	if _, err := spanLength("retention", request.Keep); err != nil {
 		return err
 	}
-	length, err := s.checkLock(request.Lock)
+	length, err := s.CheckLock(request.Lock)
 	if limit := time.Duration(s.settings().MaxSourceLock); err == nil && length > limit && !from.Has(vault.RoleCompliance) {
 		err = vault.Errorf(vault.Denied, "a lock longer than %s needs the compliance role", spanText(limit))
 	}

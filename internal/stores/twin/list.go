@@ -25,7 +25,7 @@ func (s *Service) serveList(ctx context.Context, from *vault.Identity, request *
 		return nil, err
 	}
 	if err := s.config.Log.Barrier(ctx); err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()

@@ -17,14 +17,14 @@ import (
 const day = 24 * time.Hour
 
 func (r *rig) policyChange(daily uint32, lockDaily time.Duration) *api.PolicyChange {
-	return &api.PolicyChange{Name: "all", Request: rand.Uint64(), Revision: r.at(east).policies().GetRevision(), Rules: &policy.Rules{
+	return &api.PolicyChange{Name: "all", Request: rand.Uint64(), Revision: r.siteMap.Load().Policies.GetRevision(), Rules: &policy.Rules{
 		Sources: []string{"*"}, Zone: "UTC", Within: int64(time.Minute),
 		Tiers: []*policy.Tier{{Keep: daily, LockNanos: int64(lockDaily)}, {}, {}, {}},
 	}}
 }
 
 func (r *rig) changePolicy(change *api.PolicyChange) vault.Kind {
-	_, err := r.at(east).servePolicyChange(r.Context(), officer, change)
+	_, err := r.retention.ChangePolicy(r.Context(), officer, change)
 	return vault.KindOf(err)
 }
 
@@ -76,7 +76,7 @@ func TestR17_APolicyKeepsLocksAndExpiresDayByDay(t *testing.T) {
 		}
 		require.Equal(r, []int{1, 4, 5}, r.surviving(ids))
 		require.Zero(r, r.send(east, catalog.Action_RELEASE, newRequest(ids[1], 0)))
-		require.NoError(r, r.at(east).ExpireDue(r.Context()))
+		require.NoError(r, r.retention.ExpireDue(r.Context()))
 		require.Equal(r, []int{4, 5}, r.surviving(ids))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -41,7 +42,7 @@ func (s *Service) precedentElsewhere(ctx context.Context, source string, cells [
 	if len(cells) == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
 	defer cancel()
 	var (
 		asking errgroup.Group

@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // relayLimits weighs commands in bytes. The gap spreads the batches in flight over the link's round trip.
@@ -36,7 +37,7 @@ func (s *Service) relay(ctx context.Context, via *batch.Batcher[*catalog.Command
 }
 
 func (s *Service) relayBatch(commands []*catalog.Command) ([]*catalog.Result, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 	defer cancel()
 	reply, err := relayCall.Call(ctx, s.twin(), &catalog.Batch{Commands: commands})
 	if err != nil {
@@ -76,7 +77,7 @@ func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, e
 		}
 		outcomes = append(outcomes, outcome)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 	defer cancel()
 	_, err = s.propose(ctx, catalog.BatchOf(outcomes))
 	return results, err

@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/retention"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
@@ -40,8 +41,10 @@ type rig struct {
 	net      *testnet.Net
 	trust    *pki.Trust
 	services []*Service
-	keys     [vault.Sites]fakeKeys
-	siteMap  atomic.Pointer[site.Map]
+	// retention is that of the node that at(east) returns.
+	retention *retention.Service
+	keys      [vault.Sites]fakeKeys
+	siteMap   atomic.Pointer[site.Map]
 	// lose, if set, decides which replies between nodes are lost.
 	lose atomic.Pointer[func(method string) bool]
 }
@@ -105,11 +108,17 @@ func simulate(t *testing.T, test func(*rig)) {
 			credential, err := root.Issue(vault.Identity{Name: self.Name, Roles: vault.RoleNode, Node: self.NodeID(), Site: self.SiteID()})
 			require.NoError(t, err)
 			s, err := New(Config{
-				Peers: lossy{node, node, r}, UpdateMap: r.updateMap, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
+				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
 				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential,
 			})
 			require.NoError(t, err)
 			r.services = append(r.services, s)
+			keeper := retention.New(retention.Config{
+				Peers: s.config.Peers, Server: s.config.Server, Log: node.Log, Logger: s.config.Logger, Catalog: s, UpdateMap: r.updateMap,
+			})
+			if len(r.services) == nodesPerCell {
+				r.retention = keeper
+			}
 		}
 		time.Sleep(restFor + time.Second)
 		test(r)

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -26,13 +25,6 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-)
-
-const (
-	// patience is how long a failing step is repeated. It outlasts an election.
-	patience = 4 * time.Second
-	// stepTimeout bounds work that no single caller's context can cancel.
-	stepTimeout = 20 * time.Second
 )
 
 // Calls within a cell. The last three go to its leader.
@@ -69,8 +61,6 @@ type Config struct {
 	Keys   Keys
 	// Credential is the node's own. It signs erasure receipts.
 	Credential *pki.Credential
-	// UpdateMap changes the map, which holds the retention policies, at both sites.
-	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
 }
 
 // Service is one node's driver of its cell's catalog.
@@ -89,6 +79,7 @@ type Service struct {
 	calendar    calendar
 	denials     denials
 	leading     atomic.Pointer[leader]
+	tasks       rsm.Tasks
 }
 
 // New registers the service's calls and its work as leader.
@@ -123,14 +114,13 @@ func New(config Config) (*Service, error) {
 	api.List.Handle(on, s.serveList)
 	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.ReadTrail.Handle(on, s.serveTrail)
-	api.ChangePolicy.Handle(on, s.servePolicyChange)
-	api.PreviewPolicy.Handle(on, s.servePreview)
 	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))
 	api.PlaceHold.Handle(on, s.accept(catalog.Action_HOLD))
 	api.Release.Handle(on, s.accept(catalog.Action_RELEASE))
 	api.Erase.Handle(on, s.accept(catalog.Action_ERASE))
 
-	config.Log.Watch(rsm.Catalog, s.notice)
+	s.tasks.Logger, s.tasks.LongestSleep = config.Logger, restFor
+	config.Log.Watch(rsm.Catalog, s.tasks.Notice)
 	config.Log.Lead(s.lead)
 	return s, nil
 }
@@ -168,14 +158,14 @@ func find[T any](ctx context.Context, s replica, id vault.BackupID, get func(kv.
 		return found, nil
 	}
 	if err := s.log().Barrier(ctx); err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	return view(s, read), nil
 }
 
 // askLeader calls the cell's leader, through a change of leaders if need be.
 func askLeader[Request, Reply any](ctx context.Context, s *Service, method wire.Method[Request, Reply], request *Request) (reply *Reply, err error) {
-	err = retry.For(ctx, patience, func() error {
+	err = retry.For(ctx, site.ElectionPatience, func() error {
 		id, _ := s.config.Log.Leader()
 		if id == 0 {
 			return vault.Errorf(vault.Unavailable, "cell %d has no leader", s.cell)
@@ -183,15 +173,7 @@ func askLeader[Request, Reply any](ctx context.Context, s *Service, method wire.
 		reply, err = method.Call(ctx, s.config.Peers.Node(id), request)
 		return err
 	})
-	return reply, unavailable(err)
-}
-
-// unavailable is for a step that changes nothing that a client could see.
-func unavailable(err error) error {
-	if vault.KindOf(err) == vault.Unknown {
-		return vault.Rekind(vault.Unavailable, err)
-	}
-	return err
+	return reply, vault.NoEffect(err)
 }
 
 // both runs two steps at once, and returns the first one's error before the second's.

@@ -35,7 +35,7 @@ func (s *Steps) propose(ctx context.Context, command *catalog.Command) ([]byte, 
 func (s *Steps) OpenUpload(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
 	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: begin}})
 	if err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	u, err := s.Upload(ctx, id)
 	if err == nil && u.Source != begin.Upload.Source {
@@ -60,7 +60,7 @@ func (s *Steps) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 	for {
 		value, err := s.Relay(ctx, commands...)
 		if err != nil {
-			return Joined{}, unavailable(err)
+			return Joined{}, vault.NoEffect(err)
 		}
 		var there catalog.Upload
 		if err := there.UnmarshalVTUnsafe(value); err != nil {
@@ -101,7 +101,7 @@ func (s *Steps) Checkpoint(ctx context.Context, u *catalog.Upload, refs refset.S
 	commands := catalog.CheckpointCommands(u.ID(), u.Checkpoints+1, s.Nonce(), append(refs.EncodeParts(s.PartBytes), written...))
 	value, err := s.proposeInOrder(ctx, commands)
 	if err != nil {
-		return unavailable(err)
+		return vault.NoEffect(err)
 	}
 	moved := new(catalog.Upload)
 	if err := moved.UnmarshalVTUnsafe(value); err != nil {
@@ -132,7 +132,7 @@ func (s *Steps) LogCommit(ctx context.Context, id vault.BackupID, commit *catalo
 	pins := view(s, func(r kv.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
 	ahead, refs := catalog.StagedOrPatched(pins, id, s.Nonce(), parts)
 	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	commit.Refs = refs
 	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: commit}})

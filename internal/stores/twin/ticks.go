@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
@@ -29,7 +30,7 @@ type ticker struct {
 func (t *ticker) start(ctx context.Context, l *leader) {
 	t.measured.Store(&l.since)
 	t.ticks = batch.New(refreshLimits, func(waiting []struct{}) ([]struct{}, error) {
-		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 		defer cancel()
 		return waiting, t.logTick(ctx, l)
 	})

@@ -35,7 +35,7 @@ func (s *Service) Admit(ctx context.Context, from *vault.Identity, request *api.
 func (s *Service) expectTwin(ctx context.Context) error {
 	if s.calendar.last.Load() == nil || s.calendar.failing.Load() || wire.Down(s.twin()) {
 		if _, err := s.calendar.refreshes.Do(ctx, struct{}{}, 1); err != nil {
-			return unavailable(err)
+			return vault.NoEffect(err)
 		}
 	}
 	s.renewCalendar()
@@ -82,7 +82,7 @@ func (s *Service) Touch(ctx context.Context, id vault.BackupID) (checkpointWante
 	silence := view(s, catalog.Now).RunTime - u.Heard.GetRunTime()
 	if silence >= s.settings().UploadTimeout/touchesPerTimeout {
 		if _, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Touch{Touch: &catalog.Touch{}}}); err != nil {
-			return false, unavailable(err)
+			return false, vault.NoEffect(err)
 		}
 	}
 	// The upload stays open while the twin is away, and a checkpoint could not reach it anyway.

@@ -109,7 +109,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	for _, node := range nodes {
 		service, err := cleanup.New(cleanup.Config{
 			Peers: node, Server: node, Log: node.Log, Clock: new(clock.Wall), Logger: slog.New(slog.DiscardHandler),
-			Twin: noBytes{}, Packs: noBytes{}, FS: files, Dir: filepath.Join(options.Dir, node.Self().Name+"-marks"),
+			Retention: noBytes{}, Packs: noBytes{}, FS: files, Dir: filepath.Join(options.Dir, node.Self().Name+"-marks"),
 		})
 		if err != nil {
 			return nil, err

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
@@ -77,7 +77,7 @@ func (l *leader) pursueIntents(ctx context.Context) (time.Duration, error) {
 	if _, err := l.probeTwin(ctx, &ProbeRequest{}); err != nil {
 		return 0, err
 	}
-	return 0, inParallel(ctx, overdue, func(ctx context.Context, o catalog.Outstanding) error {
+	return 0, rsm.InParallel(ctx, site.CallTimeout, overdue, func(ctx context.Context, o catalog.Outstanding) error {
 		if o.Intent.Decided {
 			return l.finish(ctx, o.ID)
 		}
@@ -95,18 +95,4 @@ func grace(action catalog.Action) time.Duration {
 	default:
 		return changeGrace
 	}
-}
-
-// inParallel does every item, whatever becomes of the others, and returns the first error.
-func inParallel[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
-	var group errgroup.Group
-	group.SetLimit(maxPursuits)
-	for _, item := range items {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-			defer cancel()
-			return do(ctx, item)
-		})
-	}
-	return group.Wait()
 }

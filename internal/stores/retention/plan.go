@@ -1,4 +1,4 @@
-package twin
+package retention
 
 import (
 	"bytes"
@@ -11,7 +11,9 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
@@ -78,7 +80,7 @@ func (s *Service) servePreview(ctx context.Context, _ *vault.Identity, request *
 		return nil, err
 	}
 	if err := s.config.Log.Barrier(ctx); err != nil {
-		return nil, unavailable(err)
+		return nil, vault.NoEffect(err)
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()
@@ -106,11 +108,6 @@ type planned struct {
 type plannedSource struct {
 	head  []byte
 	until time.Time
-}
-
-// followPolicies runs at every policyGap, since no event tells of a new map.
-func (l *leader) followPolicies(ctx context.Context) (time.Duration, error) {
-	return 0, l.applyPolicies(ctx, &l.planned)
 }
 
 // applyPolicies locks and expires this home's backups as the policies in force say (R17).
@@ -158,19 +155,20 @@ func (s *Service) carryOut(ctx context.Context, orders []order, sources map[stri
 	if len(orders) == 0 {
 		return nil
 	}
-	here, there, err := s.probeBoth(ctx, &ProbeRequest{Tick: true})
+	dated, err := s.config.Catalog.ReadClocks(ctx)
 	if err != nil {
 		return err
 	}
 	var mu sync.Mutex // guards sources
-	return inParallel(ctx, orders, func(ctx context.Context, o order) error {
+	return rsm.InParallel(ctx, site.CallTimeout, orders, func(ctx context.Context, o order) error {
 		// A lock comes first: the backup's expiry is judged again at the next plan.
-		in := &catalog.Intent{Action: catalog.Action_EXPIRE, By: policyBy, Age: o.age}
-		if o.lock != nil {
-			in = &catalog.Intent{Action: catalog.Action_LOCK, By: policyBy, Lock: o.lock}
+		in := dated.CloneVT()
+		if in.By = policyBy; o.lock != nil {
+			in.Action, in.Lock = catalog.Action_LOCK, o.lock
+		} else {
+			in.Action, in.Age = catalog.Action_EXPIRE, o.age
 		}
-		s.stamp(in, here, there)
-		refusal, err := s.drive(ctx, o.backup.ID(), in)
+		refusal, err := s.config.Catalog.Drive(ctx, o.backup.ID(), in)
 		if refusal != nil && o.age != nil && len(o.backup.Holds) == 0 {
 			mu.Lock()
 			defer mu.Unlock()

@@ -1,4 +1,4 @@
-package twin
+package retention
 
 import (
 	"context"
@@ -20,17 +20,15 @@ import (
 // rememberedRequests is how many policy changes can be told from their repeats.
 const rememberedRequests = 32
 
+// checksPerDelay is how often the policies are looked at during the delay of a change.
+const checksPerDelay = 10
+
 var errRepeat = errors.New("the change has been made already")
 
 // timesPolicies reports whether this is the cell on whose run time policy changes wait.
 func (s *Service) timesPolicies() bool { return s.site == 0 && s.cell == 0 }
 
 func (s *Service) policies() *policy.Set { return s.config.Peers.Map().Policies }
-
-// UpdateMap changes the map at both sites.
-func (s *Service) UpdateMap(ctx context.Context, change func(*site.Map) error) (*site.Map, error) {
-	return s.config.UpdateMap(ctx, change)
-}
 
 func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChange) error {
 	if !s.timesPolicies() {
@@ -54,7 +52,7 @@ func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChan
 
 func (s *Service) checkRules(rules *policy.Rules) error {
 	for _, tier := range rules.GetTiers() {
-		if _, err := s.checkLock(lockOf(tier)); err != nil {
+		if _, err := s.config.Catalog.CheckLock(lockOf(tier)); err != nil {
 			return err
 		}
 	}
@@ -65,19 +63,21 @@ func lockOf(tier *policy.Tier) *api.Span {
 	return &api.Span{Years: tier.GetLockYears(), Nanos: tier.GetLockNanos()}
 }
 
-// servePolicyChange starts the delay in which a change can be undone (R17), or undoes one.
-func (s *Service) servePolicyChange(ctx context.Context, from *vault.Identity, change *api.PolicyChange) (*policy.Set, error) {
+// ChangePolicy starts the delay in which a change can be undone (R17), or undoes one.
+func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change *api.PolicyChange) (*policy.Set, error) {
 	if err := s.checkPolicyChange(from, change); err != nil {
 		return nil, err
 	}
-	here, there, err := s.probeBoth(ctx, &ProbeRequest{Tick: true})
+	dated, err := s.config.Catalog.ReadClocks(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var pending *policy.Pending
-	event := &catalog.Event{Date: catalog.AgreedDate(here.Date, there.Date), Action: "policy", By: from.Name, Detail: fmt.Sprintf("%q: undone", change.Name)}
+	event := &catalog.Event{Date: dated.Date, Action: "policy", By: from.Name, Detail: fmt.Sprintf("%q: undone", change.Name)}
 	if !change.Undo {
-		now, delay := view(s, catalog.Now), s.settings().PolicyDelay
+		var now *catalog.Moment
+		s.config.Log.View(func(r kv.Reader) { now = catalog.Now(r) })
+		delay := s.settings().PolicyDelay
 		pending = &policy.Pending{
 			Rules: change.Rules, By: from.Name, NotBefore: event.Date + time.Duration(delay).Milliseconds(),
 			Delay: delay, StartTicks: now.Ticks, StartRunTime: now.RunTime,
@@ -101,34 +101,35 @@ func (s *Service) servePolicyChange(ctx context.Context, from *vault.Identity, c
 	if err != nil && !errors.Is(err, errRepeat) {
 		return nil, err
 	}
-	if err := s.AuditOnce(ctx, change.Request, event); err != nil {
+	if err := s.config.Catalog.AuditOnce(ctx, change.Request, event); err != nil {
 		return nil, vault.Errorf(vault.Unknown, "policy %q was changed, but that is not yet in the audit trail: %v", change.Name, err.Error())
 	}
 	return result, nil
 }
 
 // policyGap is how often the leader looks at the policies.
-func (l *leader) policyGap() time.Duration {
-	return min(max(time.Duration(l.settings().PolicyDelay/checksPerTimeout), tickGap), restFor)
+func (s *Service) policyGap() time.Duration {
+	return min(max(time.Duration(s.settings().PolicyDelay/checksPerDelay), leastGap), restFor)
 }
 
 // activatePolicies puts in force the changes whose delay has passed, by date and by countdown.
-func (l *leader) activatePolicies(ctx context.Context) (time.Duration, error) {
-	set := l.policies()
-	if !l.timesPolicies() || !slices.ContainsFunc(set.GetPolicies(), func(p *policy.Policy) bool { return p.Pending != nil }) {
+func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
+	set := s.policies()
+	if !s.timesPolicies() || !slices.ContainsFunc(set.GetPolicies(), func(p *policy.Policy) bool { return p.Pending != nil }) {
 		return restFor, nil
 	}
-	here, err := l.probe(ctx, &ProbeRequest{Tick: true})
+	date, reached, err := s.config.Catalog.OwnClocks(ctx)
 	if err != nil {
 		return 0, err
 	}
 	for _, p := range set.Policies {
 		start := &catalog.Moment{Ticks: p.Pending.GetStartTicks(), RunTime: p.Pending.GetStartRunTime()}
-		waited := view(l.Service, func(r kv.Reader) time.Duration { return catalog.Since(r, catalog.Now(r), start) })
-		if p.Pending == nil || waited < time.Duration(p.Pending.Delay) || here.Reached < p.Pending.NotBefore {
+		var waited time.Duration
+		s.config.Log.View(func(r kv.Reader) { waited = catalog.Since(r, catalog.Now(r), start) })
+		if p.Pending == nil || waited < time.Duration(p.Pending.Delay) || reached < p.Pending.NotBefore {
 			continue
 		}
-		_, err := l.config.UpdateMap(ctx, func(m *site.Map) error {
+		_, err := s.config.UpdateMap(ctx, func(m *site.Map) error {
 			if m.Policies.GetRevision() != set.Revision {
 				return vault.Errorf(vault.Busy, "the policies have changed meanwhile")
 			}
@@ -139,7 +140,7 @@ func (l *leader) activatePolicies(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(units.SpanText))
-		return 0, l.AuditOnce(ctx, rand.Uint64(), &catalog.Event{Date: here.Date, Action: "policy", By: p.Pending.By, Detail: detail})
+		return 0, s.config.Catalog.AuditOnce(ctx, rand.Uint64(), &catalog.Event{Date: date, Action: "policy", By: p.Pending.By, Detail: detail})
 	}
 	return 0, nil
 }
