@@ -43,11 +43,11 @@ func (s *Service) find(ctx context.Context, o op, rows []byte) answers {
 	var again share
 	for i := range len(rows) / idBytes {
 		id, ref := rows[i*idBytes:][:idBytes], got.ref(i)
-		doubtful := got.status(i) != sure
+		unsure := got.status(i) != sure
 		if !ref.IsZero() {
-			doubtful = partitionOf(id).primary() != here && now.Sub(ref.Pack.Made()).Abs() < raceTime
+			unsure = partitionOf(id).primary() != here && now.Sub(ref.Pack.Made()).Abs() < raceTime
 		}
-		if doubtful {
+		if unsure {
 			again.rows, again.from = append(again.rows, id...), append(again.from, int32(i))
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Service) settle(_ context.Context, o op, rows []byte) answers {
 		copy(out.at(i), got[judge].at(i))
 		for at := range vault.Site(vault.Sites) {
 			if got[at].status(i) == unreached {
-				s.owe(at, row, gapOf(row, out.status(i) == unreached))
+				s.noteMissed(at, row, gapOf(row, out.status(i) == unreached))
 			} else if got[at].ref(i) != out.ref(i) {
 				corrections[at] = out.ref(i).Append(append(corrections[at], row[:idBytes]...))
 			}
@@ -113,9 +113,9 @@ func (s *Service) tell(ctx context.Context, o op, rows []byte) error {
 			if got.status(i) != unreached {
 				continue
 			} else if o == opDrop {
-				s.owe(here, row, noGap)
+				s.noteMissed(here, row, noGap)
 			} else {
-				s.owe(here, row, gapOf(row, true))
+				s.noteMissed(here, row, gapOf(row, true))
 			}
 		}
 	}

@@ -70,57 +70,57 @@ func (g *gaps) all() gap {
 
 func (g *gaps) wholeUntil() int64 { return g.all().since }
 
-// debts are the gaps that this node has left at others, which do not know of them yet.
-type debts struct {
+// missedWrites are the gaps that this node has left at others, which do not know of them yet.
+type missedWrites struct {
 	wake wake.Bell
 
-	mu   sync.Mutex
-	owed map[creditor]debt
+	mu     sync.Mutex
+	untold map[missedBy]missedWrite
 }
 
-type creditor struct {
+type missedBy struct {
 	site vault.Site
 	node vault.NodeID
 }
 
-type debt struct {
-	id vault.ChunkID // one that the creditor owns, to find it by
+type missedWrite struct {
+	id vault.ChunkID // one that the owner has, to find it by
 	gap
 }
 
-// owe remembers that a row did not reach its owner at a site.
-func (s *Service) owe(at vault.Site, row []byte, missed gap) {
-	to, d := creditor{at, s.layout().owner(at, partitionOf(row))}, &s.debts
+// noteMissed remembers that a row did not reach its owner at a site.
+func (s *Service) noteMissed(at vault.Site, row []byte, missed gap) {
+	to, d := missedBy{at, s.layout().owner(at, partitionOf(row))}, &s.missed
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if old, ok := d.owed[to]; ok {
+	if old, ok := d.untold[to]; ok {
 		missed = missed.join(old.gap)
-	} else if d.owed == nil {
-		d.owed = map[creditor]debt{}
+	} else if d.untold == nil {
+		d.untold = map[missedBy]missedWrite{}
 	}
-	d.owed[to] = debt{vault.ChunkID(row), missed}
+	d.untold[to] = missedWrite{vault.ChunkID(row), missed}
 	d.wake.Ring()
 }
 
-// payDebts nudges owners that missed something, until each has heard.
-func (s *Service) payDebts(ctx context.Context) {
-	for s.debts.wake.Wait(ctx) && retry.Sleep(ctx, nudgePause) {
-		s.debts.mu.Lock()
-		owed := s.debts.owed
-		s.debts.owed = nil
-		s.debts.mu.Unlock()
+// reportMissed nudges owners that missed something, until each has heard.
+func (s *Service) reportMissed(ctx context.Context) {
+	for s.missed.wake.Wait(ctx) && retry.Sleep(ctx, nudgePause) {
+		s.missed.mu.Lock()
+		untold := s.missed.untold
+		s.missed.untold = nil
+		s.missed.mu.Unlock()
 		for at := range vault.Site(vault.Sites) {
-			s.nudge(ctx, at, owed)
+			s.nudge(ctx, at, untold)
 		}
 	}
 }
 
-func (s *Service) nudge(ctx context.Context, at vault.Site, owed map[creditor]debt) {
+func (s *Service) nudge(ctx context.Context, at vault.Site, untold map[missedBy]missedWrite) {
 	var (
 		rows []byte
-		sent []debt
+		sent []missedWrite
 	)
-	for to, d := range owed {
+	for to, d := range untold {
 		if to.site == at {
 			rows = append(binary.BigEndian.AppendUint64(append(rows, d.id[:]...), uint64(d.since)), 0)
 			if sent = append(sent, d); d.sole {
@@ -134,7 +134,7 @@ func (s *Service) nudge(ctx context.Context, at vault.Site, owed map[creditor]de
 	got := s.send(ctx, at, opNudge, rows)
 	for i, d := range sent {
 		if got.status(i) == unreached {
-			s.owe(at, d.id[:], d.gap)
+			s.noteMissed(at, d.id[:], d.gap)
 		}
 	}
 }

@@ -61,7 +61,7 @@ type Service struct {
 	rebuildSite, rebuildCell *batch.Batcher[int64, struct{}]
 
 	gaps   gaps
-	debts  debts
+	missed missedWrites
 	recent recent
 
 	brimming wake.Bell // the store has many changes
@@ -87,7 +87,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.gaps.init(gap{since: wholeUntil, kept: s.store.wasClosed})
-	s.debts.wake, s.recent.wake = wake.NewBell(), wake.NewBell()
+	s.missed.wake, s.recent.wake = wake.NewBell(), wake.NewBell()
 	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
 	rowsMethod.Handle(config.Server, s.serveRows)
 	pullMethod.Handle(config.Server, s.servePull)
@@ -101,7 +101,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context) {
 	defer s.end()
 	var all sync.WaitGroup
-	for _, loop := range []func(context.Context){s.keepFlushed, s.keepWhole, s.payDebts, s.checkRecent} {
+	for _, loop := range []func(context.Context){s.keepFlushed, s.keepWhole, s.reportMissed, s.checkRecent} {
 		all.Go(func() { loop(ctx) })
 	}
 	all.Wait()

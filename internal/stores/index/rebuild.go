@@ -37,8 +37,8 @@ func (s *Service) rebuild(ctx context.Context, since int64) error {
 	for _, member := range s.peers.Members() {
 		members = append(members, s.peers.Node(member.NodeID()))
 	}
-	doubt := 2*time.Duration(s.peers.Map().Settings.MaxSkew) + packLife
-	_, err := rebuildMethod.Call(ctx, wire.Failover(members...), &RebuildRequest{Since: since - doubt.Milliseconds(), WholeSite: true})
+	margin := 2*time.Duration(s.peers.Map().Settings.MaxSkew) + packLife
+	_, err := rebuildMethod.Call(ctx, wire.Failover(members...), &RebuildRequest{Since: since - margin.Milliseconds(), WholeSite: true})
 	return err
 }
 
