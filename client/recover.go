@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/recovery"
 	"github.com/lockvault/lockvault/internal/client/restore"
@@ -197,7 +197,7 @@ func (r *recoverer) runOne(ctx context.Context, t *task, work func(*task) (Resto
 	began := time.Now()
 	r.locked(func() { t.State = Running })
 	restored, err := work(t)
-	for try := 1; try < recoveryTries && vault.Transient(err) && retry.Sleep(ctx, recoveryPause); try++ {
+	for try := 1; try < recoveryTries && vault.Transient(err) && pace.Sleep(ctx, recoveryPause); try++ {
 		restored, err = work(t)
 	}
 	r.mu.Lock()

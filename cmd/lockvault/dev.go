@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/show"
 	"github.com/lockvault/lockvault/internal/protocol/units"
@@ -243,7 +243,7 @@ func (d *devApp) profile() *cobra.Command {
 			if err := c.Profile(ctx, args[0], true); err != nil {
 				return err
 			}
-			retry.Sleep(ctx, time.Duration(length))
+			pace.Sleep(ctx, time.Duration(length))
 			if err := c.Profile(context.WithoutCancel(ctx), args[0], false); err != nil {
 				return err
 			}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/protocol/config"
@@ -45,7 +45,7 @@ FILE is the node's own config, which "lockvault init" makes. Logs go to standard
 				a.note("%v", err)
 				// The operator's word was for one start.
 				os.Args = slices.DeleteFunc(os.Args, func(arg string) bool { return strings.HasPrefix(arg, "--"+forceFlagName) })
-				if retry.Sleep(command.Context(), restartPause) {
+				if pace.Sleep(command.Context(), restartPause) {
 					return errors.Join(err, startAgain())
 				}
 			}

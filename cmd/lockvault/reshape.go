@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/show"
@@ -223,7 +223,7 @@ func (r *reshaper) configure(ctx context.Context, m *site.Map, added []*site.Nod
 
 // showProgress returns once the cluster is healthy in its new shape.
 func (r *reshaper) showProgress(ctx context.Context, c *client.Client) error {
-	for shown := ""; retry.Sleep(ctx, progressEvery); {
+	for shown := ""; pace.Sleep(ctx, progressEvery); {
 		status, err := c.Status(ctx)
 		if err != nil && !vault.Transient(err) {
 			return err

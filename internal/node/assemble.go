@@ -4,7 +4,7 @@ import (
 	"context"
 	"path/filepath"
 
-	"github.com/lockvault/lockvault/internal/base/yield"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/cell"
@@ -81,7 +81,7 @@ func (n *node) start(job func(context.Context)) {
 }
 
 func (n *node) openCell() (err error) {
-	n.clients = yield.NewMeter()
+	n.clients = pace.NewMeter()
 	n.cell, err = cell.Open(cell.Config{
 		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
 		WatchDisk:          n.peers.WatchDisk,

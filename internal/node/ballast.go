@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 )
 
 const (
@@ -47,7 +47,7 @@ func (b *ballast) releaseAfter(err error) {
 }
 
 func (b *ballast) keep(ctx context.Context) {
-	for live := true; live; live = retry.Sleep(ctx, ballastCheck) {
+	for live := true; live; live = pace.Sleep(ctx, ballastCheck) {
 		usage, err := b.fs.GetDiskUsage(b.dir)
 		size := min(usage.TotalBytes/ballastPart, maxBallastBytes)
 		if err != nil || size == 0 || usage.AvailBytes < ballastRoom*size {

@@ -30,11 +30,11 @@ func paceCollector() {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	var afterCollection func(last pace)
+	var afterCollection func(last lastCollection)
 	var busy sync.Once
-	afterCollection = func(last pace) {
+	afterCollection = func(last lastCollection) {
 		metrics.Read(samples)
-		now := pace{at: time.Now(), allocated: samples[0].Value.Uint64()}
+		now := lastCollection{at: time.Now(), allocated: samples[0].Value.Uint64()}
 		rate := float64(now.allocated-last.allocated) / now.at.Sub(last.at).Seconds()
 		// A short burst, such as the start, must not set the allowance by itself.
 		garbage := min(rate*collectEvery.Seconds(), 4*float64(now.allocated-last.allocated), mostGarbage)
@@ -46,12 +46,12 @@ func paceCollector() {
 			})
 		}
 		debug.SetGCPercent(max(100, int(100*garbage/float64(max(samples[1].Value.Uint64(), leastHeap)))))
-		runtime.AddCleanup(new(pace), afterCollection, now)
+		runtime.AddCleanup(new(lastCollection), afterCollection, now)
 	}
-	runtime.AddCleanup(new(pace), afterCollection, pace{at: time.Now()})
+	runtime.AddCleanup(new(lastCollection), afterCollection, lastCollection{at: time.Now()})
 }
 
-type pace struct {
+type lastCollection struct {
 	at        time.Time
 	allocated uint64
 }

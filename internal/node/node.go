@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/yield"
 	"github.com/lockvault/lockvault/internal/log/cell"
 	"github.com/lockvault/lockvault/internal/node/devnode"
 	"github.com/lockvault/lockvault/internal/node/gateway"
@@ -67,7 +67,7 @@ type node struct {
 	ended    chan error                      // has room for the cell, the index and serve
 	gateway  atomic.Pointer[gateway.Gateway] // once it is built
 
-	clients *yield.Meter
+	clients *pace.Meter
 
 	jobs      []func(context.Context) error // run once the node is ready
 	reporters []func(*api.NodeReport)

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/base/huge"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -127,7 +127,7 @@ func (f *file) open(r *run, n *source.Node) bool {
 	if f.handle != nil && !f.settled {
 		f.settled = true
 		if wait := source.Unsettled(&n.Entry); wait > 0 {
-			retry.Sleep(r.ctx, wait)
+			pace.Sleep(r.ctx, wait)
 		}
 	}
 	return f.handle != nil

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -52,7 +52,7 @@ type queued struct {
 
 func (q *queued) Read(p []byte) (int, error) {
 	if wait := time.Until(q.turn); wait > 0 {
-		retry.Sleep(q.dial, wait)
+		pace.Sleep(q.dial, wait)
 	}
 	return q.Conn.Read(p)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -67,7 +67,7 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 	var tries vault.Tries
 	patience, whileSilent := r.Retry.Patience, r.Retry.WhileSilent
 	var silent *site.Node // the last try's node, if it was waited for in vain
-	err := retry.For(ctx, math.MaxInt64, func() error {
+	err := pace.Retry(ctx, math.MaxInt64, func() error {
 		began, broken := time.Now(), false
 		node, err := r.cluster.connect(ctx, r.candidates(r.cluster.Map()), whileSilent > 0)
 		if err == nil {

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/log/cell/wal"
 )
 
@@ -27,10 +27,10 @@ type workQueue struct {
 	mu      sync.Mutex
 	items   []work
 	working bool
-	wake    wake.Bell
+	wake    pace.Bell
 }
 
-func newWorkQueue() workQueue { return workQueue{wake: wake.NewBell()} }
+func newWorkQueue() workQueue { return workQueue{wake: pace.NewBell()} }
 
 func (q *workQueue) push(w work) {
 	q.mu.Lock()
@@ -71,11 +71,11 @@ func (q *workQueue) staysEmpty(ctx context.Context, longest time.Duration) bool 
 		return len(q.items) == 0
 	}
 	silence(q.wake)
-	return empty() && wake.Await(ctx, q.wake, longest) && empty()
+	return empty() && pace.Await(ctx, q.wake, longest) && empty()
 }
 
 // silence drops a ring that nobody has heard.
-func silence(bell wake.Bell) {
+func silence(bell pace.Bell) {
 	select {
 	case <-bell:
 	default:

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/lsm"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -90,7 +90,7 @@ func (r *replica) applyItems(items []work) (bytes int, _ error) {
 func (r *replica) rest() {
 	silence(r.needed)
 	if leader, _ := r.Leader(); r.needs.Load() == 0 && leader != r.self.NodeID() {
-		wake.Await(r.life, r.needed, longestRest)
+		pace.Await(r.life, r.needed, longestRest)
 	}
 }
 

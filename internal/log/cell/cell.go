@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -72,11 +72,11 @@ type Cell struct {
 	replica  *replica // set before started is closed
 	started  chan struct{}
 	caughtUp chan struct{}
-	news     wake.Bell // a waiting poll should be repeated now
+	news     pace.Bell // a waiting poll should be repeated now
 	leader   atomic.Pointer[leadership]
 	advanced atomic.Pointer[chan struct{}] // closed when more has been applied
 	needs    atomic.Int32                  // calls that wait for entries to be applied
-	needed   wake.Bell                     // one has begun
+	needed   pace.Bell                     // one has begun
 	incoming incomingSnapshot
 
 	mu       sync.Mutex // guards what follows, and is taken after a replica's
@@ -109,7 +109,7 @@ func Open(config Config) (*Cell, error) {
 	config.tailBytes = cmp.Or(config.tailBytes, defaultTailBytes)
 	c := &Cell{
 		config: config, self: config.Peers.Self(), waiting: "it is starting",
-		started: make(chan struct{}), caughtUp: make(chan struct{}), news: wake.NewBell(), needed: wake.NewBell(),
+		started: make(chan struct{}), caughtUp: make(chan struct{}), news: pace.NewBell(), needed: pace.NewBell(),
 		heard: map[vault.NodeID]*Standing{}, watchers: map[rsm.Machine][]func([]byte){},
 	}
 	var err error

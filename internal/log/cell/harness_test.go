@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -187,7 +187,7 @@ func (r route) Call(ctx context.Context, method wire.Spec, request, reply wire.M
 			return reply.UnmarshalVTUnsafe(marshal(answer))
 		}
 	}
-	wake.Await(ctx, nil, time.Second)
+	pace.Await(ctx, nil, time.Second)
 	return vault.Errorf(vault.Unknown, "no answer")
 }
 

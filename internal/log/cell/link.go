@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 )
 
 const (
@@ -34,7 +34,7 @@ type link struct {
 	outbox  *Envelope
 	bytes   int
 	calling bool
-	held    wake.Bell // set while a call from the node waits for its reply
+	held    pace.Bell // set while a call from the node waits for its reply
 	asked   time.Time // when it last sent a proposal or a read
 
 	raftID      uint64    // the last one heard from it
@@ -178,17 +178,17 @@ func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Enve
 	r := c.running()
 	if r == nil {
 		c.news.Ring()
-		if wake.Await(ctx, c.started, maxStartDelay); c.running() == nil {
+		if pace.Await(ctx, c.started, maxStartDelay); c.running() == nil {
 			return nil, errStopped
 		}
 		r = c.replica
 	}
 	var l *link
-	var held wake.Bell
+	var held pace.Bell
 	answers, appends := in.fromLeader()
 	ok := r.do(func() {
 		if l = r.linkTo(from.Node); answers && l.held == nil {
-			held = wake.NewBell()
+			held = pace.NewBell()
 			l.held = held
 		}
 		r.receive(in)
@@ -196,7 +196,7 @@ func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Enve
 	reply := &Envelope{Lineage: r.lineage, From: r.id}
 	if held != nil {
 		if appends {
-			wake.Await(ctx, held, maxReplyDelay)
+			pace.Await(ctx, held, maxReplyDelay)
 		}
 		ok = r.do(func() { l.held, reply = nil, r.take(l) })
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -62,7 +62,7 @@ func (c *Cell) join() error {
 }
 
 func (c *Cell) awaitNews(longest time.Duration) {
-	retry.Sleep(c.life, firstPollPause/2)
+	pace.Sleep(c.life, firstPollPause/2)
 	c.news.WaitFor(c.life, longest)
 }
 
@@ -123,7 +123,7 @@ func (c *Cell) start(v verdict) error {
 
 func (c *Cell) catchUp() {
 	for c.Barrier(c.life) != nil {
-		if !retry.Sleep(c.life, firstPollPause) {
+		if !pace.Sleep(c.life, firstPollPause) {
 			return
 		}
 	}
@@ -153,7 +153,7 @@ func (c *Cell) pollWhileLost() {
 			c.replica.do(func() { c.replica.lowerFloor(v.floor) })
 		case wait, found:
 		}
-		retry.Sleep(c.life, lastPollPause)
+		pace.Sleep(c.life, lastPollPause)
 	}
 }
 

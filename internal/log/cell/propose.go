@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -139,7 +139,7 @@ func (c *Cell) barrierBatch(callers []struct{}) ([]struct{}, error) {
 // newRequest waits for the replica to start, and numbers a request.
 func (c *Cell) newRequest() (*replica, uint64, error) {
 	if c.running() == nil {
-		wake.Await(c.life, c.started, leaderPatience)
+		pace.Await(c.life, c.started, leaderPatience)
 	}
 	r := c.running()
 	if r == nil {

@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 )
 
 const (
@@ -31,7 +31,7 @@ type replica struct {
 	lineage uint64
 	appends workQueue
 	applies workQueue
-	lost    wake.Bell // asks for a poll
+	lost    pace.Bell // asks for a poll
 
 	lock    sync.Mutex // guards all that follows
 	stopped bool
@@ -77,7 +77,7 @@ func newReplica(c *Cell, floor *Position) (*replica, error) {
 		Cell: c, id: d.id, lineage: charter.GetLineage(), raft: node, floor: floor,
 		term: d.hard.term, commit: d.hard.commit, lastIndex: d.lastIndex(), appliedTerm: applied.Term,
 		roster: charter.GetRoster(), rosterIndex: applied.Index, links: map[vault.NodeID]*link{},
-		appends: newWorkQueue(), applies: newWorkQueue(), lost: wake.NewBell(),
+		appends: newWorkQueue(), applies: newWorkQueue(), lost: pace.NewBell(),
 		proposer: proposer{proposals: map[uint64]*proposal{}, reads: map[uint64]*read{}},
 	}
 	r.tickTimer = time.AfterFunc(idleTick, func() { r.do(r.tick) })

@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/lsm"
 )
 
@@ -17,7 +17,7 @@ const pieceBytes = 1 << 20
 
 // incomingSnapshot is the transfer that this node is receiving.
 type incomingSnapshot struct {
-	mu       wake.Lock
+	mu       pace.Lock
 	transfer uint64
 	pieces   uint64
 	stage    *lsm.Stage

@@ -23,8 +23,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/kv"
 )
 
@@ -72,7 +72,7 @@ type Store struct {
 	life    context.Context // ends when the store fails or closes
 	end     context.CancelFunc
 
-	halted    wake.Bell
+	halted    pace.Bell
 	surveying atomic.Bool
 
 	disk       chan struct{} // held while the state on disk moves on. It guards the next two
@@ -89,7 +89,7 @@ func Open(config Config) (*Store, error) {
 	// Replicas see the same changes, and would all load their disks at the same moment.
 	config.FlushBytes = cmp.Or(config.FlushBytes, defaultFlushBytes+rand.N(defaultFlushBytes/2))
 	config.Format, config.smallBytes = cmp.Or(config.Format, &replicaFormat), cmp.Or(config.smallBytes, smallBytes)
-	s := &Store{config: config, layout: &layout{config.Uses, config.Hashes}, disk: make(chan struct{}, 1), halted: wake.NewBell()}
+	s := &Store{config: config, layout: &layout{config.Uses, config.Hashes}, disk: make(chan struct{}, 1), halted: pace.NewBell()}
 	s.failed, s.fail = context.WithCancelCause(context.Background())
 	s.life, s.end = context.WithCancel(s.failed)
 	if config.OnFailure != nil {

@@ -9,8 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
-	"github.com/lockvault/lockvault/internal/base/wake"
+	"github.com/lockvault/lockvault/internal/base/pace"
 )
 
 const (
@@ -27,7 +26,7 @@ type Task struct {
 	Gap     func() time.Duration // the least time between two runs
 	Run     func(context.Context) (again time.Duration, err error)
 
-	bell wake.Bell
+	bell pace.Bell
 }
 
 // Every returns a Gap that never changes.
@@ -45,7 +44,7 @@ type Tasks struct {
 // Run repeats each task until ctx ends. It is for Log.Lead.
 func (t *Tasks) Run(ctx context.Context, tasks ...Task) {
 	for i := range tasks {
-		tasks[i].bell = wake.NewBell()
+		tasks[i].bell = pace.NewBell()
 	}
 	t.running.Store(&tasks)
 	defer t.running.CompareAndSwap(&tasks, nil)
@@ -66,7 +65,7 @@ func (t *Tasks) repeat(ctx context.Context, task Task) {
 			again = retryAfter
 		}
 		due := time.NewTimer(min(again, t.LongestSleep))
-		if !retry.Sleep(ctx, task.Gap()) {
+		if !pace.Sleep(ctx, task.Gap()) {
 			return
 		}
 		select {

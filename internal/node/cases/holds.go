@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -140,7 +140,7 @@ func (s *service) ownHolds() (holds *catalog.SourceHolds) {
 
 // followHolds is a leader's job, for a cell that missed a change.
 func (s *service) followHolds(ctx context.Context, _ uint64) {
-	for more := true; more; more = retry.Sleep(ctx, holdsPoll) {
+	for more := true; more; more = pace.Sleep(ctx, holdsPoll) {
 		if m := s.Peers.Map(); m.HoldsRevision > 0 {
 			_, _ = s.serveHolds(ctx, nil, holdsIn(m)) // tried again at the next look
 		}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -111,7 +111,7 @@ func (s *service) rewrite(ctx context.Context, original *catalog.Backup, in scop
 func (s *service) keepOpen(ctx context.Context, upload vault.BackupID) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		for retry.Sleep(ctx, time.Duration(s.Peers.Map().Settings.UploadTimeout/touchesPerTimeout)) {
+		for pace.Sleep(ctx, time.Duration(s.Peers.Map().Settings.UploadTimeout/touchesPerTimeout)) {
 			_, _ = s.Twin.Touch(ctx, upload) // if the upload ends, its next call says so
 		}
 	}()

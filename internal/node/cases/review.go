@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -152,7 +152,7 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 			return nil, err
 		}
 		if share.Passed && share.Uploads > 0 {
-			retry.Sleep(ctx, uploadsPoll)
+			pace.Sleep(ctx, uploadsPoll)
 			return share, nil
 		}
 	}
@@ -177,7 +177,7 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 
 // reviewRetained is a leader's job. What fails is tried again at the next look.
 func (s *service) reviewRetained(ctx context.Context, _ uint64) {
-	for retry.Sleep(ctx, reviewsPoll) {
+	for pace.Sleep(ctx, reviewsPoll) {
 		open, _ := s.stillOpen(ctx, nil, new(api.ListRequest))
 		for _, c := range open.GetCases() {
 			if now := s.Twin.OwnDate(); c.RetainedUntil == 0 || now-c.Reviewed < reviewEvery.Milliseconds() {

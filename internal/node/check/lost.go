@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/stores/packs"
@@ -20,7 +20,7 @@ func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (l
 	if lost, suspect, err = s.Repair.Verify(ctx, refs, readData); err != nil || len(lost) == 0 {
 		return lost, suspect, err
 	}
-	err = retry.For(ctx, repairPatience, func() error {
+	err = pace.Retry(ctx, repairPatience, func() error {
 		still, _, err := s.Repair.Verify(ctx, lost, readData)
 		if err != nil {
 			return err

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 )
 
 const (
@@ -32,7 +32,7 @@ func newRoutine(lostPacks func() uint64, check func(context.Context) bool) *rout
 
 func (r *routine) lead(ctx context.Context, _ uint64) {
 	var seen uint64
-	for elected := time.Now(); retry.Sleep(ctx, lossCheck); {
+	for elected := time.Now(); pace.Sleep(ctx, lossCheck); {
 		lost, due := r.lostPacks(), time.Since(*r.last.Load()) >= routineEvery && time.Since(elected) >= leastReign
 		if seen = min(seen, lost); lost == seen && !due {
 			continue
@@ -41,7 +41,7 @@ func (r *routine) lead(ctx context.Context, _ uint64) {
 			seen = lost
 			r.last.Store(new(time.Now()))
 		} else {
-			retry.Sleep(ctx, routineRetry)
+			pace.Sleep(ctx, routineRetry)
 		}
 	}
 }

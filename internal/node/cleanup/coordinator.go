@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/kv"
 )
 
@@ -32,8 +32,8 @@ const (
 // coordinator runs a site's cycles, one at a time.
 type coordinator struct {
 	*Service
-	asked wake.Bell
-	tried wake.All // an attempt at a cycle has ended
+	asked pace.Bell
+	tried pace.Broadcast // an attempt at a cycle has ended
 
 	// What the survey before the last self-started cycle found. Only run uses it.
 	surveyed *Survey
@@ -46,7 +46,7 @@ type coordinator struct {
 }
 
 func newCoordinator(s *Service) *coordinator {
-	return &coordinator{Service: s, asked: wake.NewBell(), surveyed: &Survey{}}
+	return &coordinator{Service: s, asked: pace.NewBell(), surveyed: &Survey{}}
 }
 
 func (c *coordinator) newest() (record *Record) {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -142,5 +142,5 @@ func patiently(ctx context.Context, try func() error) error {
 	if err := try(); !vault.Transient(err) {
 		return err
 	}
-	return retry.For(ctx, electionPatience, try)
+	return pace.Retry(ctx, electionPatience, try)
 }

@@ -7,19 +7,19 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 )
 
 // marker takes this cell's marks once for each cycle, and hands them out.
 type marker struct {
 	*Service
-	catalogChanged *wake.All
+	catalogChanged *pace.Broadcast
 
 	mu      sync.Mutex
 	current *marking
 
-	tracing wake.Lock // guards the rest, and is shared by those who read marks
+	tracing pace.Lock // guards the rest, and is shared by those who read marks
 	unions  Unions
 	traced  *Marks // the only ones that can still be read
 }
@@ -33,7 +33,7 @@ type marking struct {
 	err   error
 }
 
-func newMarker(s *Service, catalogChanged *wake.All) *marker {
+func newMarker(s *Service, catalogChanged *pace.Broadcast) *marker {
 	m := &marker{Service: s, catalogChanged: catalogChanged}
 	m.unions.FS, m.unions.Prefix = s.FS, fmt.Sprintf("%s/%x-", s.Dir, rand.Uint64())
 	return m

@@ -17,8 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -54,7 +54,7 @@ type Service struct {
 
 	tenure    atomic.Pointer[tenure]    // nil unless this node leads its cell
 	appliedAt atomic.Pointer[time.Time] // when this node last saw a cycle end, or started
-	gcWanted  wake.Bell
+	gcWanted  pace.Bell
 	relief    relief
 	// marked counts the (root, pack) pairs that marking has read.
 	marked atomic.Uint64
@@ -70,7 +70,7 @@ type tenure struct {
 
 // New starts taking part in cycles.
 func New(config Config) (*Service, error) {
-	s := &Service{Config: config, gcWanted: wake.NewBell()}
+	s := &Service{Config: config, gcWanted: pace.NewBell()}
 	if s.FS != nil {
 		if err := errors.Join(s.FS.RemoveAll(s.Dir), s.FS.MkdirAll(s.Dir, 0o700)); err != nil {
 			s.Logger.Warn("cleanup's folder cannot be emptied or made, so its marks may stay in memory", "error", err)
@@ -82,7 +82,7 @@ func New(config Config) (*Service, error) {
 			s.appliedAt.Store(new(time.Now()))
 		}
 	})
-	catalogChanged := new(wake.All)
+	catalogChanged := new(pace.Broadcast)
 	s.Log.Watch(rsm.Catalog, func([]byte) { catalogChanged.Raise() })
 	s.Log.Lead(func(ctx context.Context, _ uint64) {
 		t := &tenure{ctx: ctx, marker: newMarker(s, catalogChanged), sweeping: make(chan struct{}, 1)}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -46,7 +46,7 @@ func (t *dateTimer) age(date int64) time.Duration {
 // keepDate moves the cluster's date towards this node's clock, but never by much
 // more than the time that it has itself seen pass.
 func (s *Service) keepDate(ctx context.Context, _ uint64) {
-	for retry.Sleep(ctx, dateLook) {
+	for pace.Sleep(ctx, dateLook) {
 		from := s.config.Peers.Map().GetCredentials().GetDate()
 		date := min(s.config.Clock.Now().Unix(), from+dateCatchUp*int64(dateStep/time.Second))
 		if s.date.age(from) < dateStep || from == 0 || date <= from {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -108,7 +108,7 @@ func (s *Service) revokeRecovery(ctx context.Context, from *vault.Identity, matc
 	if err := s.logRevoked(ctx, from, here, records); err != nil {
 		return nil, vault.Rekind(vault.Unknown, err)
 	}
-	if !retry.Sleep(ctx, leaseLife) {
+	if !pace.Sleep(ctx, leaseLife) {
 		return nil, vault.Errorf(vault.Unknown, "the revocation is recorded, and takes up to %v to be in force", leaseLife)
 	}
 	return &api.CredentialList{Credentials: records}, nil

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -125,7 +125,7 @@ func (s *Service) logRevoked(ctx context.Context, from *vault.Identity, sites []
 // awaitSpread gives every node that answers time to take up a map. The rest do so as they catch up.
 func (s *Service) awaitSpread(ctx context.Context, version uint64) {
 	self := s.config.Peers.Node(s.config.Peers.Self().NodeID())
-	_ = retry.For(ctx, spreadPatience, func() error {
+	_ = pace.Retry(ctx, spreadPatience, func() error {
 		reply, _ := api.Status.Call(ctx, self, &api.StatusRequest{Quick: true})
 		for report := range reply.Reports() {
 			if report.CaughtUp && report.MapVersion < version {

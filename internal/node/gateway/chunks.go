@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -81,7 +81,7 @@ func (g *Gateway) tryClaim(ctx context.Context, refs refset.Set, epochs vault.Cy
 				lost[id] = slots
 			}
 		}
-		if left := patience - time.Since(began); len(refs) == 0 || left <= 0 || !retry.Sleep(ctx, min(pause, left)) {
+		if left := patience - time.Since(began); len(refs) == 0 || left <= 0 || !pace.Sleep(ctx, min(pause, left)) {
 			lost.Merge(refs)
 			return lost
 		}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -63,7 +63,7 @@ func (g *Gateway) endDeserted(ctx context.Context, _ uint64) {
 	var firstSeen map[vault.BackupID]time.Time
 	var before map[vault.BackupID]bool
 	var crowded time.Time
-	for retry.Sleep(ctx, desertionGap) {
+	for pace.Sleep(ctx, desertionGap) {
 		firstSeen = g.openUploads(firstSeen)
 		deserted := g.findDeserted(ctx, firstSeen)
 		if len(firstSeen)-len(deserted) > crowd {

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -40,7 +40,7 @@ func (s *Service) backfill(ctx context.Context, _ uint64) {
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Logger.Warn("the site still lacks keys or packs that the other has", "error", err)
 		}
-		if failing = err != nil; failing && retry.Sleep(ctx, backfillPause) {
+		if failing = err != nil; failing && pace.Sleep(ctx, backfillPause) {
 			continue
 		}
 		select {

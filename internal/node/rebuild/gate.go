@@ -3,7 +3,7 @@ package rebuild
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -75,7 +75,7 @@ func (l gatedLog) Lead(job func(context.Context, uint64)) {
 func (s *Service) AfterCatchingUp(job func(context.Context) error) {
 	s.Settled().Lead(func(ctx context.Context, _ uint64) {
 		for s.wasBehind.Load() && job(ctx) != nil {
-			if !retry.Sleep(ctx, backfillPause) {
+			if !pace.Sleep(ctx, backfillPause) {
 				return
 			}
 		}

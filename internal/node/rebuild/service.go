@@ -16,8 +16,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -70,16 +70,16 @@ type Service struct {
 	wasBehind atomic.Bool            // as leader, it found the twin ahead
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
 	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
-	twinCame  wake.Bell              // the twin has called
-	lacks     wake.Bell              // there may be keys or packs to fetch
+	twinCame  pace.Bell              // the twin has called
+	lacks     pace.Bell              // there may be keys or packs to fetch
 
 	looks   *batch.Batcher[struct{}, uint64]
-	changed wake.All // the stage has
+	changed pace.Broadcast // the stage has
 }
 
 // New registers the service's calls, which a node admits from its start.
 func New(config Config) *Service {
-	s := &Service{Config: config, twinCame: wake.NewBell(), lacks: wake.NewBell()}
+	s := &Service{Config: config, twinCame: pace.NewBell(), lacks: pace.NewBell()}
 	s.looks = batch.New(lookLimits, s.look)
 	s.register()
 	s.Log.Watch(rsm.Packdir, func(event []byte) {

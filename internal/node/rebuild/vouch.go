@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -35,7 +35,7 @@ func (s *Service) Vouch(ctx context.Context) (alone bool, err error) {
 		if theirs <= s.heardUpTo.Load() || s.leaderHasHeard(ctx, theirs) {
 			return true, nil
 		}
-		if !retry.Sleep(ctx, vouchPoll) {
+		if !pace.Sleep(ctx, vouchPoll) {
 			return true, vault.Errorf(vault.Unavailable, "%s is catching up with the other site", s.Peers.Self().Name)
 		}
 	}

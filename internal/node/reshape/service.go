@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -153,7 +153,7 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Logger.Warn("a change of the cluster's shape is held up", "error", err)
 		}
-		if failing = err != nil; !retry.Sleep(ctx, rest/2+rand.N(rest/2)) {
+		if failing = err != nil; !pace.Sleep(ctx, rest/2+rand.N(rest/2)) {
 			return
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -83,6 +83,6 @@ func Wait(ctx context.Context, patience time.Duration, done func(*Cluster) bool,
 			}
 			return vault.Errorf(vault.Unavailable, "the cluster is not healthy after %v: %v", patience, err)
 		}
-		retry.Sleep(ctx, min(max(pause, time.Since(asked)), left))
+		pace.Sleep(ctx, min(max(pause, time.Since(asked)), left))
 	}
 }

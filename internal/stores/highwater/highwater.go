@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 type Mark struct {
 	value atomic.Uint64
 
-	writing wake.Lock
+	writing pace.Lock
 	file    vfs.File // nil once closed
 	raised  uint64   // the most that Raise has been given
 }

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 )
 
 // whole is the time until which a copy that lacks nothing is whole.
@@ -31,14 +30,14 @@ func (g gap) join(o gap) gap { return gap{min(g.since, o.since), g.sole || o.sol
 
 // gaps is this node's own: the one that it is mending, and any that opened meanwhile.
 type gaps struct {
-	wake wake.Bell
+	wake pace.Bell
 
 	mu            sync.Mutex
 	mending, next gap
 }
 
 func (g *gaps) init(first gap) {
-	g.wake, g.mending, g.next = wake.NewBell(), first, noGap
+	g.wake, g.mending, g.next = pace.NewBell(), first, noGap
 }
 
 func (g *gaps) open(found gap) {
@@ -72,7 +71,7 @@ func (g *gaps) wholeUntil() int64 { return g.all().since }
 
 // missedWrites are the gaps that this node has left at others, which do not know of them yet.
 type missedWrites struct {
-	wake wake.Bell
+	wake pace.Bell
 
 	mu     sync.Mutex
 	untold map[missedBy]missedWrite
@@ -104,7 +103,7 @@ func (s *Service) noteMissed(at vault.Site, row []byte, missed gap) {
 
 // reportMissed nudges owners that missed something, until each has heard.
 func (s *Service) reportMissed(ctx context.Context) {
-	for s.missed.wake.Wait(ctx) && retry.Sleep(ctx, nudgePause) {
+	for s.missed.wake.Wait(ctx) && pace.Sleep(ctx, nudgePause) {
 		s.missed.mu.Lock()
 		untold := s.missed.untold
 		s.missed.untold = nil

@@ -18,9 +18,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
-	"github.com/lockvault/lockvault/internal/base/yield"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -37,7 +36,7 @@ type Config struct {
 	Clock  *clock.Wall
 	Logger *slog.Logger
 	// Clients is the node's meter. Without one, the service never gives way.
-	Clients *yield.Meter
+	Clients *pace.Meter
 	// Stop is told if Pebble gives up. Calls may then never return, so the process must end.
 	Stop func(error)
 }
@@ -48,7 +47,7 @@ type Service struct {
 	log     rsm.Log
 	clock   *clock.Wall
 	logger  *slog.Logger
-	clients *yield.Meter
+	clients *pace.Meter
 	store   *store
 	isNew   bool // the folder did not exist
 
@@ -64,7 +63,7 @@ type Service struct {
 	missed missedWrites
 	recent recent
 
-	brimming wake.Bell // the store has many changes
+	brimming pace.Bell // the store has many changes
 	life     context.Context
 	end      context.CancelFunc
 }
@@ -73,8 +72,8 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	s := &Service{
 		peers: config.Peers, log: config.Log, clock: config.Clock, logger: config.Logger,
-		clients:  cmp.Or(config.Clients, yield.NewMeter()),
-		brimming: wake.NewBell(),
+		clients:  cmp.Or(config.Clients, pace.NewMeter()),
+		brimming: pace.NewBell(),
 	}
 	_, err := config.FS.Stat(config.Dir)
 	s.isNew = err != nil
@@ -87,7 +86,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.gaps.init(gap{since: wholeUntil, kept: s.store.wasClosed})
-	s.missed.wake, s.recent.wake = wake.NewBell(), wake.NewBell()
+	s.missed.wake, s.recent.wake = pace.NewBell(), pace.NewBell()
 	s.rebuildSite, s.rebuildCell = s.rebuilder(s.askEveryCell), s.rebuilder(s.restorePacks)
 	rowsMethod.Handle(config.Server, s.serveRows)
 	pullMethod.Handle(config.Server, s.servePull)

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -21,7 +21,7 @@ func (s *Service) refill(ctx context.Context, missed gap) error {
 	}
 	// Both copies lack only what came after the later of their two gaps began.
 	since := int64(whole)
-	err := retry.For(ctx, pullPatience, func() error {
+	err := pace.Retry(ctx, pullPatience, func() error {
 		for owner, shared := range s.layout().counterparts() {
 			theirs, err := s.pull(ctx, owner, shared)
 			if err != nil {

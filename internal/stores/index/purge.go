@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -25,7 +24,7 @@ const purgeRefs = 1 << 20
 // recent is the refs that were added and have not been checked against the directory.
 // A pack is published before it is registered, and its gateway may die in between.
 type recent struct {
-	wake wake.Bell
+	wake pace.Bell
 
 	mu           sync.Mutex
 	newer, older refset.Set
@@ -76,7 +75,7 @@ func (s *Service) checkRecent(ctx context.Context) {
 		} else if len(gone) > 0 {
 			s.gaps.open(noGap)
 		}
-		retry.Sleep(ctx, Grace)
+		pace.Sleep(ctx, Grace)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/lsm"
 )
 
@@ -30,11 +30,11 @@ var errClosed = vault.Errorf(vault.Unavailable, "the index is closed")
 type store struct {
 	config    lsm.Config
 	wasClosed bool                      // the last run lost nothing
-	dirty     wake.Bell                 // there are changes to flush, or damage
+	dirty     pace.Bell                 // there are changes to flush, or damage
 	damage    atomic.Pointer[error]     // the disk cannot be trusted, and must be wiped
 	db        atomic.Pointer[lsm.Store] // nil while it is damaged or closed; changed under both locks
 
-	flushing wake.Lock // held to flush, wipe or close
+	flushing pace.Lock // held to flush, wipe or close
 	closed   bool
 
 	mu        sync.Mutex // the writer's
@@ -49,7 +49,7 @@ type store struct {
 
 // openStore also returns the time until which the disk was whole. stop gets an error after which the process must end.
 func openStore(fs vfs.FS, dir string, logger *slog.Logger, stop func(error)) (s *store, wholeUntil int64, err error) {
-	s = &store{dirty: wake.NewBell(), contested: map[vault.ChunkID]entry{}}
+	s = &store{dirty: pace.NewBell(), contested: map[vault.ChunkID]entry{}}
 	s.config = lsm.Config{FS: fs, Dir: dir, Logger: logger, Format: &format, Hashes: true, OnFailure: stop, OnError: func(err error) {
 		if vault.KindOf(err) == vault.Damaged {
 			s.damaged(err)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 )
@@ -41,7 +41,7 @@ func (s *Service) keepFlushed(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot write the index", "error", err)
-			retry.Sleep(ctx, longestMendPause)
+			pace.Sleep(ctx, longestMendPause)
 			s.store.dirty.Ring()
 		}
 	}
@@ -95,7 +95,7 @@ func (s *Service) keepWhole(ctx context.Context) {
 			s.logger.Debug("cannot purge the index yet", "error", err)
 			s.gaps.open(noGap)
 		}
-		retry.Sleep(ctx, restPause)
+		pace.Sleep(ctx, restPause)
 	}
 }
 
@@ -115,7 +115,7 @@ func (s *Service) persist(ctx context.Context, what string, try func() error) bo
 			return true
 		}
 		s.logger.Debug("cannot "+what+" yet", "error", err)
-		if !retry.Sleep(ctx, pause) {
+		if !pace.Sleep(ctx, pause) {
 			return false
 		}
 	}

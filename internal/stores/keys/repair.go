@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -46,7 +46,7 @@ func (s *Service) repairOwn(ctx context.Context) {
 		s.ownRepairs.Store(0)
 		if len(failed) > 0 {
 			// At random, since another node may be repairing the same keys.
-			retry.Sleep(ctx, rand.N(repairPause))
+			pace.Sleep(ctx, rand.N(repairPause))
 		}
 	}
 }
@@ -57,7 +57,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 	defer s.strandedKeys.Store(0)
 	var usable, clean map[uint32]bool // clean: the usable nodes when no key was stranded
 	var since time.Time
-	for retry.Sleep(ctx, memberCheck) {
+	for pace.Sleep(ctx, memberCheck) {
 		now, anyDead := s.usableNodes()
 		if !maps.Equal(now, usable) {
 			usable, since = now, time.Now()
@@ -79,7 +79,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 
 // awaitChange saves surveying again and again while nothing can be done.
 func (s *Service) awaitChange(ctx context.Context, usable map[uint32]bool) {
-	for began := time.Now(); time.Since(began) < deadGrace && retry.Sleep(ctx, memberCheck/8); {
+	for began := time.Now(); time.Since(began) < deadGrace && pace.Sleep(ctx, memberCheck/8); {
 		if now, _ := s.usableNodes(); !maps.Equal(now, usable) {
 			s.survey(now)
 			return

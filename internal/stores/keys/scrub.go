@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 )
@@ -31,7 +31,7 @@ func (s *Service) Reconcile(ctx context.Context) error {
 
 // keepScrubbed does Reconcile's work now and then, without holding up any write.
 func (s *Service) keepScrubbed(ctx context.Context) {
-	for pause := firstScrub; retry.Sleep(ctx, pause); pause = scrubEvery {
+	for pause := firstScrub; pace.Sleep(ctx, pause); pause = scrubEvery {
 		held, whole := s.slots.inspect()
 		if s.noticed.add(s.mismatches(held, func() { s.clients.Rest(ctx, leastStepTime) })...); !whole {
 			s.examineAll.Ring()

@@ -17,9 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
-	"github.com/lockvault/lockvault/internal/base/yield"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -53,14 +52,14 @@ type Config struct {
 	// Mark is raised whenever a removed backup's shards are destroyed. It may be nil.
 	Mark *highwater.Mark
 	// Clients is the node's meter. Without one, the service has its own.
-	Clients *yield.Meter
+	Clients *pace.Meter
 }
 
 // Service is one node's part in keeping its cell's keys.
 type Service struct {
 	Config
 	slots   *slotFile
-	clients *yield.Meter
+	clients *pace.Meter
 
 	diskWrites *batch.Batcher[[]Slot, struct{}]
 	diskWipes  *batch.Batcher[wipe, struct{}]
@@ -71,7 +70,7 @@ type Service struct {
 
 	noticed    *idSet // their slots may not match the log
 	lacking    *idSet // this node has lost its shard
-	examineAll wake.Bell
+	examineAll pace.Bell
 
 	ownRepairs, strandedKeys, worstMissing atomic.Int64 // for Report
 }
@@ -93,7 +92,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{Config: config, slots: slots, clients: cmp.Or(config.Clients, yield.NewMeter()), noticed: newIDSet(), lacking: newIDSet(), examineAll: wake.NewBell()}
+	s := &Service{Config: config, slots: slots, clients: cmp.Or(config.Clients, pace.NewMeter()), noticed: newIDSet(), lacking: newIDSet(), examineAll: pace.NewBell()}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
 	s.diskWipes = batch.New(wipeLimits, s.wipeSlots)
 	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))

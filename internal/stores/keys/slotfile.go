@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 )
 
 const (
@@ -32,7 +32,7 @@ var freeSlot [SlotSize]byte
 type slotFile struct {
 	file vfs.File
 	// writing is held from choosing slots until they are synced.
-	writing wake.Lock
+	writing pace.Lock
 	closed  bool // guarded by writing
 	barred  *bar // guarded by writing
 	// stored, guarded by writing, is false while the page cache may differ from the disk for good:

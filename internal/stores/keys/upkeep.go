@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 )
@@ -27,11 +26,11 @@ const (
 type idSet struct {
 	mu   sync.Mutex
 	ids  map[vault.BackupID]uint64 // to the only secret of which this node holds a shard, where that is known
-	wake wake.Bell
+	wake pace.Bell
 }
 
 func newIDSet() *idSet {
-	return &idSet{ids: map[vault.BackupID]uint64{}, wake: wake.NewBell()}
+	return &idSet{ids: map[vault.BackupID]uint64{}, wake: pace.NewBell()}
 }
 
 // add returns the new size.
@@ -110,7 +109,7 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.noticed.wake:
-			retry.Sleep(ctx, examinePause)
+			pace.Sleep(ctx, examinePause)
 			ids := s.noticed.take()
 			if err = s.examine(ctx, ids); err != nil {
 				s.noticed.add(ids...)
@@ -120,7 +119,7 @@ func (s *Service) Run(ctx context.Context) {
 				s.examineAll.Ring()
 			}
 		}
-		if err != nil && retry.Sleep(ctx, time.Second) {
+		if err != nil && pace.Sleep(ctx, time.Second) {
 			s.Logger.Warn("key slots could not be checked", "error", err)
 		}
 	}

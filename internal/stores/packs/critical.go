@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -41,7 +41,7 @@ func (s *Service) GiveWay(ctx context.Context) {
 	left := time.Until(s.gate.pausedUntil)
 	s.gate.mu.Unlock()
 	if left > 0 {
-		retry.Sleep(ctx, left)
+		pace.Sleep(ctx, left)
 	}
 }
 

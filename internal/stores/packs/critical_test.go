@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 )
 
 func TestOtherRestoresStandStillForACriticalOneButNotForLong(t *testing.T) {
@@ -31,7 +31,7 @@ func TestOtherRestoresStandStillForACriticalOneButNotForLong(t *testing.T) {
 		endless, stop := context.WithCancel(t.Context())
 		defer stop()
 		go func() {
-			for g.pause(); retry.Sleep(endless, noticeGap); {
+			for g.pause(); pace.Sleep(endless, noticeGap); {
 				g.pause()
 			}
 		}()

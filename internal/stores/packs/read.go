@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -238,7 +238,7 @@ func (s *Service) Gather(ctx context.Context, wants []*shard.Want, depth shard.D
 	if err != nil || len(short) == 0 {
 		return err
 	}
-	err = retry.For(ctx, readPatience, func() error {
+	err = pace.Retry(ctx, readPatience, func() error {
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return err
 		}

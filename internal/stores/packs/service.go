@@ -17,8 +17,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/yield"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -38,7 +38,7 @@ type Config struct {
 	Clock  *clock.Wall
 	Logger *slog.Logger
 	// Clients is the node's meter. Without one, the service has its own.
-	Clients *yield.Meter
+	Clients *pace.Meter
 	// Capacity bounds the bytes of shards on this node. Zero leaves it to the disk.
 	Capacity int64
 	// Whole reports whether the directory is known to list every pack of the twin's. Nil means always.
@@ -63,7 +63,7 @@ type Service struct {
 	cells              sync.Map // vault.CellID: cellNews
 	gate               gate
 	notices            rate.Sometimes
-	clients            *yield.Meter
+	clients            *pace.Meter
 	cache              cache
 
 	onDamage atomic.Pointer[func()]
@@ -74,7 +74,7 @@ type Service struct {
 // New opens the node's shards and registers its methods.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: cmp.Or(config.Clients, yield.NewMeter()),
+		config: config, self: config.Peers.Self(), cell: shard.NewCell(config.Peers), clients: cmp.Or(config.Clients, pace.NewMeter()),
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		pulling: semaphore.NewWeighted(maxPullBytes),
 	}

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/kv"
@@ -71,7 +71,7 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 	both, ctx := errgroup.WithContext(ctx)
 	for at := range vault.Site(vault.Sites) {
 		both.Go(func() error {
-			err := retry.For(ctx, storePatience, func() (err error) {
+			err := pace.Retry(ctx, storePatience, func() (err error) {
 				if at == s.self.SiteID() && p.id.Cell() == s.self.CellID() {
 					replies[at], err = s.StoreHere(ctx, p.id, p.chunks, p.sum)
 				} else {

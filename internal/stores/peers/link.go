@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -84,7 +84,7 @@ func (c farCaller) Call(ctx context.Context, method wire.Spec, request, reply wi
 	rtt := time.Duration(c.link.rtt.Load())
 	if rtt > 0 && !c.remote.Down() {
 		began := time.Now()
-		retry.Sleep(ctx, rtt/2)
+		pace.Sleep(ctx, rtt/2)
 		rtt -= time.Since(began) // the way back makes up for a timer that was late
 	} else {
 		rtt = 0
@@ -93,7 +93,7 @@ func (c farCaller) Call(ctx context.Context, method wire.Spec, request, reply wi
 	if vault.KindOf(err) == vault.Unavailable && ctx.Err() != nil {
 		return err
 	}
-	if rtt > 0 && !retry.Sleep(ctx, rtt) && state.whole.Err() == nil {
+	if rtt > 0 && !pace.Sleep(ctx, rtt) && state.whole.Err() == nil {
 		reply.Reset()
 		return vault.Errorf(vault.Unknown, "gave up waiting for the other site: %w", ctx.Err())
 	}

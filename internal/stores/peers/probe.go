@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -117,7 +117,7 @@ func (p *Peers) watchSlowness(id vault.NodeID) {
 		if p.failsProbes(id) {
 			p.voteSlow(id)
 		}
-		if !retry.Sleep(p.life, probeGap) || !n.remote.Slow() || !retry.Sleep(p.life, reprobeGap) {
+		if !pace.Sleep(p.life, probeGap) || !n.remote.Slow() || !pace.Sleep(p.life, reprobeGap) {
 			return
 		}
 	}
@@ -139,7 +139,7 @@ func (p *Peers) failsProbes(id vault.NodeID) bool {
 	}
 	// Time that either end spent waiting for a processor is no evidence.
 	var late time.Duration
-	for heard := false; retry.Sleep(ctx, probeTick); {
+	for heard := false; pace.Sleep(ctx, probeTick); {
 		late = max(late, p.lateness.read())
 		over := suspect.over.Load()
 		worsts, finished := make([]time.Duration, len(fellows)), 0

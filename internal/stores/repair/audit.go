@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -125,7 +125,7 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 // keepRepaired audits whenever something may have changed, and repairs what it finds.
 func (s *Service) keepRepaired(ctx context.Context) {
 	for s.config.Log.Barrier(ctx) != nil {
-		if !retry.Sleep(ctx, trimPause) {
+		if !pace.Sleep(ctx, trimPause) {
 			return
 		}
 	}
@@ -159,7 +159,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 				continue
 			}
 		}
-		retry.Sleep(ctx, restFactor*scan+time.Millisecond)
+		pace.Sleep(ctx, restFactor*scan+time.Millisecond)
 	}
 }
 

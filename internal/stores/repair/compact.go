@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -44,7 +44,7 @@ func (s *Service) Compact(ctx context.Context) error {
 	var all errgroup.Group
 	for _, node := range s.config.Peers.Members() {
 		all.Go(func() error {
-			return retry.For(ctx, compactPatience, func() error {
+			return pace.Retry(ctx, compactPatience, func() error {
 				if !s.config.Peers.Alive(node.NodeID()) {
 					return nil
 				}
@@ -78,7 +78,7 @@ func (s *Service) keepCompact(ctx context.Context) {
 		}
 		scan, err := s.compactDisk(ctx, effort)
 		s.warn(ctx, "compaction failed", err)
-		if !s.trimmed.WaitFor(ctx, min(compactIdle, due/4)) || !retry.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
+		if !s.trimmed.WaitFor(ctx, min(compactIdle, due/4)) || !pace.Sleep(ctx, max(min(compactPause, due/4), restFactor*scan, time.Second)) {
 			return
 		}
 	}
@@ -146,7 +146,7 @@ func (s *Service) addCut(cuts shard.Cuts, p *packdir.Pack, h shard.Held) {
 func (s *Service) awaitPlaces(ctx context.Context, strays []shard.Held) []shard.Held {
 	start := time.Now()
 	young := func(h shard.Held) bool { return h.Age+time.Since(start) < orphanAge }
-	for slices.ContainsFunc(strays, young) && retry.Sleep(ctx, strayPoll) {
+	for slices.ContainsFunc(strays, young) && pace.Sleep(ctx, strayPoll) {
 		strays = slices.DeleteFunc(strays, func(h shard.Held) bool { return s.isMine(s.packs.Record(h.Pack), h) })
 	}
 	return strays

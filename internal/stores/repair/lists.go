@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -33,7 +33,7 @@ func (s *Service) keepLossesKnown(ctx context.Context, _ uint64) {
 		if s.announce(ctx, losses) != nil {
 			wait = auditTick
 		}
-		retry.Sleep(ctx, restFactor*scan)
+		pace.Sleep(ctx, restFactor*scan)
 		s.lossChanged.WaitFor(ctx, wait)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -33,13 +33,13 @@ const (
 
 // keepMerged is the leader's job. It keeps the number of stored packs in step with the bytes that they hold.
 func (s *Service) keepMerged(ctx context.Context, _ uint64) {
-	for retry.Sleep(ctx, 2*trimPause) && s.life.Err() == nil {
+	for pace.Sleep(ctx, 2*trimPause) && s.life.Err() == nil {
 		s.clients.AwaitLull(ctx, planWeight, func() bool { return true })
 		start := time.Now()
 		groups := s.planMerges()
 		scan := time.Since(start)
 		s.warn(ctx, "merging small packs failed", s.mergeAll(ctx, groups))
-		retry.Sleep(ctx, restFactor*scan)
+		pace.Sleep(ctx, restFactor*scan)
 		s.thinned.WaitFor(ctx, compactIdle)
 	}
 }

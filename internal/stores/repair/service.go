@@ -12,9 +12,8 @@ import (
 	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
-	"github.com/lockvault/lockvault/internal/base/yield"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -47,13 +46,13 @@ type Service struct {
 	self    *site.Node
 	packs   *packs.Service
 	store   *shard.Store
-	clients *yield.Meter
+	clients *pace.Meter
 	// life ends at Close.
 	life context.Context
 	stop context.CancelFunc
 
-	rescanWanted, swept, trimmed wake.Bell
-	lossChanged, thinned         wake.Bell
+	rescanWanted, swept, trimmed pace.Bell
+	lossChanged, thinned         pace.Bell
 	placed                       atomic.Bool // a pack was registered or moved since the last audit
 	shrunk                       atomic.Bool // or trimmed
 	health                       health
@@ -65,7 +64,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Peers.Self(), packs: config.Packs, store: config.Packs.Disk(), clients: config.Packs.Disk().Clients,
-		rescanWanted: wake.NewBell(), swept: wake.NewBell(), trimmed: wake.NewBell(), lossChanged: wake.NewBell(), thinned: wake.NewBell(),
+		rescanWanted: pace.NewBell(), swept: pace.NewBell(), trimmed: pace.NewBell(), lossChanged: pace.NewBell(), thinned: pace.NewBell(),
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.waived.packs = map[vault.PackID]waiver{}

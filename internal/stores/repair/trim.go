@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -65,7 +65,7 @@ func wantsOf(records []*packdir.Pack, slots func(*packdir.Pack) refset.Slots) []
 
 // keepTrimmed is the leader's job.
 func (s *Service) keepTrimmed(ctx context.Context, _ uint64) {
-	for retry.Sleep(ctx, trimPause) && s.life.Err() == nil {
+	for pace.Sleep(ctx, trimPause) && s.life.Err() == nil {
 		wait := compactIdle
 		if err := s.trim(ctx); err != nil {
 			s.warn(ctx, "dropping reclaimed chunks failed", err)

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -102,7 +102,7 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 }
 
 func (s *Service) keepScrubbed(ctx context.Context) {
-	for live := true; live; live = retry.Sleep(ctx, scrubRest) {
+	for live := true; live; live = pace.Sleep(ctx, scrubRest) {
 		s.warn(ctx, "scrubbing failed", s.store.Scrub(ctx, func(id vault.PackID) (needed refset.Slots) {
 			if p := s.packs.Record(id); p.GetStripe() != nil {
 				needed, _ = s.waived.needed(p)

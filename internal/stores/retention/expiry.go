@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
@@ -22,7 +22,7 @@ const (
 
 // ExpireDue expires the backups of this home whose retention has ended (R13), or that no policy keeps (R17).
 func (s *Service) ExpireDue(ctx context.Context) error {
-	return vault.NoEffect(retry.For(ctx, site.ElectionPatience, func() error {
+	return vault.NoEffect(pace.Retry(ctx, site.ElectionPatience, func() error {
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return err
 		}

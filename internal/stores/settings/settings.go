@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -36,12 +36,12 @@ type Config struct {
 type Service struct {
 	config  Config
 	current atomic.Pointer[site.Map]
-	logged  wake.Bell // cell 0's log has a new map
-	changed wake.Bell // current has; for the leader
+	logged  pace.Bell // cell 0's log has a new map
+	changed pace.Bell // current has; for the leader
 
 	clientsNeed atomic.Uint64
 
-	taking wake.Lock
+	taking pace.Lock
 	saved  uint64 // the version that a restart would find
 }
 
@@ -51,7 +51,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, saved: m.Version, logged: wake.NewBell(), changed: wake.NewBell()}
+	s := &Service{config: config, saved: m.Version, logged: pace.NewBell(), changed: pace.NewBell()}
 	s.clientsNeed.Store(m.Version)
 	if s.current.Store(m); m != config.Peers.Map() {
 		config.OnChange(m)

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -34,7 +34,7 @@ var (
 // asks once, since its disk may be old, and is then kept informed by its leader.
 func (s *Service) Run(ctx context.Context) {
 	if s.config.Peers.Self().Cell != 0 {
-		for s.askLeader(ctx) != nil && retry.Sleep(ctx, retryInterval) {
+		for s.askLeader(ctx) != nil && pace.Sleep(ctx, retryInterval) {
 			continue
 		}
 		return

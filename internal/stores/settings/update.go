@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -103,7 +103,7 @@ func (s *Service) level(ctx context.Context, sites []vault.Site) (*site.Map, err
 }
 
 func (s *Service) propose(ctx context.Context, at vault.Site, command *Command) (outcome *Outcome, err error) {
-	err = retry.For(ctx, updatePatience, func() error {
+	err = pace.Retry(ctx, updatePatience, func() error {
 		outcome, err = proposeMethod.Call(ctx, s.config.Peers.Cell(at, 0), command)
 		return err
 	})

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
@@ -40,13 +40,13 @@ func (s *Store) Scrub(ctx context.Context, need func(vault.PackID) refset.Slots)
 		}
 		reader.Close()
 		took := time.Duration(spent) * time.Second / scrubRate
-		if retry.Sleep(ctx, took); s.Clients != nil {
+		if pace.Sleep(ctx, took); s.Clients != nil {
 			s.Clients.Rest(ctx, took)
 		}
 		// Nodes start again after a disaster, which is when restores need the disks. Their gateways may be other nodes.
 		for waited := time.Duration(0); s.reads.Load() > reads && waited < scrubPatience; waited += scrubQuiet {
 			reads = s.reads.Load()
-			retry.Sleep(ctx, scrubQuiet)
+			pace.Sleep(ctx, scrubQuiet)
 		}
 		if reads, spent = s.reads.Load(), 0; ctx.Err() != nil {
 			break

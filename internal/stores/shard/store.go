@@ -20,8 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
-	"github.com/lockvault/lockvault/internal/base/wake"
-	"github.com/lockvault/lockvault/internal/base/yield"
+	"github.com/lockvault/lockvault/internal/base/pace"
 )
 
 const segmentSuffix = ".seg"
@@ -36,7 +35,7 @@ type StoreConfig struct {
 	// OnDamage is called, without blocking, when a stored shard is found to be damaged.
 	OnDamage func()
 	// Clients, if set, tells rewrites when to give way.
-	Clients *yield.Meter
+	Clients *pace.Meter
 }
 
 // Store is one node's shards, in append-only segment files.
@@ -47,9 +46,9 @@ type Store struct {
 	opened             time.Time
 	reads, bytesRead   atomic.Uint64
 	compacted          atomic.Uint64  // bytes that rewrites and wipes have written
-	rewriting          wake.Lock      // one rewrite at a time
-	patching           wake.Lock      // and one patch
-	writing            wake.Lock      // shared by writers, so that Close can wait for them
+	rewriting          pace.Lock      // one rewrite at a time
+	patching           pace.Lock      // and one patch
+	writing            pace.Lock      // shared by writers, so that Close can wait for them
 	warnings           rate.Sometimes // a bad file can hold thousands of shards
 
 	mu       sync.RWMutex

@@ -12,8 +12,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/wake"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 )
 
@@ -46,7 +46,7 @@ type lane struct {
 	store   *Store
 	batcher *batch.Batcher[put, struct{}]
 
-	busy wake.Lock // shared by groups under way
+	busy pace.Lock // shared by groups under way
 	mu   sync.Mutex
 	idle []*writer
 }

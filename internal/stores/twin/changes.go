@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
@@ -89,7 +89,7 @@ func (s *Service) serveChange(ctx context.Context, _ *vault.Identity, change *Ch
 	}
 	r := request{s, change, id, time.Now()}
 	// Patience runs out first for the probe and for a wait, which then log a refusal.
-	err = retry.For(ctx, 2*site.ElectionPatience, func() (err error) {
+	err = pace.Retry(ctx, 2*site.ElectionPatience, func() (err error) {
 		for range maxSteps {
 			if reply, err = r.step(ctx); reply != nil || err != nil {
 				return err

@@ -3,7 +3,7 @@ package twin
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -63,7 +63,7 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 // The members of a group, which all come at once after their node's death, share one try.
 func (s *Service) RollForward(ctx context.Context, id vault.BackupID) error {
 	id = view(s, func(r kv.Reader) vault.BackupID { return catalog.DecidedAs(r, id) })
-	return retry.For(ctx, site.ElectionPatience, func() error {
+	return pace.Retry(ctx, site.ElectionPatience, func() error {
 		select {
 		case <-ctx.Done():
 			return vault.Errorf(vault.Unknown, "gave up waiting: %w", context.Cause(ctx))

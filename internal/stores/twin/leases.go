@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
@@ -94,7 +94,7 @@ func (s *Service) serveDrain(ctx context.Context, _ *vault.Identity, request *Su
 	}
 	// The leases of earlier leaders are not known, so one is waited out.
 	for time.Since(l.since) < leaseHeld || l.leases.held(id) {
-		if !retry.Sleep(ctx, max(drainPoll, leaseHeld-time.Since(l.since))) {
+		if !pace.Sleep(ctx, max(drainPoll, leaseHeld-time.Since(l.since))) {
 			return nil, vault.Errorf(vault.Unavailable, "gave up waiting for restores of backup %s to stop", id)
 		}
 	}

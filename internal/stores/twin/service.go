@@ -16,7 +16,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
@@ -165,7 +165,7 @@ func find[T any](ctx context.Context, s replica, id vault.BackupID, get func(kv.
 
 // askLeader calls the cell's leader, through a change of leaders if need be.
 func askLeader[Request, Reply any](ctx context.Context, s *Service, method wire.Method[Request, Reply], request *Request) (reply *Reply, err error) {
-	err = retry.For(ctx, site.ElectionPatience, func() error {
+	err = pace.Retry(ctx, site.ElectionPatience, func() error {
 		id, _ := s.config.Log.Leader()
 		if id == 0 {
 			return vault.Errorf(vault.Unavailable, "cell %d has no leader", s.cell)

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/devnode"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -160,7 +160,7 @@ func (c *Cluster) await(ctx context.Context, nodes []*site.Node, patience time.D
 			nodes = nodes[1:]
 		case time.Now().After(deadline):
 			return vault.Errorf(vault.Unavailable, "%s did not %s within %v", nodes[0].Name, verb, patience)
-		case !retry.Sleep(ctx, pollInterval):
+		case !pace.Sleep(ctx, pollInterval):
 			return ctx.Err()
 		}
 	}
@@ -176,7 +176,7 @@ func (c *Cluster) start(ctx context.Context, nodes []*site.Node) error {
 		} else if presence.PID != 0 {
 			continue
 		}
-		err := retry.For(ctx, portPatience, func() error {
+		err := pace.Retry(ctx, portPatience, func() error {
 			if err := checkFree(ctx, n.Address); err != nil {
 				return vault.Errorf(vault.Unavailable, "start %s: %v", n.Name, err)
 			}

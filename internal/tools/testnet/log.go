@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -78,7 +78,7 @@ func (l *sharedLog) Leader() (vault.NodeID, uint64) { return l.leader, 1 }
 
 func (l *sharedLog) WaitApplied(ctx context.Context, index uint64) error {
 	for l.Applied() < index {
-		if !retry.Sleep(ctx, time.Millisecond) {
+		if !pace.Sleep(ctx, time.Millisecond) {
 			return vault.Errorf(vault.Unavailable, "wait for entry %d: %w", index, context.Cause(ctx))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/lsm"
@@ -62,7 +62,7 @@ func peakMemory(work func()) uint64 {
 	peak := make(chan uint64)
 	go func() {
 		samples, most := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}, uint64(0)
-		for live := true; live; live = retry.Sleep(ctx, 20*time.Millisecond) {
+		for live := true; live; live = pace.Sleep(ctx, 20*time.Millisecond) {
 			metrics.Read(samples)
 			most = max(most, samples[0].Value.Uint64()-samples[1].Value.Uint64())
 		}

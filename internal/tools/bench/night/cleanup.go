@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
 
@@ -48,7 +48,7 @@ func (r *run) cleanUp(
 		case <-ending:
 		case <-ctx.Done():
 		}
-		for began := time.Now(); time.Since(began) < reclaimPatience && ctx.Err() == nil; retry.Sleep(ctx, reclaimPoll) {
+		for began := time.Now(); time.Since(began) < reclaimPatience && ctx.Err() == nil; pace.Sleep(ctx, reclaimPoll) {
 			now, err := r.Usage(ctx)
 			if err != nil {
 				return err

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/protocol/config"
@@ -140,7 +140,7 @@ func Each[T any](ctx context.Context, items []T, atOnce int, do func(ctx context
 // AwaitMultiple returns when the clock next shows a multiple of every, or at once if that is zero.
 func AwaitMultiple(ctx context.Context, every time.Duration) {
 	if every > 0 {
-		retry.Sleep(ctx, every-time.Duration(time.Now().UnixNano())%every)
+		pace.Sleep(ctx, every-time.Duration(time.Now().UnixNano())%every)
 	}
 }
 

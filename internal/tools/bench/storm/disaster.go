@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/protocol/health"
@@ -109,7 +109,7 @@ func (r *run) strike(ctx context.Context) error {
 // awaitLoss returns once the first site is out of the other's reach, and that one has leaders.
 func (r *run) awaitLoss(ctx context.Context) error {
 	r.Note("Now stop or cut off %s", r.SiteName(lostSite))
-	for retry.Sleep(ctx, lossPoll) {
+	for pace.Sleep(ctx, lossPoll) {
 		cluster, err := r.Sites[survivingSite].QuickStatus(ctx)
 		if err == nil && cluster.Sites[lostSite].NodesUp == 0 {
 			_, err = r.awaitLeaders(ctx)
@@ -120,7 +120,7 @@ func (r *run) awaitLoss(ctx context.Context) error {
 }
 
 func (r *run) awaitLeaders(ctx context.Context) (site *health.Site, err error) {
-	err = retry.For(ctx, recoveryPatience, func() (err error) {
+	err = pace.Retry(ctx, recoveryPatience, func() (err error) {
 		if site, err = r.survivor(ctx); err == nil && len(site.CellsWithoutLeader) > 0 {
 			err = vault.Errorf(vault.Unavailable, "%s has a cell with no leader", site.Name)
 		}

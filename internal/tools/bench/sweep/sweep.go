@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/retry"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
@@ -197,7 +197,7 @@ func (r *round) condemn(ctx context.Context, seeds []client.BackupID, startClean
 	if err != nil {
 		return err
 	}
-	for startCleanup(); retry.Sleep(ctx, statusEvery); {
+	for startCleanup(); pace.Sleep(ctx, statusEvery); {
 		now, err := r.clients[0].Status(ctx)
 		if err != nil || now.Sites[0].CleanupCycle > before.Sites[0].CleanupCycle && now.Sites[1].CleanupCycle > before.Sites[1].CleanupCycle {
 			return err

@@ -1,12 +1,12 @@
-// Package wake tells goroutines that there is something new to look at. A wake-up
-// carries no data, is never lost and never blocks its sender; several may count as one.
-package wake
+package pace
 
 import (
 	"context"
 	"sync"
 	"time"
 )
+
+// A wake-up carries no data, is never lost and never blocks its sender; several may count as one.
 
 // Bell wakes one loop, which receives from it.
 type Bell chan struct{}
@@ -48,14 +48,14 @@ func Await(ctx context.Context, event <-chan struct{}, longest time.Duration) bo
 	return ctx.Err() == nil
 }
 
-// All wakes every waiter each time that it is raised. The zero value is ready.
-type All struct {
+// Broadcast wakes every waiter each time that it is raised. The zero value is ready.
+type Broadcast struct {
 	mu   sync.Mutex
 	next chan struct{}
 }
 
 // Next returns a channel that the next Raise closes. Take it before looking at the state.
-func (a *All) Next() <-chan struct{} {
+func (a *Broadcast) Next() <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.next == nil {
@@ -65,7 +65,7 @@ func (a *All) Next() <-chan struct{} {
 }
 
 // Raise wakes those who have called Next.
-func (a *All) Raise() {
+func (a *Broadcast) Raise() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.next != nil {

@@ -1,6 +1,4 @@
-// Package yield makes upkeep give way to clients. It only ever slows work down, by a bounded
-// factor, so upkeep finishes under any load.
-package yield
+package pace
 
 import (
 	"context"
@@ -9,8 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/lockvault/lockvault/internal/base/retry"
 )
 
 const (
@@ -26,7 +22,8 @@ const (
 	longestRest = 5 * time.Second
 )
 
-// Meter knows whether clients keep a node busy.
+// Meter knows whether clients keep a node busy, and makes upkeep give way to them. It only ever
+// slows work down, by a bounded factor, so upkeep finishes under any load.
 type Meter struct {
 	quiet *rate.Limiter
 	began time.Time
@@ -50,7 +47,7 @@ func (m *Meter) Served() {
 func (m *Meter) AwaitLull(ctx context.Context, weight float64, canWait func() bool) {
 	// At random, or every node's steps would start together and hold up the logs' syncs.
 	patience := time.Duration(weight * float64(longestWait/4+rand.N(longestWait*3/4)))
-	for patience > 0 && m.busy() && canWait() && retry.Sleep(ctx, lull) {
+	for patience > 0 && m.busy() && canWait() && Sleep(ctx, lull) {
 		patience -= lull
 	}
 }
@@ -64,7 +61,7 @@ func (m *Meter) busy() bool {
 func (m *Meter) Rest(ctx context.Context, worked time.Duration) {
 	for end := time.Now().Add(min(restFactor*worked, longestRest)); ; {
 		pause := min(time.Until(end), time.Duration(m.until.Load())-time.Since(m.began))
-		if pause <= 0 || !retry.Sleep(ctx, pause) {
+		if pause <= 0 || !Sleep(ctx, pause) {
 			return
 		}
 	}

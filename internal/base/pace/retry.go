@@ -1,5 +1,6 @@
-// Package retry repeats idempotent work while it fails in a way that may pass.
-package retry
+// Package pace holds the ways in which a goroutine waits: between tries, for an event, for a lock,
+// and for the node to be idle. All of them work in simulated time.
+package pace
 
 import (
 	"context"
@@ -14,10 +15,10 @@ const (
 	longestPause = 250 * time.Millisecond
 )
 
-// For calls try until it succeeds, fails for good, ctx ends or patience runs out,
+// Retry calls the idempotent try until it succeeds, fails for good, ctx ends or patience runs out,
 // with growing pauses. If it gives up after any try whose outcome was unknown,
 // its error is Unknown too.
-func For(ctx context.Context, patience time.Duration, try func() error) error {
+func Retry(ctx context.Context, patience time.Duration, try func() error) error {
 	var tries vault.Tries
 	began := time.Now()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {

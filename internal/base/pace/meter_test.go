@@ -1,4 +1,4 @@
-package yield
+package pace
 
 import (
 	"context"
@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/lockvault/lockvault/internal/base/retry"
 )
 
 func TestUpkeepRestsOnlyOnABusyNodeAndNeverForGood(t *testing.T) {
@@ -18,7 +16,7 @@ func TestUpkeepRestsOnlyOnABusyNodeAndNeverForGood(t *testing.T) {
 			load, stop := context.WithTimeout(t.Context(), time.Second+loadFor)
 			defer stop()
 			go func() {
-				for retry.Sleep(load, gap) {
+				for Sleep(load, gap) {
 					m.Served()
 				}
 			}()
@@ -56,7 +54,7 @@ func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
 			load, stop := context.WithCancel(t.Context())
 			defer stop()
 			go func() {
-				for retry.Sleep(load, 10*time.Millisecond) {
+				for Sleep(load, 10*time.Millisecond) {
 					m.Served()
 				}
 			}()
