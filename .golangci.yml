@@ -93,7 +93,7 @@ linters:
             - pkg: github.com/cockroachdb/pebble
             - pkg: go.etcd.io/raft
         state-machines:
-          files: ["**/internal/log/{catalog,packdir,rsm,kv}/*.go"]
+          files: ["**/internal/log/{catalog,packdir,rsm}/*.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/log/cell
             - pkg: github.com/cockroachdb/pebble

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -76,7 +76,7 @@ func (r twinChecked) deniesUnsurely(request, reply wire.Message, err error) (uns
 		return false
 	}
 	if unnamed == nil && id.Cell() == r.peers.Self().CellID() {
-		r.cell.View(func(state kv.Reader) { unsure = catalog.GetTombstone(state, id) == nil })
+		r.cell.View(func(state rsm.Reader) { unsure = catalog.GetTombstone(state, id) == nil })
 	}
 	return unsure
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // A cell that is empty, or has lost the end of its log, adopts its twin's records (R8, R16).
@@ -21,7 +21,7 @@ const SummarySize = idSize + 8 + 1
 const adoptNonce = 1<<64 - 1
 
 // settled returns the number of the last change whose outcome the record shows.
-func (b *Backup) settled(r kv.Reader, id vault.BackupID) uint64 {
+func (b *Backup) settled(r rsm.Reader, id vault.BackupID) uint64 {
 	if in := GetIntent(r, id); in.undecidedChange() {
 		return in.Sequence - 1
 	}
@@ -29,9 +29,9 @@ func (b *Backup) settled(r kv.Reader, id vault.BackupID) uint64 {
 }
 
 // Summaries returns those of up to limit backups and tombstones after an ID (nil for the start).
-func Summaries(r kv.Reader, after []byte, limit int) (summaries []byte) {
+func Summaries(r rsm.Reader, after []byte, limit int) (summaries []byte) {
 	var ids []vault.BackupID
-	for k := range r.Scan(append(append(backupTable.key(), after...), 0), kv.PrefixEnd(backupTable.key())) {
+	for k := range r.Scan(append(append(backupTable.key(), after...), 0), rsm.PrefixEnd(backupTable.key())) {
 		// The twin ends a group only together with its members' commits, which need what the group holds.
 		if id := idAtEnd(k); GetIntent(r, id).GetAction() != Action_COMMIT_GROUP {
 			ids = append(ids, id)
@@ -51,12 +51,12 @@ func Summaries(r kv.Reader, after []byte, limit int) (summaries []byte) {
 }
 
 // Behind reports whether the twin's summary of an ID is ahead of this site's record.
-func Behind(r kv.Reader, summary []byte) bool {
+func Behind(r rsm.Reader, summary []byte) bool {
 	id := vault.BackupID(summary)
 	return behind(r, id, storedBackup(r, id), numberIn(summary[idSize:]), summary[SummarySize-1] != 0)
 }
 
-func behind(r kv.Reader, id vault.BackupID, mine *Backup, sequence uint64, gone bool) bool {
+func behind(r rsm.Reader, id vault.BackupID, mine *Backup, sequence uint64, gone bool) bool {
 	switch aborted := gone && sequence == FirstSequence; {
 	case mine == nil:
 		return true
@@ -70,7 +70,7 @@ func behind(r kv.Reader, id vault.BackupID, mine *Backup, sequence uint64, gone 
 }
 
 // ToAdopt returns the commands that the twin must log, in order, to adopt this site's record of an ID.
-func ToAdopt(r kv.Reader, id vault.BackupID) (commands []*Command) {
+func ToAdopt(r rsm.Reader, id vault.BackupID) (commands []*Command) {
 	b := storedBackup(r, id)
 	if b == nil {
 		return nil
@@ -97,7 +97,7 @@ func ToAbandon(id vault.BackupID) *Command {
 
 // ToAskAgain returns the commands that keep this home from settling, after its twin has compared
 // the two, a decision that the twin gave before. The twin may have lost it since.
-func ToAskAgain(r kv.Reader) (commands []*Command) {
+func ToAskAgain(r rsm.Reader) (commands []*Command) {
 	for _, o := range Intents(r, math.MaxInt) {
 		if o.Intent.undecidedChange() {
 			commands = append(commands, &Command{Id: o.ID[:], Op: &Command_Adopt{Adopt: &Adopt{AskAgain: true}}})
@@ -109,9 +109,9 @@ func ToAskAgain(r kv.Reader) (commands []*Command) {
 func (in *Intent) undecidedChange() bool { return in.GetSequence() > FirstSequence && !in.Decided }
 
 // Ended reports whether the ID has become a backup or a tombstone.
-func Ended(r kv.Reader, id vault.BackupID) bool { return r.Get(keyFor(r, backupTable).id(id)) != nil }
+func Ended(r rsm.Reader, id vault.BackupID) bool { return r.Get(keyFor(r, backupTable).id(id)) != nil }
 
-func (p *Period) remainder(r kv.Reader, now *Moment) *Period {
+func (p *Period) remainder(r rsm.Reader, now *Moment) *Period {
 	if p == nil {
 		return nil
 	}
@@ -236,7 +236,7 @@ func (m *machine) adoptTombstone(id vault.BackupID, mine, theirs *Backup) {
 func (b *Backup) Keyless(s vault.Site) bool { return len(b.Wraps[s].GetNodes()) == 0 }
 
 // ToRecoverTrail returns the command that has the twin take up this site's copy of a trail, after an entry.
-func ToRecoverTrail(r kv.Reader, origin, twin vault.Site, after uint64) (c *Command, entries int) {
+func ToRecoverTrail(r rsm.Reader, origin, twin vault.Site, after uint64) (c *Command, entries int) {
 	c = ToMirror(r, origin, after)
 	mirror := c.GetMirror()
 	if origin == twin {
@@ -246,7 +246,7 @@ func ToRecoverTrail(r kv.Reader, origin, twin vault.Site, after uint64) (c *Comm
 }
 
 // TrailEntry returns a stored entry of a site's trail, or nil. Entries count from 1.
-func TrailEntry(r kv.Reader, origin vault.Site, n uint64) []byte { return r.Get(auditKey(origin, n)) }
+func TrailEntry(r rsm.Reader, origin vault.Site, n uint64) []byte { return r.Get(auditKey(origin, n)) }
 
 // recoverTrail puts back entries of this site's trail that only the twin's copy holds.
 // Any that were recorded in their place meanwhile follow them.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/audit"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // catchUp has a site adopt all in which its twin is ahead.
@@ -106,7 +106,7 @@ func TestR16_ASiteThatCatchesUpAgreesWithItsTwinAndShortensNoLock(t *testing.T) 
 	})
 }
 
-func (w *world) requireLevel(id vault.BackupID, s vault.Site, truth kv.Reader) {
+func (w *world) requireLevel(id vault.BackupID, s vault.Site, truth rsm.Reader) {
 	mine, theirs, was := GetBackup(w.at(s), id), GetBackup(w.at(s.Other()), id), GetBackup(truth, id)
 	require.Equal(w, theirs == nil, mine == nil)
 	if was != nil && !was.Unconfirmed && GetIntent(truth, id) == nil && GetTombstone(w.at(s.Other()), id) == nil {
@@ -132,7 +132,7 @@ func (w *world) backupRoots(s vault.Site) (all []string) {
 	return all
 }
 
-func requireTrailKept(t *testing.T, now, truth kv.Reader, s vault.Site) {
+func requireTrailKept(t *testing.T, now, truth rsm.Reader, s vault.Site) {
 	var chain audit.Chain
 	for entry := range Trail(now, s, 0) {
 		_, err := chain.Follow(entry)

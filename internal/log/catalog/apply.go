@@ -7,7 +7,6 @@ package catalog
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -63,14 +62,14 @@ func (r *Result) Err() error {
 
 // machine runs one entry. It reads the cell's counters once and writes them once.
 type machine struct {
-	kv.Writer
+	rsm.Writer
 	at   *rsm.Entry
 	meta meta
 	scratch
 }
 
 // Apply implements rsm.Apply.
-func Apply(store kv.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
+func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	if len(raw) == 0 || raw[0] != formatVersion {
 		return nil, vault.Errorf(vault.Invalid, "the catalog command's format is not known to this release")
 	}

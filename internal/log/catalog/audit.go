@@ -9,7 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/audit"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Event is one entry of an audit trail.
@@ -21,7 +21,7 @@ type Event = audit.Event
 func auditKey(origin vault.Site, n uint64) key { return append(auditTable.key(), byte(origin)).u64(n) }
 
 // TrailEnd returns how many entries of a site's trail are held here, and the last one's hash.
-func TrailEnd(r kv.Reader, origin vault.Site) (length uint64, hash []byte) {
+func TrailEnd(r rsm.Reader, origin vault.Site) (length uint64, hash []byte) {
 	end := r.Get(auditKey(origin, 0))
 	if end == nil {
 		return 0, nil
@@ -30,7 +30,7 @@ func TrailEnd(r kv.Reader, origin vault.Site) (length uint64, hash []byte) {
 }
 
 // Trail yields the stored entries of a site's trail after the given number, each valid until the next.
-func Trail(r kv.Reader, origin vault.Site, after uint64) iter.Seq[[]byte] {
+func Trail(r rsm.Reader, origin vault.Site, after uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, entry := range r.Scan(auditKey(origin, after+1), auditKey(origin+1, 0)) {
 			if !yield(entry) {
@@ -117,7 +117,7 @@ func (m *machine) note(c *Note) error {
 
 // ToMirror returns the command that copies this site's trail, after an entry, to the twin.
 // Mirrored reads its result.
-func ToMirror(r kv.Reader, origin vault.Site, after uint64) *Command {
+func ToMirror(r rsm.Reader, origin vault.Site, after uint64) *Command {
 	mirror, size := &Mirror{}, 0
 	for entry := range Trail(r, origin, after) {
 		mirror.Entries = append(mirror.Entries, bytes.Clone(entry))

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -22,11 +22,11 @@ func (b *Backup) Listing() *api.Backup {
 }
 
 // storedBackup returns a backup or a tombstone, as stored.
-func storedBackup(r kv.Reader, id vault.BackupID) *Backup {
+func storedBackup(r rsm.Reader, id vault.BackupID) *Backup {
 	return decode[Backup](r.Get(keyFor(r, backupTable).id(id)))
 }
 
-func liveBackup(r kv.Reader, id vault.BackupID) *Backup {
+func liveBackup(r rsm.Reader, id vault.BackupID) *Backup {
 	if b := storedBackup(r, id); b.GetGone() == nil {
 		return b
 	}
@@ -34,7 +34,7 @@ func liveBackup(r kv.Reader, id vault.BackupID) *Backup {
 }
 
 // GetBackup returns a committed or unconfirmed backup, or nil.
-func GetBackup(r kv.Reader, id vault.BackupID) *Backup {
+func GetBackup(r rsm.Reader, id vault.BackupID) *Backup {
 	b := liveBackup(r, id)
 	if b != nil {
 		b.Unconfirmed = GetIntent(r, id).unconfirms()
@@ -43,18 +43,18 @@ func GetBackup(r kv.Reader, id vault.BackupID) *Backup {
 }
 
 // GetTombstone returns what is left of an ID that has ended, or nil.
-func GetTombstone(r kv.Reader, id vault.BackupID) *Tombstone { return storedBackup(r, id).GetGone() }
+func GetTombstone(r rsm.Reader, id vault.BackupID) *Tombstone { return storedBackup(r, id).GetGone() }
 
 // WasRemoved reports whether the ID was a backup, and has been erased or has expired. That is final.
-func WasRemoved(r kv.Reader, id vault.BackupID) bool {
+func WasRemoved(r rsm.Reader, id vault.BackupID) bool {
 	b := storedBackup(r, id)
 	return b.GetGone() != nil && b.Sequence > FirstSequence
 }
 
 // Backups yields every backup in the order of their IDs. It leaves Unconfirmed unset.
-func Backups(r kv.Reader) iter.Seq[*Backup] {
+func Backups(r rsm.Reader) iter.Seq[*Backup] {
 	return func(yield func(*Backup) bool) {
-		for _, raw := range kv.ScanPrefix(r, backupTable.key()) {
+		for _, raw := range rsm.ScanPrefix(r, backupTable.key()) {
 			if b := decode[Backup](slices.Clone(raw)); b.Gone == nil && !yield(b) {
 				return
 			}
@@ -63,10 +63,10 @@ func Backups(r kv.Reader) iter.Seq[*Backup] {
 }
 
 // Wraps yields each backup's wrap at a site, in the order of their IDs. Each is valid only until the next.
-func Wraps(r kv.Reader, s vault.Site) iter.Seq2[vault.BackupID, *Wrap] {
+func Wraps(r rsm.Reader, s vault.Site) iter.Seq2[vault.BackupID, *Wrap] {
 	return func(yield func(vault.BackupID, *Wrap) bool) {
 		b := new(Backup)
-		for k, raw := range kv.ScanPrefix(r, backupTable.key()) {
+		for k, raw := range rsm.ScanPrefix(r, backupTable.key()) {
 			*b = Backup{Wraps: b.Wraps[:0]}
 			if mustDecode(b.UnmarshalVTUnsafe(raw)); b.Gone == nil && !yield(idAtEnd(k), b.Wraps[s]) {
 				return
@@ -76,9 +76,9 @@ func Wraps(r kv.Reader, s vault.Site) iter.Seq2[vault.BackupID, *Wrap] {
 }
 
 // Erased yields the IDs of the erased backups that match.
-func Erased(r kv.Reader, match func(vault.BackupID) bool) iter.Seq[vault.BackupID] {
+func Erased(r rsm.Reader, match func(vault.BackupID) bool) iter.Seq[vault.BackupID] {
 	return func(yield func(vault.BackupID) bool) {
-		for k, raw := range kv.ScanPrefix(r, backupTable.key()) {
+		for k, raw := range rsm.ScanPrefix(r, backupTable.key()) {
 			if id := idAtEnd(k); match(id) && decode[Backup](raw).Gone.GetErasure() != nil && !yield(id) {
 				return
 			}
@@ -87,7 +87,7 @@ func Erased(r kv.Reader, match func(vault.BackupID) bool) iter.Seq[vault.BackupI
 }
 
 // Newest returns the source's newest backup in this cell, or nil.
-func Newest(r kv.Reader, source string) *Backup {
+func Newest(r rsm.Reader, source string) *Backup {
 	head := headOf(r, source)
 	if head == nil {
 		return nil
@@ -95,7 +95,7 @@ func Newest(r kv.Reader, source string) *Backup {
 	return GetBackup(r, idAtEnd(head))
 }
 
-func headOf(r kv.Reader, source string) []byte { return r.Get(keyFor(r, headTable).name(source)) }
+func headOf(r rsm.Reader, source string) []byte { return r.Get(keyFor(r, headTable).name(source)) }
 
 // Head is the position of a source's newest backup.
 type Head struct {
@@ -104,8 +104,8 @@ type Head struct {
 }
 
 // Heads returns up to limit sources that sort after a name.
-func Heads(r kv.Reader, after string, limit int) (heads []Head) {
-	for k, position := range r.Scan(append(headTable.key().name(after), 0), kv.PrefixEnd(headTable.key())) {
+func Heads(r rsm.Reader, after string, limit int) (heads []Head) {
+	for k, position := range r.Scan(append(headTable.key().name(after), 0), rsm.PrefixEnd(headTable.key())) {
 		if heads = append(heads, Head{string(k[prefixSize : len(k)-1]), slices.Clone(position)}); len(heads) == limit {
 			break
 		}
@@ -120,14 +120,14 @@ func (b *Backup) positionAfter(k key) key { return append(k.u64(b.Order), b.Id..
 
 // Listed yields the IDs of one source's backups, or with no source of all, oldest
 // first, from after a position.
-func Listed(r kv.Reader, source string, after []byte) iter.Seq[vault.BackupID] {
+func Listed(r rsm.Reader, source string, after []byte) iter.Seq[vault.BackupID] {
 	prefix := orderTable.key()
 	if source != "" {
 		prefix = sourceTable.key().name(source)
 	}
 	from := append(slices.Concat(prefix, after), 0)
 	return func(yield func(vault.BackupID) bool) {
-		for k := range r.Scan(from, kv.PrefixEnd(prefix)) {
+		for k := range r.Scan(from, rsm.PrefixEnd(prefix)) {
 			if !yield(idAtEnd(k)) {
 				return
 			}
@@ -207,7 +207,7 @@ func (m *machine) remove(b *Backup, intent *Intent) {
 func (m *machine) findHead(source string) {
 	prefix := sourceTable.key().name(source)
 	var newest []byte
-	for k := range kv.ScanPrefix(m, prefix) {
+	for k := range rsm.ScanPrefix(m, prefix) {
 		newest = append(newest[:0], k[len(prefix):]...)
 	}
 	if newest == nil {

@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // FirstSequence numbers the intent that ends an upload, by commit or by abort.
 const FirstSequence = 1
 
 // GetIntent returns the backup's outstanding intent at its home, or nil.
-func GetIntent(r kv.Reader, id vault.BackupID) *Intent {
+func GetIntent(r rsm.Reader, id vault.BackupID) *Intent {
 	return decode[Intent](r.Get(keyFor(r, intentTable).id(id)))
 }
 
@@ -29,7 +29,7 @@ func verdictKey(id vault.BackupID, request []byte) key {
 
 // GetVerdict returns how a client's request ended, or nil if it has not.
 // An erasure that is done may still have to be finished; see Intent.Decided.
-func GetVerdict(r kv.Reader, id vault.BackupID, request []byte) *Verdict {
+func GetVerdict(r rsm.Reader, id vault.BackupID, request []byte) *Verdict {
 	return decode[Verdict](r.Get(verdictKey(id, request)))
 }
 
@@ -40,9 +40,9 @@ func (m *machine) noteDone(id vault.BackupID, request []byte) {
 }
 
 // doneRequests returns the IDs of the requests that have changed a backup, and the events that are kept for them.
-func doneRequests(r kv.Reader, id vault.BackupID) (requests [][]byte, events []*Event) {
+func doneRequests(r rsm.Reader, id vault.BackupID) (requests [][]byte, events []*Event) {
 	prefix := verdictKey(id, nil)
-	for k, raw := range kv.ScanPrefix(r, prefix) {
+	for k, raw := range rsm.ScanPrefix(r, prefix) {
 		verdict := decode[Verdict](slices.Clone(raw))
 		if verdict.Refusal == nil {
 			requests = append(requests, slices.Clone(k[len(prefix):]))
@@ -203,8 +203,8 @@ type Outstanding struct {
 }
 
 // Intents returns up to limit outstanding intents.
-func Intents(r kv.Reader, limit int) (all []Outstanding) {
-	for k, raw := range kv.ScanPrefix(r, intentTable.key()) {
+func Intents(r rsm.Reader, limit int) (all []Outstanding) {
+	for k, raw := range rsm.ScanPrefix(r, intentTable.key()) {
 		if all = append(all, Outstanding{idAtEnd(k), decode[Intent](slices.Clone(raw))}); len(all) == limit {
 			break
 		}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // expires reports whether this site is the one to propose b's expiry some day.
@@ -34,9 +34,9 @@ func (m *machine) unschedule(b *Backup) {
 
 // NextDue returns the run time left until some backup of this home may expire, and
 // whether any ever will. It is not positive once a countdown may have run out.
-func NextDue(r kv.Reader) (time.Duration, bool) {
+func NextDue(r rsm.Reader) (time.Duration, bool) {
 	now := Now(r)
-	for k := range kv.ScanPrefix(r, dueTable.key()) {
+	for k := range rsm.ScanPrefix(r, dueTable.key()) {
 		return time.Duration(int64(numberIn(k[prefixSize:])) - now.RunTime), true
 	}
 	return 0, false
@@ -44,10 +44,10 @@ func NextDue(r kv.Reader) (time.Duration, bool) {
 
 // Due returns the backups of this home whose countdowns may have run out and whose dates
 // are before passed. If others are waiting, it also returns how soon the next may be due.
-func Due(r kv.Reader, passed int64) (due []vault.BackupID, next time.Duration) {
+func Due(r rsm.Reader, passed int64) (due []vault.BackupID, next time.Duration) {
 	now := Now(r)
 	next = MaxTick
-	for k, date := range kv.ScanPrefix(r, dueTable.key()) {
+	for k, date := range rsm.ScanPrefix(r, dueTable.key()) {
 		if left := int64(numberIn(k[prefixSize:])) - now.RunTime; left > 0 {
 			return due, min(next, time.Duration(left))
 		}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // A group is one upload for many small backups, its members. It holds one epoch, pins each member's
@@ -16,12 +16,12 @@ import (
 // SecretPrefix is the upper half of the name of each secret that a group opens.
 func SecretPrefix(group vault.BackupID) uint32 { return binary.BigEndian.Uint32(group[idSize-4:]) }
 
-func groupKey(r kv.Reader, secretPrefix uint32) key { return keyFor(r, groupTable).u32(secretPrefix) }
+func groupKey(r rsm.Reader, secretPrefix uint32) key { return keyFor(r, groupTable).u32(secretPrefix) }
 
 // Groups yields the IDs of the open groups of both homes.
-func Groups(r kv.Reader) iter.Seq[vault.BackupID] {
+func Groups(r rsm.Reader) iter.Seq[vault.BackupID] {
 	return func(yield func(vault.BackupID) bool) {
-		for _, id := range kv.ScanPrefix(r, groupTable.key()) {
+		for _, id := range rsm.ScanPrefix(r, groupTable.key()) {
 			if !yield(vault.BackupID(id)) {
 				return
 			}
@@ -31,7 +31,7 @@ func Groups(r kv.Reader) iter.Seq[vault.BackupID] {
 
 // LastCutOff returns a number that each CutOff changes for good. No log knows of a small backup until its group opens,
 // so whoever must see all that began before some moment turns away those that it cannot wait for.
-func LastCutOff(r kv.Reader) uint64 { return numberIn(r.Get(cutOffTable.key())) }
+func LastCutOff(r rsm.Reader) uint64 { return numberIn(r.Get(cutOffTable.key())) }
 
 // ToCutOff returns the command that LastCutOff tells of. The token must be random.
 func ToCutOff(token uint64) *Command {
@@ -146,7 +146,7 @@ func (m *machine) endGroup(id vault.BackupID, u *Upload, whole bool) {
 }
 
 // membersToDecide returns what the twin needs to commit a group's members.
-func membersToDecide(r kv.Reader, in *Intent) (members []*GroupDecide) {
+func membersToDecide(r rsm.Reader, in *Intent) (members []*GroupDecide) {
 	for id := range idsIn(in.Members) {
 		if b := liveBackup(r, id); b != nil {
 			members = append(members, &GroupDecide{Id: b.Id, Backup: b.shared(), Refs: b.EncodedRefs(r)})
@@ -183,7 +183,7 @@ func (m *machine) settleMembers(in *Intent) {
 
 // DecidedAs returns the ID under which the twin decides a backup's outstanding intent: its group's, or its own.
 // A member alone could reach the twin after its group had ended there, when nothing holds its chunks.
-func DecidedAs(r kv.Reader, id vault.BackupID) vault.BackupID {
+func DecidedAs(r rsm.Reader, id vault.BackupID) vault.BackupID {
 	if group := GetIntent(r, id).GetGroup(); len(group) == idSize {
 		return vault.BackupID(group)
 	}

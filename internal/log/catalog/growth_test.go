@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 func (w *world) tableBytes() map[table]int {
 	sizes := map[table]int{}
-	for k, value := range w.at(east).Scan(nil, kv.PrefixEnd(table(0xff).key())) {
+	for k, value := range w.at(east).Scan(nil, rsm.PrefixEnd(table(0xff).key())) {
 		sizes[table(k[1])] += len(k) + len(value)
 	}
 	delete(sizes, tickTable) // a ring
@@ -80,7 +80,7 @@ func TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown(t *testing.T) {
 // BenchmarkCompareTombstones is the work for each ID, with all state in memory, when a cell compares itself with its twin.
 func BenchmarkCompareTombstones(b *testing.B) {
 	const count = 200_000
-	var state kv.Mem
+	var state rsm.Mem
 	for i := range uint64(count) {
 		state.Set(backupTable.key().id(vault.NewBackupID(0, east, int64(i), i)), encode(&Backup{Sequence: 2, Gone: &Tombstone{}}))
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -14,7 +14,7 @@ import (
 const sourceHoldRecheck = time.Minute
 
 // GetSourceHolds returns this cell's copy of the holds on whole sources, or nil if there never was one.
-func GetSourceHolds(r kv.Reader) *SourceHolds { return decode[SourceHolds](r.Get(holdsTable.key())) }
+func GetSourceHolds(r rsm.Reader) *SourceHolds { return decode[SourceHolds](r.Get(holdsTable.key())) }
 
 func (m *machine) setSourceHolds(holds *SourceHolds) {
 	if holds.GetRevision() > GetSourceHolds(m).GetRevision() {
@@ -40,7 +40,7 @@ func (h *SourceHolds) Listing(b *Backup) *api.Backup {
 	return listing
 }
 
-func checkSourceHolds(r kv.Reader, b *Backup, in *Intent) (refusal *Refusal) {
+func checkSourceHolds(r rsm.Reader, b *Backup, in *Intent) (refusal *Refusal) {
 	all := GetSourceHolds(r)
 	if holds := all.On(b.Source); len(holds) > 0 {
 		refusal = Refused(vault.Locked, "backup %s is under the legal hold %q, which covers its whole source", b.ID(), holds[0].Name)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -40,8 +39,8 @@ const (
 )
 
 // Uses says how the large tables are read.
-func Uses() []kv.Use {
-	return []kv.Use{
+func Uses() []rsm.Use {
+	return []rsm.Use{
 		{Prefix: dueTable.key(), ScanOnly: true},
 		{Prefix: orderTable.key(), ScanOnly: true},
 		{Prefix: sourceTable.key(), ScanOnly: true},
@@ -122,16 +121,16 @@ func mustDecode(err error) {
 }
 
 // values copies out the values under a prefix.
-func values(r kv.Reader, prefix key) (all [][]byte) {
-	for _, value := range kv.ScanPrefix(r, prefix) {
+func values(r rsm.Reader, prefix key) (all [][]byte) {
+	for _, value := range rsm.ScanPrefix(r, prefix) {
 		all = append(all, slices.Clone(value))
 	}
 	return all
 }
 
-func deletePrefix(w kv.Writer, prefix key) {
+func deletePrefix(w rsm.Writer, prefix key) {
 	var doomed [][]byte
-	for k := range kv.ScanPrefix(w, prefix) {
+	for k := range rsm.ScanPrefix(w, prefix) {
 		doomed = append(doomed, slices.Clone(k))
 	}
 	for _, k := range doomed {

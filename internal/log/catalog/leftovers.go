@@ -10,7 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Leftovers are the chunks that an upload wrote before it was interrupted. Cleanup spares them for a
@@ -58,10 +58,10 @@ type leftover struct {
 }
 
 // leftovers yields the rows, each of which is valid only until the next.
-func leftovers(r kv.Reader) iter.Seq[*leftover] {
+func leftovers(r rsm.Reader) iter.Seq[*leftover] {
 	return func(yield func(*leftover) bool) {
 		var l leftover
-		for l.key, l.value = range kv.ScanPrefix(r, leftoverTable.key()) {
+		for l.key, l.value = range rsm.ScanPrefix(r, leftoverTable.key()) {
 			source, rest, _ := bytes.Cut(l.key[prefixSize:], []byte{0})
 			if l.heading = len(rest) == idSize; l.heading {
 				l.source, l.released = string(source), int64(numberIn(l.value))
@@ -84,7 +84,7 @@ func (l *leftover) spared(now int64) bool {
 }
 
 // SparedRoots yields the encoded refsets of the leftovers. ToRelease takes away those that are too old.
-func SparedRoots(r kv.Reader) iter.Seq[[]byte] {
+func SparedRoots(r rsm.Reader) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for l := range leftovers(r) {
 			if l.kept() && !yield(l.value) {
@@ -103,7 +103,7 @@ type LeftoverCounts struct {
 }
 
 // CountLeftovers counts them as of a date.
-func CountLeftovers(r kv.Reader, now int64) (counts LeftoverCounts) {
+func CountLeftovers(r rsm.Reader, now int64) (counts LeftoverCounts) {
 	for l := range leftovers(r) {
 		switch {
 		case l.heading:

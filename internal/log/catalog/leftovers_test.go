@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // write logs a checkpoint at both sites, in which the upload claimed pack 99 and wrote the others.
@@ -79,7 +79,7 @@ func TestWhatAnInterruptedUploadWroteIsSparedUntil(t *testing.T) {
 			w.requireSpared(7)
 			w.date += 7 * day
 			w.requireSpared()
-			for range kv.ScanPrefix(w.at(0), leftoverTable.key()) {
+			for range rsm.ScanPrefix(w.at(0), leftoverTable.key()) {
 				t.Fatal("a row is left")
 			}
 		})

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // meta is the cell's counters, under one key so that a command reads and writes them once.
@@ -29,7 +29,7 @@ func (m *meta) fields() [metaFields]*uint64 {
 	return [...]*uint64{&m.epoch, &m.order, &m.backups, &m.removed, &m.aborted, &m.ticks, &m.runTime, &m.date, &m.jumped}
 }
 
-func readMeta(r kv.Reader) (m meta) {
+func readMeta(r rsm.Reader) (m meta) {
 	raw := r.Get(keyFor(r, metaTable))
 	if raw == nil {
 		return m
@@ -52,13 +52,13 @@ func (m *meta) append(raw []byte) []byte {
 }
 
 // Totals returns how many backups the cell holds, and how many it has ever erased or expired.
-func Totals(r kv.Reader) (backups, removed uint64) {
+func Totals(r rsm.Reader) (backups, removed uint64) {
 	m := readMeta(r)
 	return m.backups, m.removed
 }
 
 // Released grows whenever data may have become unreachable: a backup is removed, or an upload ends without one.
-func Released(r kv.Reader) uint64 {
+func Released(r rsm.Reader) uint64 {
 	m := readMeta(r)
 	return m.removed + m.aborted
 }

@@ -3,7 +3,7 @@ package catalog
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // A commit may log its refset as a patch to its parent's, which its upload pins. Each replica stores it whole.
@@ -42,7 +42,7 @@ func StagedOrPatched(pins *Pins, id vault.BackupID, nonce uint64, parts [][]byte
 
 // ToDecidePatched is ToDecide for a commit that the home logged as a patch, and else returns nil.
 // A twin that does not pin the parent fails it as Stale, and changes nothing: ToDecide then applies.
-func ToDecidePatched(r kv.Reader, id vault.BackupID) *Command {
+func ToDecidePatched(r rsm.Reader, id vault.BackupID) *Command {
 	in := GetIntent(r, id)
 	if len(in.GetPatched()) != idSize || in.Action != Action_COMMIT {
 		return nil

@@ -5,12 +5,12 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // PrecedentOf returns what a source's next backup is compared with, or nil if this cell has none of its backups.
 // It reads two keys, or three after a backup that had shrunk. Only if that one's baseline has gone does it search.
-func PrecedentOf(r kv.Reader, source string) *Precedent {
+func PrecedentOf(r rsm.Reader, source string) *Precedent {
 	head := headOf(r, source)
 	if head == nil {
 		return nil
@@ -29,7 +29,7 @@ func (b *Backup) asBaseline() *Baseline {
 	return &Baseline{Id: b.Id, Created: b.Created, LogicalBytes: b.LogicalBytes}
 }
 
-func lastUnshrunk(r kv.Reader, source string) *Baseline {
+func lastUnshrunk(r rsm.Reader, source string) *Baseline {
 	for _, id := range slices.Backward(slices.Collect(Listed(r, source, nil))) {
 		if b := liveBackup(r, id); b.ShrunkFrom == nil {
 			return b.asBaseline()

@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // The functions here are the protocol between the sites. They read the home's state
@@ -13,7 +13,7 @@ import (
 // ToDecide returns the commands that the twin must log, in order, to decide a backup's
 // outstanding intent, or none if there is none. Settle takes the last one's result.
 // With cancel set, any change but a commit or an abort is withdrawn (R5).
-func ToDecide(r kv.Reader, id vault.BackupID, sequence uint64, cancel bool) (commands []*Command) {
+func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (commands []*Command) {
 	id = DecidedAs(r, id)
 	in := GetIntent(r, id)
 	if in == nil || in.Decided || in.Sequence != sequence {
@@ -52,7 +52,7 @@ func ToJoin(u *Upload) *Command {
 
 // ToCheckpoint returns the commands that repeat one of the home's checkpoints at the twin,
 // or none if the home does not hold it. The last one's result is the twin's Upload.
-func ToCheckpoint(r kv.Reader, id vault.BackupID, number uint32) []*Command {
+func ToCheckpoint(r rsm.Reader, id vault.BackupID, number uint32) []*Command {
 	if GetUpload(r, id).GetCheckpoints() < number {
 		return nil
 	}
@@ -87,7 +87,7 @@ type Progress struct {
 
 // Advance reads where a request stands at the backup's home. Any node may act on it, any
 // number of times. Only "no such backup" needs the state to be current.
-func Advance(r kv.Reader, id vault.BackupID, request []byte) Progress {
+func Advance(r rsm.Reader, id vault.BackupID, request []byte) Progress {
 	b, in, verdict := GetBackup(r, id), GetIntent(r, id), GetVerdict(r, id, request)
 	switch {
 	case verdict.GetRefusal() != nil:
@@ -110,7 +110,7 @@ func Advance(r kv.Reader, id vault.BackupID, request []byte) Progress {
 }
 
 // absent names a redacted copy, so that nobody takes the rest of the data to be gone.
-func absent(r kv.Reader, id vault.BackupID) *Refusal {
+func absent(r rsm.Reader, id vault.BackupID) *Refusal {
 	if by := GetTombstone(r, id).GetErasure().GetReplacement(); len(by) == idSize {
 		return Refused(vault.NotFound, "%v: it was redacted, and replaced by %s", NoSuchBackup(id), vault.BackupID(by))
 	}

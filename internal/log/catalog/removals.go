@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // lingerEpochs is how many epochs a removed backup's refset outlasts after its last pin. Cleanup reads it in
@@ -26,7 +26,7 @@ func (m *machine) logEpoch(epoch uint64, linger byte) {
 	m.meta.epoch = epoch
 	parts := map[vault.BackupID][][]byte{}
 	var ids []vault.BackupID
-	for k := range kv.ScanPrefix(m, retiredTable.key()) {
+	for k := range rsm.ScanPrefix(m, retiredTable.key()) {
 		id := vault.BackupID(k[prefixSize:])
 		if parts[id] = append(parts[id], slices.Clone(k)); len(parts[id]) == 1 {
 			ids = append(ids, id)
@@ -57,9 +57,9 @@ func (m *machine) logEpoch(epoch uint64, linger byte) {
 
 // Removals yields the encoded refsets of the backups that were lately erased or redacted, or else
 // of those that expired. Each is valid only until the next.
-func Removals(r kv.Reader, erased bool) iter.Seq[[]byte] {
+func Removals(r rsm.Reader, erased bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for k, refs := range kv.ScanPrefix(r, retiredTable.key()) {
+		for k, refs := range rsm.ScanPrefix(r, retiredTable.key()) {
 			gone := GetTombstone(r, vault.BackupID(k[prefixSize:]))
 			if expired := gone != nil && gone.Erasure == nil; expired != erased && !yield(refs) {
 				return

@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // A redaction is an erasure whose intent carries a copy without the paths. The copy is an open upload until
@@ -16,12 +16,12 @@ import (
 const copyCheckpoints = 1
 
 // CopyLost reports whether the intent is a redaction whose copy this site cannot file.
-func CopyLost(r kv.Reader, in *Intent) bool {
+func CopyLost(r rsm.Reader, in *Intent) bool {
 	return in.Copy != nil && GetUpload(r, vault.BackupID(in.Replacement)).GetCheckpoints() != copyCheckpoints
 }
 
 // Swapping reports whether the ID is a redacted copy that the twin may have filed already. Its upload cannot end meanwhile.
-func Swapping(r kv.Reader, id vault.BackupID) bool {
+func Swapping(r rsm.Reader, id vault.BackupID) bool {
 	original := GetUpload(r, id).GetReplaces().GetOriginal()
 	return len(original) == idSize && bytes.Equal(GetIntent(r, vault.BackupID(original)).GetReplacement(), id[:])
 }
@@ -56,7 +56,7 @@ func (m *machine) dropCopy(in *Intent) {
 }
 
 // Successor returns the backup with that ID or, if it has been redacted, the copy that now stands for it. It may be nil.
-func Successor(r kv.Reader, id vault.BackupID) *Backup {
+func Successor(r rsm.Reader, id vault.BackupID) *Backup {
 	for {
 		by := GetTombstone(r, id).GetErasure().GetReplacement()
 		if len(by) != idSize {
@@ -67,7 +67,7 @@ func Successor(r kv.Reader, id vault.BackupID) *Backup {
 }
 
 // tagged returns the copy of a backup that has the tag, or nil.
-func tagged(r kv.Reader, id vault.BackupID, tag []byte) *Backup {
+func tagged(r rsm.Reader, id vault.BackupID, tag []byte) *Backup {
 	by := liveBackup(r, id).GetReplacedBy()
 	if len(by) != idSize {
 		return nil
@@ -79,9 +79,9 @@ func tagged(r kv.Reader, id vault.BackupID, tag []byte) *Backup {
 }
 
 // Original returns the backup that b replaces, while that still exists.
-func (b *Backup) Original(r kv.Reader) *Backup { return b.GetReplaces().original(r) }
+func (b *Backup) Original(r rsm.Reader) *Backup { return b.GetReplaces().original(r) }
 
-func (x *Replaces) original(r kv.Reader) *Backup {
+func (x *Replaces) original(r rsm.Reader) *Backup {
 	if len(x.GetOriginal()) != idSize {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (x *Replaces) original(r kv.Reader) *Backup {
 }
 
 // usable returns the original, if it can be replaced now.
-func (x *Replaces) usable(r kv.Reader) (*Backup, error) {
+func (x *Replaces) usable(r rsm.Reader) (*Backup, error) {
 	switch original := x.original(r); {
 	case original == nil:
 		return nil, vault.Errorf(vault.NotFound, "no such backup: it went while it was being redacted")
@@ -103,7 +103,7 @@ func (x *Replaces) usable(r kv.Reader) (*Backup, error) {
 }
 
 // inherit gives a replacement its original's date, place in listings and retention.
-func (b *Backup) inherit(r kv.Reader, replaces *Replaces) error {
+func (b *Backup) inherit(r rsm.Reader, replaces *Replaces) error {
 	original, err := replaces.usable(r)
 	if err == nil {
 		b.Replaces, b.Created, b.Order, b.Keep, b.Incomplete = replaces, original.Created, original.Order, original.Keep, original.Incomplete
@@ -123,7 +123,7 @@ func (m *machine) succeed(b *Backup) {
 }
 
 // checkReplaced keeps a redaction from erasing the only copy.
-func checkReplaced(r kv.Reader, b *Backup, in *Intent) *Refusal {
+func checkReplaced(r rsm.Reader, b *Backup, in *Intent) *Refusal {
 	if !in.Redacts || in.Copy != nil {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -32,12 +32,12 @@ func generationOf(lock *Period) uint32 {
 	return uint32(1 + max(lock.Until, 0)/generationSpan.Milliseconds())
 }
 
-func (b *Backup) rootKey(r kv.Reader, part uint32) key {
+func (b *Backup) rootKey(r rsm.Reader, part uint32) key {
 	return keyFor(r, rootTable).u32(b.Generation).u64(b.RootIndex).id(b.ID()).u32(part)
 }
 
 // EncodedRefs returns the parts of the backup's refset.
-func (b *Backup) EncodedRefs(r kv.Reader) [][]byte {
+func (b *Backup) EncodedRefs(r rsm.Reader) [][]byte {
 	parts := make([][]byte, b.RootParts)
 	for i := range parts {
 		parts[i] = r.Get(b.rootKey(r, uint32(i)))
@@ -62,8 +62,8 @@ func (m *machine) unfileRoot(b *Backup) [][]byte {
 }
 
 // Generations returns the generations that have members.
-func Generations(r kv.Reader) (all []Generation) {
-	end := kv.PrefixEnd(rootTable.key())
+func Generations(r rsm.Reader) (all []Generation) {
+	end := rsm.PrefixEnd(rootTable.key())
 	for from := []byte(rootTable.key()); ; {
 		var found key
 		for k := range r.Scan(from, end) {
@@ -75,15 +75,15 @@ func Generations(r kv.Reader) (all []Generation) {
 		}
 		id := binary.BigEndian.Uint32(found[prefixSize:])
 		all = append(all, Generation{ID: id, LastLoss: numberIn(r.Get(lossTable.key().u32(id)))})
-		from = kv.PrefixEnd(found)
+		from = rsm.PrefixEnd(found)
 	}
 }
 
 // Roots yields the encoded refsets that joined a generation after a log index,
 // each with its own index, in that order. Each is valid only until the next.
-func Roots(r kv.Reader, generation uint32, after uint64) iter.Seq2[uint64, []byte] {
+func Roots(r rsm.Reader, generation uint32, after uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		end := kv.PrefixEnd(rootTable.key().u32(generation))
+		end := rsm.PrefixEnd(rootTable.key().u32(generation))
 		for k, refs := range r.Scan(rootTable.key().u32(generation).u64(after+1), end) {
 			if !yield(numberIn(k[prefixSize+4:]), refs) {
 				return
@@ -94,15 +94,15 @@ func Roots(r kv.Reader, generation uint32, after uint64) iter.Seq2[uint64, []byt
 
 // UploadRoots yields the encoded refsets that open uploads pin outside the
 // generations: their checkpoints, and parents that have been removed (R9).
-func UploadRoots(r kv.Reader) iter.Seq[[]byte] {
+func UploadRoots(r rsm.Reader) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for _, refs := range kv.ScanPrefix(r, checkpointTable.key()) {
+		for _, refs := range rsm.ScanPrefix(r, checkpointTable.key()) {
 			if !yield(refs) {
 				return
 			}
 		}
 		pinned := pinnedParents(r)
-		for k, refs := range kv.ScanPrefix(r, retiredTable.key()) {
+		for k, refs := range rsm.ScanPrefix(r, retiredTable.key()) {
 			if pinned[vault.BackupID(k[prefixSize:])] && !yield(refs) {
 				return
 			}
@@ -110,7 +110,7 @@ func UploadRoots(r kv.Reader) iter.Seq[[]byte] {
 	}
 }
 
-func pinnedParents(r kv.Reader) map[vault.BackupID]bool {
+func pinnedParents(r rsm.Reader) map[vault.BackupID]bool {
 	pinned := map[vault.BackupID]bool{}
 	for u := range Uploads(r) {
 		if len(u.Parent) > 0 {
@@ -127,7 +127,7 @@ func pinnedParents(r kv.Reader) map[vault.BackupID]bool {
 type Pins struct{ Parent, Checkpoints [][]byte }
 
 // Pinned returns what an open upload pins, or nil if it is not open.
-func Pinned(r kv.Reader, id vault.BackupID) *Pins {
+func Pinned(r rsm.Reader, id vault.BackupID) *Pins {
 	u := GetUpload(r, id)
 	if u == nil {
 		return nil
@@ -158,10 +158,10 @@ func Union(parts [][]byte) (refset.Set, error) {
 }
 
 // Epoch returns the epoch that new uploads and checkpoints take.
-func Epoch(r kv.Reader) vault.Cycle { return vault.Cycle(readMeta(r).epoch) }
+func Epoch(r rsm.Reader) vault.Cycle { return vault.Cycle(readMeta(r).epoch) }
 
 // UploadsBefore returns the open uploads that hold an epoch before this one. Cleanup waits for them (R9).
-func UploadsBefore(r kv.Reader, epoch vault.Cycle) (ids []vault.BackupID) {
+func UploadsBefore(r rsm.Reader, epoch vault.Cycle) (ids []vault.BackupID) {
 	for u := range Uploads(r) {
 		if vault.Cycle(u.Epoch) < epoch {
 			ids = append(ids, u.ID())

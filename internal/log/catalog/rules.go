@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -45,9 +45,9 @@ func (in *Intent) wellFormed() bool {
 }
 
 // Check returns why this site would refuse a change to b, or nil. Both sites make the same check.
-func Check(r kv.Reader, b *Backup, in *Intent) *Refusal { return check(r, Now(r), b, in) }
+func Check(r rsm.Reader, b *Backup, in *Intent) *Refusal { return check(r, Now(r), b, in) }
 
-func check(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
+func check(r rsm.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 	switch in.Action {
 	case Action_LOCK:
 		// The countdown decides, since the dates may have been read from different wrong
@@ -72,7 +72,7 @@ func check(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 	return nil
 }
 
-func checkRemoval(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
+func checkRemoval(r rsm.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 	if len(b.Holds) > 0 {
 		return Refused(vault.Locked, "backup %s is under the legal hold %q", b.ID(), b.Holds[0].Name)
 	}
@@ -98,7 +98,7 @@ func checkRemoval(r kv.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 }
 
 // inForce refuses until both the date and the countdown have run out (R13).
-func (p *Period) inForce(r kv.Reader, now *Moment, passed int64, id vault.BackupID, state string) (refusal *Refusal) {
+func (p *Period) inForce(r rsm.Reader, now *Moment, passed int64, id vault.BackupID, state string) (refusal *Refusal) {
 	left := p.left(r, now)
 	switch {
 	case p == nil:

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Every node applies every command, so the commands of a small backup make next to no garbage.
@@ -35,7 +35,7 @@ func (s *scratch) key(t table) key { return t.after(s.borrow(usualKey)[:0]) }
 func (s *scratch) bytesOf(id vault.BackupID) []byte { return key(s.borrow(usualKey)[:0]).id(id) }
 
 // keyFor starts a key for a lookup in r.
-func keyFor(r kv.Reader, t table) key {
+func keyFor(r rsm.Reader, t table) key {
 	if m, ok := r.(*machine); ok {
 		return m.key(t)
 	}

@@ -2,13 +2,13 @@ package catalog
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // SecretOpen reports whether site s must keep a secret's shards (R14). An open upload
 // has opened every secret of its ID, and an open group those with its prefix. A replica that lags may not have seen a secret
 // open yet, so "false" is final only after a Barrier, or if the ID has a tombstone.
-func SecretOpen(r kv.Reader, s vault.Site, id vault.BackupID, secret uint64) bool {
+func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bool {
 	b := storedBackup(r, id)
 	if b == nil {
 		return storedUpload(r, id) != nil || r.Get(groupKey(r, uint32(secret>>32))) != nil

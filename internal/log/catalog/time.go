@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -30,7 +30,7 @@ const (
 func (m *meta) now() *Moment { return &Moment{Ticks: m.ticks, RunTime: int64(m.runTime)} }
 
 // Now returns the cell's logged run time.
-func Now(r kv.Reader) *Moment {
+func Now(r rsm.Reader) *Moment {
 	m := readMeta(r)
 	return m.now()
 }
@@ -67,7 +67,7 @@ func (m *meta) steady(date int64) int64 {
 
 // Steady returns the voters' median clock, unless it has lately jumped by over a
 // year: then the calendar that the cell has kept by its run time.
-func Steady(r kv.Reader, median int64) int64 {
+func Steady(r rsm.Reader, median int64) int64 {
 	m := readMeta(r)
 	return m.steady(median)
 }
@@ -83,7 +83,7 @@ func AgreedDate(a, b int64) int64 {
 // Since returns run time that has certainly passed after start. The first tick after
 // start may have been measured before it, and the second covers the time since that
 // measurement. So counting begins where the second ends.
-func Since(r kv.Reader, now, start *Moment) time.Duration {
+func Since(r rsm.Reader, now, start *Moment) time.Duration {
 	first := start.GetTicks() + TicksToStart
 	if now.Ticks < first {
 		return time.Duration(start.GetEarlier())
@@ -106,7 +106,7 @@ func NewPeriod(date int64, span *api.Span) *Period {
 }
 
 // left returns what remains of the period's countdown, erring on the long side.
-func (p *Period) left(r kv.Reader, now *Moment) time.Duration {
+func (p *Period) left(r rsm.Reader, now *Moment) time.Duration {
 	if p == nil {
 		return 0
 	}

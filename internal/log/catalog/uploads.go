@@ -6,25 +6,27 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // ID returns the upload's ID.
 func (u *Upload) ID() vault.BackupID { return vault.BackupID(u.Id) }
 
 // GetUpload returns an open upload, or nil.
-func GetUpload(r kv.Reader, id vault.BackupID) *Upload { return decode[Upload](storedUpload(r, id)) }
+func GetUpload(r rsm.Reader, id vault.BackupID) *Upload { return decode[Upload](storedUpload(r, id)) }
 
-func storedUpload(r kv.Reader, id vault.BackupID) []byte { return r.Get(keyFor(r, uploadTable).id(id)) }
+func storedUpload(r rsm.Reader, id vault.BackupID) []byte {
+	return r.Get(keyFor(r, uploadTable).id(id))
+}
 
 // Known reports whether the ID has been opened at this site, whatever has become of it since.
-func Known(r kv.Reader, id vault.BackupID) bool { return storedUpload(r, id) != nil || Ended(r, id) }
+func Known(r rsm.Reader, id vault.BackupID) bool { return storedUpload(r, id) != nil || Ended(r, id) }
 
 // Uploads yields the open uploads of both homes.
-func Uploads(r kv.Reader) iter.Seq[*Upload] {
+func Uploads(r rsm.Reader) iter.Seq[*Upload] {
 	return func(yield func(*Upload) bool) {
-		for _, raw := range kv.ScanPrefix(r, uploadTable.key()) {
+		for _, raw := range rsm.ScanPrefix(r, uploadTable.key()) {
 			if !yield(decode[Upload](slices.Clone(raw))) {
 				return
 			}
@@ -114,7 +116,7 @@ const (
 )
 
 // FateOf reads an upload's fate at its home.
-func FateOf(r kv.Reader, id vault.BackupID) Fate {
+func FateOf(r rsm.Reader, id vault.BackupID) Fate {
 	switch b := storedBackup(r, id); {
 	case b == nil && GetUpload(r, id) != nil:
 		return StillOpen
@@ -264,7 +266,7 @@ func (u *Upload) CheckEmpty(files uint64, allowed bool) error {
 }
 
 // Silent returns the commands that time out this home's uploads, and whether it has any open.
-func Silent(r kv.Reader, home vault.Site, timeout time.Duration) (aborts []*Command, open bool) {
+func Silent(r rsm.Reader, home vault.Site, timeout time.Duration) (aborts []*Command, open bool) {
 	now := Now(r)
 	var suspects []*Upload
 	for u := range Uploads(r) {

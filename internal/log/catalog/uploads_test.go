@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -248,7 +247,7 @@ func FuzzApply(f *testing.F) {
 
 // counting counts a store's reads and writes.
 type counting struct {
-	kv.Writer
+	rsm.Writer
 	reads, writes int
 }
 
@@ -266,7 +265,7 @@ func BenchmarkBackup(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	for s, logged := range w.logged {
-		store, at := &counting{Writer: new(kv.Mem)}, &rsm.Entry{Site: vault.Site(s), Emit: func([]byte) {}}
+		store, at := &counting{Writer: new(rsm.Mem)}, &rsm.Entry{Site: vault.Site(s), Emit: func([]byte) {}}
 		for _, raw := range logged {
 			at.Index++
 			if _, err := Apply(store, at, raw); err != nil {
@@ -293,7 +292,7 @@ func TestR5_AnErasedBackupIsToldFromOneThatWasNeverCommitted(t *testing.T) {
 
 // oldestEpoch returns the oldest epoch that an open upload holds, and whether one is open.
 // With none it returns the current epoch.
-func oldestEpoch(r kv.Reader) (oldest vault.Cycle, open bool) {
+func oldestEpoch(r rsm.Reader) (oldest vault.Cycle, open bool) {
 	oldest = Epoch(r)
 	for u := range Uploads(r) {
 		oldest, open = min(oldest, vault.Cycle(u.Epoch)), true

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -26,7 +25,7 @@ var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
 // world is a cell and its twin, with every command that either has logged.
 type world struct {
 	testing.TB
-	state  [vault.Sites]kv.Mem
+	state  [vault.Sites]rsm.Mem
 	logged [vault.Sites][][]byte
 	date   int64
 	serial uint64
@@ -34,7 +33,7 @@ type world struct {
 
 func newWorld(t testing.TB) *world { return &world{TB: t, date: dawn} }
 
-func (w *world) at(s vault.Site) kv.Reader { return &w.state[s] }
+func (w *world) at(s vault.Site) rsm.Reader { return &w.state[s] }
 
 func (w *world) apply(s vault.Site, raw []byte) ([]byte, error) {
 	w.logged[s] = append(w.logged[s], raw)

@@ -10,13 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // BenchmarkPropose sends 300-byte commands through all of eight nodes, on real files.
 func BenchmarkPropose(b *testing.B) {
-	store := func(w kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+	store := func(w rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 		if w.Get(command[:8]) == nil {
 			w.Set(command[:8], command)
 		}

@@ -18,7 +18,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -41,7 +40,7 @@ type Config struct {
 	Logger   *slog.Logger
 	Machines map[rsm.Machine]rsm.Apply
 	// Uses says how the machines read their tables.
-	Uses []kv.Use
+	Uses []rsm.Use
 
 	// WatchDisk, if set, is called as a write to the log begins, and its result when that ends.
 	WatchDisk func() (done func() bool)
@@ -183,14 +182,14 @@ func (c *Cell) Close() error {
 func (c *Cell) CaughtUp() <-chan struct{} { return c.caughtUp }
 
 // View implements rsm.Log. It neither waits for the log nor holds it up.
-func (c *Cell) View(read func(kv.Reader)) {
+func (c *Cell) View(read func(rsm.Reader)) {
 	version := c.disk.state.Acquire()
 	defer version.Release()
 	read(version)
 }
 
 // Snapshot implements rsm.Log.
-func (c *Cell) Snapshot() (kv.Reader, func()) {
+func (c *Cell) Snapshot() (rsm.Reader, func()) {
 	version := c.disk.state.Acquire()
 	return version, sync.OnceFunc(version.Release)
 }

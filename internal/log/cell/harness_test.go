@@ -16,7 +16,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -29,7 +28,7 @@ const patience = 2 * time.Minute
 var digestKey = []byte("c/digest")
 
 // remember stores its command, and folds it into a digest of all commands in order.
-func remember(store kv.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
+func remember(store rsm.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
 	digest := binary.BigEndian.AppendUint32(nil, crc32.Update(crc32.ChecksumIEEE(store.Get(digestKey)), crc32.IEEETable, command))
 	store.Set(digestKey, digest)
 	store.Set(append([]byte("c"), command...), digest)
@@ -267,7 +266,7 @@ func (c *cluster) ackedSoFar() (commands []string) {
 }
 
 func (c *cluster) requireHolds(cell *Cell, commands []string) {
-	cell.View(func(r kv.Reader) {
+	cell.View(func(r rsm.Reader) {
 		for _, command := range commands {
 			if r.Get([]byte("c"+command)) == nil {
 				c.t.Errorf("node %d lacks the acknowledged command %s", cell.self.Id, command)

@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const prefixBytes = 2
@@ -13,7 +13,7 @@ var seed = maphash.MakeSeed()
 
 // layout divides keys into tables.
 type layout struct {
-	uses   []kv.Use
+	uses   []rsm.Use
 	hashes bool // there is one table, with no prefix
 }
 
@@ -37,7 +37,7 @@ func (l *layout) prefixOf(key []byte) uint16 {
 
 // use is how one table is read.
 type use struct {
-	kv.Use
+	rsm.Use
 	shared int // bytes that all its keys start with
 }
 
@@ -45,7 +45,7 @@ func (l *layout) use(prefix uint16) use {
 	if l.hashes {
 		return use{}
 	}
-	if at := slices.IndexFunc(l.uses, func(u kv.Use) bool { return l.prefixOf(u.Prefix) == prefix }); at >= 0 {
+	if at := slices.IndexFunc(l.uses, func(u rsm.Use) bool { return l.prefixOf(u.Prefix) == prefix }); at >= 0 {
 		return use{l.uses[at], prefixBytes}
 	}
 	return use{shared: prefixBytes}

@@ -25,7 +25,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -45,7 +45,7 @@ type Config struct {
 	Format *Format
 	// FlushBytes of changes in memory make a flush due. Zero means the default.
 	FlushBytes int
-	Uses       []kv.Use
+	Uses       []rsm.Use
 	// Hashes says that the keys are random. They then form one table, and none is likelier to be read than another.
 	Hashes bool
 	// OnError, if set, hears of damage and of failed compactions, which then do not fail the store.

@@ -17,17 +17,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
 func config(fs vfs.FS) Config {
-	return Config{FS: fs, Dir: "/state", Logger: slog.Default(), FlushBytes: 1 << 10, Uses: []kv.Use{
+	return Config{FS: fs, Dir: "/state", Logger: slog.Default(), FlushBytes: 1 << 10, Uses: []rsm.Use{
 		{Prefix: []byte("10"), ScanOnly: true}, {Prefix: []byte("11"), SeldomAbsent: true}, {Prefix: []byte("12"), GrowsAfter: 1},
 	}}
 }
 
-func pairs(r kv.Reader, from, to []byte) (all []string) {
+func pairs(r rsm.Reader, from, to []byte) (all []string) {
 	for key, value := range r.Scan(from, to) {
 		all = append(all, string(key)+"="+string(value))
 	}
@@ -39,7 +39,7 @@ func TestVersionsMatchAModelThroughFlushesAndPowerLoss(t *testing.T) {
 	store, err := Open(config(fs))
 	require.NoError(t, err)
 	key := func() []byte { return fmt.Append(nil, random.IntN(200)) }
-	models, old := []*kv.Mem{{}}, store.Acquire()
+	models, old := []*rsm.Mem{{}}, store.Acquire()
 	for step := range 3000 {
 		model, w := models[len(models)-1].Clone(), store.Begin()
 		for range 3 {
@@ -86,10 +86,10 @@ func TestKeysThatGrowWithTimeAreFoundAsOfEveryVersion(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	key := func(n int) []byte { return append(binary.BigEndian.AppendUint64([]byte("id"), uint64(n/3)), byte(n%3)) }
 	const keys = 40 * partKeys
-	model, versions := new(kv.Mem), map[*Version]*kv.Mem{}
+	model, versions := new(rsm.Mem), map[*Version]*rsm.Mem{}
 	for n := range keys {
 		w := store.Begin()
-		for _, writer := range []kv.Writer{w, model} {
+		for _, writer := range []rsm.Writer{w, model} {
 			writer.Set(key(n+n*7919%partKeys), fmt.Append(nil, n))
 			writer.Delete(key(n * 104729 % (n + 1) / 2))
 		}
@@ -116,15 +116,15 @@ func TestHashesAreFoundAndScannedInOrder(t *testing.T) {
 	config.Hashes = true
 	store, err := Open(config)
 	require.NoError(t, err)
-	model, random := new(kv.Mem), rand.NewChaCha8([32]byte{})
+	model, random := new(rsm.Mem), rand.NewChaCha8([32]byte{})
 	var keys [][]byte
 	for range 2 {
-		save(t, store, func(w kv.Writer) {
+		save(t, store, func(w rsm.Writer) {
 			for n := range 20_000 {
 				key := make([]byte, 32)
 				_, _ = random.Read(key)
 				keys = append(keys, key)
-				for _, writer := range []kv.Writer{w, model} {
+				for _, writer := range []rsm.Writer{w, model} {
 					writer.Set(key, key[:1])
 					writer.Delete(keys[n/10])
 				}
@@ -262,7 +262,7 @@ func TestStoreInUseIsNotCalledDamaged(t *testing.T) {
 }
 
 // backup does what one small backup does to the state, with 2,000 in flight.
-func backup(w kv.Writer, n uint64, value []byte) {
+func backup(w rsm.Writer, n uint64, value []byte) {
 	key := func(kind byte, n uint64) []byte {
 		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kind}, n/10), n*0x9e3779b97f4a7c15)
 	}
@@ -276,7 +276,7 @@ func backup(w kv.Writer, n uint64, value []byte) {
 
 // direct is the obvious alternative to the overlay: an indexed batch for each round.
 type direct struct {
-	kv.Reader
+	rsm.Reader
 	batch *pebble.Batch
 }
 
@@ -296,7 +296,7 @@ func BenchmarkBackup(b *testing.B) {
 	const perRound = 20
 	noise := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
-	round := func(w kv.Writer, n int) {
+	round := func(w rsm.Writer, n int) {
 		for i := n; i < n+perRound; i++ {
 			backup(w, uint64(i), noise[i%3000*300:][:300])
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // large takes any store for one that is too large to survey before it opens.
@@ -26,7 +26,7 @@ func large(fs vfs.FS) Config {
 
 func numbered(n int) []byte { return fmt.Appendf(nil, "key%06d", n) }
 
-func save(t *testing.T, s *Store, change func(kv.Writer)) {
+func save(t *testing.T, s *Store, change func(rsm.Writer)) {
 	w := s.Begin()
 	change(w)
 	w.Publish()
@@ -36,7 +36,7 @@ func save(t *testing.T, s *Store, change func(kv.Writer)) {
 func fill(t *testing.T, fs vfs.FS, keys int) {
 	store, err := Open(large(fs))
 	require.NoError(t, err)
-	save(t, store, func(w kv.Writer) {
+	save(t, store, func(w rsm.Writer) {
 		for n := range keys {
 			w.Set(numbered(2*n), numbered(n))
 		}
@@ -72,7 +72,7 @@ func TestALargeStoreServesWhileItIsSurveyedAndItsFilterMissesNoKey(t *testing.T)
 	store, err := Open(large(fs))
 	require.NoError(t, err)
 	<-reached
-	save(t, store, func(w kv.Writer) { // behind the scan and ahead of it
+	save(t, store, func(w rsm.Writer) { // behind the scan and ahead of it
 		require.Equal(t, numbered(keys-1), w.Get(numbered(2*(keys-1))))
 		w.Set(numbered(1), numbered(1))
 		w.Set([]byte("another table"), numbered(1))
@@ -165,7 +165,7 @@ func TestAScanEndsAtAnErrorOfTheDisk(t *testing.T) {
 	config.OnError = func(error) {}
 	store, err := Open(config)
 	require.NoError(t, err)
-	save(t, store, func(w kv.Writer) { w.Set(numbered(1), numbered(1)); w.Set(numbered(50_000), numbered(1)) })
+	save(t, store, func(w rsm.Writer) { w.Set(numbered(1), numbered(1)); w.Set(numbered(50_000), numbered(1)) })
 	require.NoError(t, store.Compact()) // nothing is cached of the new files
 	w := store.Begin()
 	w.Set([]byte("last"), []byte("in memory"))

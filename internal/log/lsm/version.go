@@ -122,7 +122,7 @@ func scanDisk(disk pebble.Reader, space byte, from, to []byte, yield func(key, v
 	return nil
 }
 
-// Version is the state at one Point. It is a kv.Reader that never changes.
+// Version is the state at one Point. It is a rsm.Reader that never changes.
 type Version struct {
 	Point
 	recent   *layer
@@ -157,7 +157,7 @@ func (v *Version) Each(from, to []byte, visit func(key, value []byte) bool) (err
 	return err
 }
 
-// Get implements kv.Reader. If the disk cannot answer, it fails the store and never returns.
+// Get implements rsm.Reader. If the disk cannot answer, it fails the store and never returns.
 func (v *Version) Get(key []byte) []byte {
 	value, err := v.Find(key)
 	if err != nil {
@@ -166,7 +166,7 @@ func (v *Version) Get(key []byte) []byte {
 	return value
 }
 
-// Scan implements kv.Reader, and fails as Get does.
+// Scan implements rsm.Reader, and fails as Get does.
 func (v *Version) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		if err := v.Each(from, to, yield); err != nil {

@@ -8,20 +8,20 @@ const (
 	commitsPerFlush = 1 << 14 // keeps a quiet node small
 )
 
-// Writer is a kv.Writer whose changes become visible together.
+// Writer is a rsm.Writer whose changes become visible together.
 type Writer struct{ Version }
 
 // Begin starts a change. One goroutine at a time calls Begin, Commit, Install and the flush methods.
 func (s *Store) Begin() *Writer { return &Writer{*s.Acquire()} }
 
-// Set implements kv.Writer.
+// Set implements rsm.Writer.
 func (w *Writer) Set(key, value []byte) {
 	s := w.recent.layout.seek(key)
 	w.recent.add(&s, value, 0)
 	w.asOf = w.recent.last
 }
 
-// Delete implements kv.Writer. A key that never reached the disk leaves no trace there.
+// Delete implements rsm.Writer. A key that never reached the disk leaves no trace there.
 func (w *Writer) Delete(key []byte) {
 	s, flags := w.recent.layout.seek(key), uint32(0)
 	if w.flushing.find(&s, newest) == nil && !w.base.filter.mayHold(&s) {

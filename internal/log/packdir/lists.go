@@ -5,7 +5,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // A backup's packs may be in any cell of its site, so each cell keeps lists of the site's slots that no backup
@@ -31,7 +31,7 @@ func (p *Pack) InUse(applied vault.Cycle) refset.Slots {
 }
 
 // OwnLosses returns the commands that put this cell's lost slots on a cell's list, and take its others off.
-func OwnLosses(r kv.Reader, cell vault.CellID) []*Listing {
+func OwnLosses(r rsm.Reader, cell vault.CellID) []*Listing {
 	lost := refset.Set{}
 	if Sum(r).LostPacks > 0 {
 		for p := range All(r) {
@@ -61,10 +61,10 @@ func (l List) key(id []byte) []byte { return key(listTable, append([]byte{byte(l
 func (l List) countKey() []byte     { return key(listCountTable, []byte{byte(l)}) }
 
 // Len returns how many packs of the site, in any cell, have slots on the list.
-func (l List) Len(r kv.Reader) uint64 { return number(r, l.countKey()) }
+func (l List) Len(r rsm.Reader) uint64 { return number(r, l.countKey()) }
 
 // Among returns those of the encoded refsets' slots that are on the list.
-func (l List) Among(r kv.Reader, encoded ...[]byte) refset.Set {
+func (l List) Among(r rsm.Reader, encoded ...[]byte) refset.Set {
 	if l.Len(r) == 0 {
 		return nil
 	}
@@ -81,18 +81,20 @@ func (l List) Among(r kv.Reader, encoded ...[]byte) refset.Set {
 }
 
 // ListedLosses returns how many packs of the site are known to have lost slots.
-func ListedLosses(r kv.Reader) uint64 { return List_LOST.Len(r) }
+func ListedLosses(r rsm.Reader) uint64 { return List_LOST.Len(r) }
 
 // ReachesLoss reports whether any of the encoded refsets has a slot that is known to be lost.
-func ReachesLoss(r kv.Reader, encoded ...[]byte) bool { return len(List_LOST.Among(r, encoded...)) > 0 }
+func ReachesLoss(r rsm.Reader, encoded ...[]byte) bool {
+	return len(List_LOST.Among(r, encoded...)) > 0
+}
 
 // Applied reports whether the command would change nothing.
-func (c *Listing) Applied(r kv.Reader) bool {
+func (c *Listing) Applied(r rsm.Reader) bool {
 	refs, err := refset.Decode(c.Refs)
 	return err == nil && bytes.Equal(refs.Encode(), c.listed(r).Encode())
 }
 
-func (c *Listing) listed(r kv.Reader) refset.Set {
+func (c *Listing) listed(r rsm.Reader) refset.Set {
 	listed := refset.Set{}
 	for k, slots := range r.Scan(c.List.key(c.From), c.List.key(c.To)) {
 		listed[vault.PackID(k[len(k)-idSize:])] = storedSlots(slots)

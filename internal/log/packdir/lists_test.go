@@ -7,14 +7,13 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 func TestALongListOfLossesTravelsInPartsAndReplacesOnlyItsCells(t *testing.T) {
 	const packs = 20_000
-	var owner, other kv.Mem
-	apply := func(to *kv.Mem, c *Command) {
+	var owner, other rsm.Mem
+	apply := func(to *rsm.Mem, c *Command) {
 		_, err := Apply(to, &rsm.Entry{Emit: func([]byte) {}}, c.Encode())
 		require.NoError(t, err)
 	}
@@ -34,7 +33,7 @@ func TestALongListOfLossesTravelsInPartsAndReplacesOnlyItsCells(t *testing.T) {
 	}
 	require.EqualValues(t, packs+1, ListedLosses(&other))
 
-	apply(&other, &Command{Listing: OwnLosses(&kv.Mem{}, 1)[0]})
+	apply(&other, &Command{Listing: OwnLosses(&rsm.Mem{}, 1)[0]})
 	require.EqualValues(t, 1, ListedLosses(&other))
 	require.True(t, ReachesLoss(&other, elsewhere))
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // A merged pack stores the chunks of smaller ones, its members. Refs go on naming the members, whose
@@ -15,7 +15,7 @@ import (
 // pack, and each site merges by itself.
 
 // Locate returns the record of the pack that has p's shards: its own, or the one that it was merged into.
-func Locate(r kv.Reader, p *Pack) *Pack {
+func Locate(r rsm.Reader, p *Pack) *Pack {
 	if p.GetPlace() == nil {
 		return p
 	}
@@ -62,18 +62,18 @@ func (at *Place) key() []byte {
 }
 
 // Members returns the packs whose refs name a stored pack's chunks, in the order of those: itself, unless it is a merged one.
-func Members(r kv.Reader, p *Pack) (members []*Pack) {
+func Members(r rsm.Reader, p *Pack) (members []*Pack) {
 	if !p.Merged {
 		return []*Pack{p}
 	}
-	for _, id := range kv.ScanPrefix(r, key(memberTable, p.Id)) {
+	for _, id := range rsm.ScanPrefix(r, key(memberTable, p.Id)) {
 		members = append(members, get(r, id))
 	}
 	return members
 }
 
 // RefsOf returns the refs that name some slots of a stored pack, in the order of those. A slot whose member has gone gets a zero one.
-func RefsOf(r kv.Reader, id vault.PackID, slots refset.Slots) []vault.Ref {
+func RefsOf(r rsm.Reader, id vault.PackID, slots refset.Slots) []vault.Ref {
 	p, refs := Get(r, id), make([]vault.Ref, 0, slots.Len())
 	named := map[uint16]vault.Ref{}
 	if p.GetMerged() {

@@ -14,7 +14,6 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -59,7 +58,7 @@ func key(table byte, id []byte) []byte {
 }
 
 // Apply is the directory's rsm.Apply.
-func Apply(store kv.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
+func Apply(store rsm.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
 	if len(command) == 0 || command[0] != formatVersion {
 		return nil, vault.Errorf(vault.Invalid, "pack directory: the command's format is not known to this release")
 	}
@@ -80,7 +79,7 @@ func Apply(store kv.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
 // directory is the state while one command runs. Each command checks all of
 // its input before it writes, since a refusal must change nothing.
 type directory struct {
-	store   kv.Writer
+	store   rsm.Writer
 	at      *rsm.Entry
 	totals  *Totals
 	changed bool // totals must be written
@@ -150,10 +149,10 @@ func mustRead(err error) {
 }
 
 // Cycle returns the last cycle that the directory has applied in full.
-func Cycle(r kv.Reader) vault.Cycle { return vault.Cycle(number(r, key(cycleTable, nil))) }
+func Cycle(r rsm.Reader) vault.Cycle { return vault.Cycle(number(r, key(cycleTable, nil))) }
 
 // number reads a key that holds one, and is absent for zero.
-func number(r kv.Reader, k []byte) uint64 {
+func number(r rsm.Reader, k []byte) uint64 {
 	if raw := r.Get(k); raw != nil {
 		return binary.BigEndian.Uint64(raw)
 	}
@@ -169,16 +168,16 @@ func (d *directory) setNumber(k []byte, n uint64) {
 }
 
 // Sum returns the directory's totals.
-func Sum(r kv.Reader) *Totals {
+func Sum(r rsm.Reader) *Totals {
 	totals := new(Totals)
 	mustRead(totals.UnmarshalVTUnsafe(r.Get(key(totalsTable, nil))))
 	return totals
 }
 
 // Get returns a pack's record, or nil. Its byte fields must not be changed.
-func Get(r kv.Reader, id vault.PackID) *Pack { return get(r, id[:]) }
+func Get(r rsm.Reader, id vault.PackID) *Pack { return get(r, id[:]) }
 
-func get(r kv.Reader, id []byte) *Pack {
+func get(r rsm.Reader, id []byte) *Pack {
 	raw := r.Get(key(packTable, id))
 	if raw == nil {
 		return nil
@@ -189,22 +188,22 @@ func get(r kv.Reader, id []byte) *Pack {
 }
 
 // Stored yields the records of the packs that have shards, in the order of their IDs. The caller may keep them.
-func Stored(r kv.Reader) iter.Seq[*Pack] {
+func Stored(r rsm.Reader) iter.Seq[*Pack] {
 	return records(r, nil, nil, func(p *Pack) bool { return p.Place == nil })
 }
 
 // All yields the records of the packs that refs name, in the order of their IDs. The caller may keep them.
-func All(r kv.Reader) iter.Seq[*Pack] { return Between(r, nil, nil) }
+func All(r rsm.Reader) iter.Seq[*Pack] { return Between(r, nil, nil) }
 
-func scan(r kv.Reader, from, to []byte) iter.Seq2[[]byte, []byte] {
+func scan(r rsm.Reader, from, to []byte) iter.Seq2[[]byte, []byte] {
 	if to == nil {
-		return r.Scan(key(packTable, from), kv.PrefixEnd(key(packTable, nil)))
+		return r.Scan(key(packTable, from), rsm.PrefixEnd(key(packTable, nil)))
 	}
 	return r.Scan(key(packTable, from), key(packTable, to))
 }
 
 // After returns the ID of the record that comes count places after an ID, or nil.
-func After(r kv.Reader, from []byte, count int) []byte {
+func After(r rsm.Reader, from []byte, count int) []byte {
 	for k := range scan(r, from, nil) {
 		if count--; count < 0 {
 			return slices.Clone(k[len(k)-idSize:])
@@ -214,11 +213,11 @@ func After(r kv.Reader, from []byte, count int) []byte {
 }
 
 // Between is All for the IDs from one and before another. Nil is no bound.
-func Between(r kv.Reader, from, to []byte) iter.Seq[*Pack] {
+func Between(r rsm.Reader, from, to []byte) iter.Seq[*Pack] {
 	return records(r, from, to, func(p *Pack) bool { return !p.Merged })
 }
 
-func records(r kv.Reader, from, to []byte, wanted func(*Pack) bool) iter.Seq[*Pack] {
+func records(r rsm.Reader, from, to []byte, wanted func(*Pack) bool) iter.Seq[*Pack] {
 	return func(yield func(*Pack) bool) {
 		for _, raw := range scan(r, from, to) {
 			p := new(Pack)
@@ -231,10 +230,10 @@ func records(r kv.Reader, from, to []byte, wanted func(*Pack) bool) iter.Seq[*Pa
 }
 
 // Dead yields the packs with reclaimed slots that are not yet trimmed.
-func Dead(r kv.Reader) iter.Seq[*Pack] {
+func Dead(r rsm.Reader) iter.Seq[*Pack] {
 	return func(yield func(*Pack) bool) {
 		prefix := key(deadTable, nil)
-		for k := range kv.ScanPrefix(r, prefix) {
+		for k := range rsm.ScanPrefix(r, prefix) {
 			if !yield(get(r, k[len(prefix):])) {
 				return
 			}

@@ -9,13 +9,12 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 type fixture struct {
 	t     require.TestingT
-	store kv.Mem
+	store rsm.Mem
 	index uint64
 }
 

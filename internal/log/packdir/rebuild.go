@@ -5,18 +5,18 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const cellIDSize = 2
 
 // SiteWhole reports whether no cell of this site is known to lack packs that its twin holds.
-func SiteWhole(r kv.Reader) bool { return r.Get(lackKey) == nil }
+func SiteWhole(r rsm.Reader) bool { return r.Get(lackKey) == nil }
 
 var lackKey = key(lackTable, nil)
 
 // Lacking returns the cells of this site that are known to lack packs which their twins hold.
-func Lacking(r kv.Reader) (cells []vault.CellID) {
+func Lacking(r rsm.Reader) (cells []vault.CellID) {
 	for raw := range slices.Chunk(r.Get(key(lackTable, nil)), cellIDSize) {
 		cells = append(cells, vault.CellID(binary.BigEndian.Uint16(raw)))
 	}
@@ -65,8 +65,8 @@ func (d *directory) resume(c *Resume) {
 }
 
 // IDs returns up to limit of the packs that have slots left, after one ID (nil for the start).
-func IDs(r kv.Reader, after []byte, limit int) (ids []vault.PackID) {
-	for _, raw := range r.Scan(append(key(packTable, after), 0), kv.PrefixEnd(key(packTable, nil))) {
+func IDs(r rsm.Reader, after []byte, limit int) (ids []vault.PackID) {
+	for _, raw := range r.Scan(append(key(packTable, after), 0), rsm.PrefixEnd(key(packTable, nil))) {
 		p := new(Pack)
 		if mustRead(p.UnmarshalVTUnsafe(raw)); p.Merged || p.KeptSlots().Empty() {
 			continue

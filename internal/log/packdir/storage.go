@@ -6,14 +6,14 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const idSize = len(vault.PackID{})
 
 // FencedBefore returns the fence: a shard begun before it that the directory does not name
 // is an orphan for good. It only grows, so a stale replica errs towards keeping shards.
-func FencedBefore(r kv.Reader) uint64 { return number(r, key(fenceTable, nil)) }
+func FencedBefore(r rsm.Reader) uint64 { return number(r, key(fenceTable, nil)) }
 
 func (d *directory) raiseFence(before uint64) {
 	if before = min(before, d.at.Index); before > FencedBefore(d.store) {

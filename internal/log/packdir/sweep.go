@@ -7,7 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Bounds of one sweep command, so that it does not hold up the backups behind it in the log.
@@ -115,7 +115,7 @@ func (m Marks) due(p *Pack, unmarked refset.Slots) refset.Slots {
 // as r shows it, the last of which ends the cycle if the marks have no upper bound. A pack whose slots are all
 // live and marked is in none of them. r may be stale: a pack that it lacks waits
 // for the next cycle.
-func Sweeps(r kv.Reader, cycle vault.Cycle, marks Marks, unixMilli int64) iter.Seq[*Command] {
+func Sweeps(r rsm.Reader, cycle vault.Cycle, marks Marks, unixMilli int64) iter.Seq[*Command] {
 	return func(yield func(*Command) bool) {
 		sweep, size := &Sweep{Cycle: uint64(cycle), UnixMilli: unixMilli}, 0
 		for p := range Between(r, marks.From, marks.To) {

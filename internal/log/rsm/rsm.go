@@ -7,7 +7,6 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 )
 
 // Machine names a state machine. It is the first byte of each key that the
@@ -45,7 +44,7 @@ type Entry struct {
 // Apply runs one command. It is deterministic, reads no clock, and must give the
 // right outcome if the same command comes again at any later time. It may keep
 // slices of command. A refusal is an error, and changes nothing.
-type Apply func(store kv.Writer, at *Entry, command []byte) (result []byte, err error)
+type Apply func(store Writer, at *Entry, command []byte) (result []byte, err error)
 
 // Log is one node's replica of its cell's log.
 type Log interface {
@@ -56,9 +55,9 @@ type Log interface {
 	Propose(ctx context.Context, machine Machine, command []byte) ([]byte, error)
 	// View calls read on this node's applied state, which may be stale. It may
 	// hold up the log, so read must be short, and must not call the Log.
-	View(read func(kv.Reader))
+	View(read func(Reader))
 	// Snapshot freezes the applied state for long reads, until release.
-	Snapshot() (state kv.Reader, release func())
+	Snapshot() (state Reader, release func())
 	// Barrier returns once this node has applied all that was committed before the
 	// call, which makes the next View linearizable. Concurrent calls share the work.
 	Barrier(ctx context.Context) error

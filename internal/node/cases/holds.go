@@ -13,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -134,7 +133,7 @@ func (s *service) serveHolds(ctx context.Context, _ *vault.Identity, holds *Seal
 }
 
 func (s *service) ownHolds() (holds *catalog.SourceHolds) {
-	s.Log.View(func(r kv.Reader) { holds = catalog.GetSourceHolds(r) })
+	s.Log.View(func(r rsm.Reader) { holds = catalog.GetSourceHolds(r) })
 	return holds
 }
 

@@ -2,7 +2,6 @@ package cases
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -35,7 +34,7 @@ func decode(raw []byte) (*api.Case, error) {
 // Apply merges a case into the one stored under its reference, and returns the result without
 // its backups. The first opening stays, backups are only added, the latest review counts, and a closed
 // case stays closed. So the commands may come in any order, any number of times.
-func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	sent, err := decode(command)
 	if err != nil {
 		return nil, err
@@ -65,7 +64,7 @@ func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	return raw, nil
 }
 
-func get(r kv.Reader, reference string) (*api.Case, error) {
+func get(r rsm.Reader, reference string) (*api.Case, error) {
 	raw := r.Get(caseKey(reference))
 	if raw == nil {
 		return nil, vault.Errorf(vault.NotFound, "no case has the reference %q", reference)

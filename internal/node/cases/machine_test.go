@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -26,7 +26,7 @@ func history(t testing.TB) (commands [][]byte) {
 }
 
 func TestLateCommandsNeitherReopenACaseNorBringItsPathsBack(t *testing.T) {
-	state, commands := new(kv.Mem), history(t)
+	state, commands := new(rsm.Mem), history(t)
 	_, err := Apply(state, nil, commands[2])
 	require.ErrorIs(t, err, vault.NotFound)
 	for _, command := range append(commands, commands[:3]...) {
@@ -46,7 +46,7 @@ func FuzzApply(f *testing.F) {
 		f.Add(command)
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
-		state := new(kv.Mem)
+		state := new(rsm.Mem)
 		for _, c := range [][]byte{commands[0], command} {
 			_, _ = Apply(state, nil, c) // most are malformed
 		}

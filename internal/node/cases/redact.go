@@ -11,7 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
@@ -62,7 +62,7 @@ func (s *service) swap(ctx context.Context, id vault.BackupID, in scope, request
 		return nil, err
 	}
 	var original *catalog.Backup
-	s.Log.View(func(r kv.Reader) {
+	s.Log.View(func(r rsm.Reader) {
 		if catalog.GetVerdict(r, id, request.Request) == nil {
 			original = catalog.GetBackup(r, id)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -20,7 +20,7 @@ func (s *service) stillOpen(ctx context.Context, _ *vault.Identity, request *api
 	state, release := s.Log.Snapshot()
 	defer release()
 	reply := new(api.CasesReply)
-	for _, raw := range kv.ScanPrefix(state, caseKey("")) {
+	for _, raw := range rsm.ScanPrefix(state, caseKey("")) {
 		c, err := decode(raw)
 		if err != nil {
 			return nil, err

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -74,7 +74,7 @@ func (s *service) withPaths(ctx context.Context, reference string) (c *api.Case,
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if s.Log.View(func(r kv.Reader) { c, err = get(r, reference) }); err != nil {
+	if s.Log.View(func(r rsm.Reader) { c, err = get(r, reference) }); err != nil {
 		return nil, err
 	}
 	return c, s.unsealPaths(c)

@@ -11,7 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
@@ -104,7 +104,7 @@ func (s *service) searchOne(ctx context.Context, b *catalog.Backup, in scope, re
 		return nil, nil, err
 	}
 	var now *catalog.Backup
-	s.Log.View(func(r kv.Reader) { now = catalog.Successor(r, b.ID()) })
+	s.Log.View(func(r rsm.Reader) { now = catalog.Successor(r, b.ID()) })
 	switch {
 	case now == nil:
 		return nil, nil, nil

@@ -15,7 +15,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -203,7 +202,7 @@ func (s *service) list(ctx context.Context, from *vault.Identity, request *api.C
 		reply.Cases = []*api.Case{c}
 		return reply, err
 	}
-	for _, raw := range state.Scan(append(caseKey(request.After), 0), kv.PrefixEnd(caseKey(""))) {
+	for _, raw := range state.Scan(append(caseKey(request.After), 0), rsm.PrefixEnd(caseKey(""))) {
 		if reply.More = len(reply.Cases) == casesPerPage; reply.More {
 			break
 		}
@@ -217,13 +216,13 @@ func (s *service) list(ctx context.Context, from *vault.Identity, request *api.C
 }
 
 // whole returns a case with its paths and backups.
-func (s *service) whole(r kv.Reader, reference string) (*api.Case, error) {
+func (s *service) whole(r rsm.Reader, reference string) (*api.Case, error) {
 	c, err := get(r, reference)
 	if err != nil {
 		return nil, err
 	}
 	prefix := backupsPrefix(reference)
-	for key := range kv.ScanPrefix(r, prefix) {
+	for key := range rsm.ScanPrefix(r, prefix) {
 		c.Backups = append(c.Backups, slices.Clone(key[len(prefix):]))
 	}
 	return c, s.unsealPaths(c)

@@ -18,7 +18,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -77,7 +76,7 @@ func (s *service) serve(ctx context.Context, from *vault.Identity, request *api.
 }
 
 func (s *service) lostPacks() (lost uint64) {
-	s.Log.View(func(state kv.Reader) { lost = packdir.ListedLosses(state) })
+	s.Log.View(func(state rsm.Reader) { lost = packdir.ListedLosses(state) })
 	return lost
 }
 
@@ -123,7 +122,7 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 	reply := &api.CheckReply{}
 	return reply, eachBackup(ctx, state, atOnce, func(ctx context.Context, b *catalog.Backup) error {
 		var encoded [][]byte
-		s.Log.View(func(now kv.Reader) {
+		s.Log.View(func(now rsm.Reader) {
 			if still := catalog.GetBackup(now, b.ID()); still != nil {
 				encoded = still.EncodedRefs(now)
 			}
@@ -142,7 +141,7 @@ func (s *service) checkCell(ctx context.Context, readData bool, atOnce int) (*ap
 }
 
 // eachBackup visits one source's backups in turn, so that each finds the nodes that it shares with the last already read.
-func eachBackup(ctx context.Context, state kv.Reader, atOnce int, visit func(context.Context, *catalog.Backup) error) error {
+func eachBackup(ctx context.Context, state rsm.Reader, atOnce int, visit func(context.Context, *catalog.Backup) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for source := range catalog.Sources(state) {
@@ -164,7 +163,7 @@ func eachBackup(ctx context.Context, state kv.Reader, atOnce int, visit func(con
 // current returns a backup as it is now, or nil.
 func (s *service) current(ctx context.Context, id vault.BackupID) (b *catalog.Backup, err error) {
 	if err = s.Log.Barrier(ctx); err == nil {
-		s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) })
+		s.Log.View(func(state rsm.Reader) { b = catalog.GetBackup(state, id) })
 	}
 	return b, err
 }

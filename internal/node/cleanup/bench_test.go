@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -18,7 +17,7 @@ import (
 // young generation has lost a member, so all 260,000 backups are read again.
 func BenchmarkMarkFiveNights(b *testing.B) {
 	const backups, packs, packsPerBackup = 260_000, 20_000, 12
-	state, rng := new(kv.Mem), rand.New(rand.NewPCG(1, 1))
+	state, rng := new(rsm.Mem), rand.New(rand.NewPCG(1, 1))
 	for number := range uint64(backups) {
 		refs := refset.Set{}
 		for range packsPerBackup {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -50,7 +50,7 @@ func newCoordinator(s *Service) *coordinator {
 }
 
 func (c *coordinator) newest() (record *Record) {
-	c.Log.View(func(r kv.Reader) { record = Newest(r) })
+	c.Log.View(func(r rsm.Reader) { record = Newest(r) })
 	return record
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -17,7 +16,7 @@ const allSources = "*"
 var releaseMethod = wire.NewMethod[ReleaseRequest, Empty]("cleanup.release", vault.RoleNode, wire.Ordinary)
 
 func (s *Service) countLeftovers() (counts catalog.LeftoverCounts) {
-	s.Log.View(func(r kv.Reader) { counts = catalog.CountLeftovers(r, s.Clock.Now().UnixMilli()) })
+	s.Log.View(func(r rsm.Reader) { counts = catalog.CountLeftovers(r, s.Clock.Now().UnixMilli()) })
 	return counts
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // replyBytes is about the most marks that one reply carries.
@@ -27,7 +27,7 @@ type Unions struct {
 
 // Mark returns all that the roots of one snapshot reach (R9). It reads only the
 // generations that have lost a member, and the members that others have gained.
-func (kept *Unions) Mark(ctx context.Context, state kv.Reader, work *atomic.Uint64) (*Marks, error) {
+func (kept *Unions) Mark(ctx context.Context, state rsm.Reader, work *atomic.Uint64) (*Marks, error) {
 	generations, known := catalog.Generations(state), kept.generations
 	kept.generations = map[uint32]*union{}
 	inUse := map[*run]bool{}
@@ -66,7 +66,7 @@ func (kept *Unions) Mark(ctx context.Context, state kv.Reader, work *atomic.Uint
 	return marks, err
 }
 
-func (u *union) gained(state kv.Reader, generation uint32) iter.Seq[[]byte] {
+func (u *union) gained(state rsm.Reader, generation uint32) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for index, root := range catalog.Roots(state, generation, u.through) {
 			if u.through = index; !yield(root) {
@@ -77,7 +77,7 @@ func (u *union) gained(state kv.Reader, generation uint32) iter.Seq[[]byte] {
 }
 
 // traceRemoved passes over unreadable refsets, since erasing their backups is what lets cleanup go on.
-func (kept *Unions) traceRemoved(ctx context.Context, state kv.Reader, erased bool) ([]*run, error) {
+func (kept *Unions) traceRemoved(ctx context.Context, state rsm.Reader, erased bool) ([]*run, error) {
 	u := &union{spool: &kept.Spool}
 	err := u.trace(ctx, func(yield func([]byte) bool) {
 		for refs := range catalog.Removals(state, erased) {

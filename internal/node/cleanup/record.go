@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -16,7 +15,7 @@ var recordKey = []byte{byte(rsm.Cleanup), 'r'}
 
 // Apply is the rsm.Apply of the cycle's record. A cycle begins only when the one
 // before it has finished; any other command is late or repeated, and changes nothing.
-func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	next, err := decodeRecord(command)
 	if err != nil {
 		return nil, err
@@ -42,7 +41,7 @@ func decodeRecord(raw []byte) (*Record, error) {
 }
 
 // Newest returns the site's newest cycle. Cycle 0 is finished from the start.
-func Newest(r kv.Reader) *Record {
+func Newest(r rsm.Reader) *Record {
 	raw := r.Get(recordKey)
 	if raw == nil {
 		return &Record{Finished: true}

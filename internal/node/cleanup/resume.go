@@ -6,13 +6,12 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Begun returns the newest cycle that a cell's state shows to have begun at its site.
-func Begun(r kv.Reader) vault.Cycle {
+func Begun(r rsm.Reader) vault.Cycle {
 	begun := max(packdir.Cycle(r), vault.Cycle(Newest(r).Cycle))
 	if epoch := catalog.Epoch(r); epoch > 0 {
 		return max(begun, epoch+1)

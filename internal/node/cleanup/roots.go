@@ -7,7 +7,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -52,7 +51,7 @@ func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
 	for len(old) > 0 {
 		changed := m.catalogChanged.Next()
 		var u *catalog.Upload
-		m.Log.View(func(r kv.Reader) { u = catalog.GetUpload(r, old[0]) })
+		m.Log.View(func(r rsm.Reader) { u = catalog.GetUpload(r, old[0]) })
 		if u == nil || vault.Cycle(u.Epoch) >= epoch {
 			old = old[1:]
 			continue
@@ -71,7 +70,7 @@ func (s *Service) Marked() uint64 { return s.marked.Load() }
 
 func (s *Service) survey() *Survey {
 	survey := new(Survey)
-	s.Log.View(func(r kv.Reader) {
+	s.Log.View(func(r rsm.Reader) {
 		totals := packdir.Sum(r)
 		backups, removed := catalog.Totals(r)
 		committed := backups + removed

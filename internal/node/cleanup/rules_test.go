@@ -13,7 +13,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -166,7 +165,7 @@ func TestR9_JoiningCellIsListedBeforeItTakesUploads(t *testing.T) {
 }
 
 func TestR9_CycleBeginsOnlyAfterTheLastHasFinished(t *testing.T) {
-	store := new(kv.Mem)
+	store := new(rsm.Mem)
 	for _, step := range []struct{ command, want *Record }{
 		{&Record{Cycle: 1, Cells: 2}, &Record{Cycle: 1, Cells: 2}},
 		{&Record{Cycle: 1, Cells: 3}, &Record{Cycle: 1, Cells: 2}},
@@ -186,7 +185,7 @@ func TestR9_CycleBeginsOnlyAfterTheLastHasFinished(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add((&Record{Cycle: 1, Cells: 2}).Encode())
 	f.Fuzz(func(t *testing.T, command []byte) {
-		store := new(kv.Mem)
+		store := new(rsm.Mem)
 		_, _ = Apply(store, nil, command)
 		require.LessOrEqual(t, Newest(store).Cycle, uint64(1))
 	})

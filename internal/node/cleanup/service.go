@@ -19,7 +19,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -120,7 +119,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	if report.Cell == nil {
 		return
 	}
-	s.Log.View(func(r kv.Reader) {
+	s.Log.View(func(r rsm.Reader) {
 		totals := packdir.Sum(r)
 		report.Cell.Cycle = uint64(packdir.Cycle(r))
 		report.Cell.ReclaimedChunks, report.Cell.RescuedChunks = totals.ReclaimedChunks, totals.RescuedChunks

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // sweptPacks is how many packs' marks a sweep holds at a time.
@@ -23,7 +23,7 @@ func (s *Service) sweep(ctx context.Context, t *tenure, request *SweepRequest) (
 	}
 	cycle := vault.Cycle(request.Cycle)
 	var applied vault.Cycle
-	s.Log.View(func(r kv.Reader) { applied = packdir.Cycle(r) })
+	s.Log.View(func(r rsm.Reader) { applied = packdir.Cycle(r) })
 	if applied >= cycle {
 		return &Empty{}, nil
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -90,7 +89,7 @@ func (c *cellRig) setDown(down bool) {
 	}
 }
 
-func (c *cellRig) state() kv.Reader {
+func (c *cellRig) state() rsm.Reader {
 	state, _ := c.Snapshot()
 	return state
 }
@@ -133,7 +132,7 @@ func (w *world) write(cell vault.CellID, slots uint32) vault.Ref {
 	for _, cells := range w.cells {
 		log := cells[cell].Log
 		stripe := &packdir.Stripe{Nodes: []uint32{1}, DataShards: 1}
-		log.View(func(r kv.Reader) { stripe.Begun = uint64(packdir.Cycle(r)) })
+		log.View(func(r rsm.Reader) { stripe.Begun = uint64(packdir.Cycle(r)) })
 		record := packdir.NewPack(id, int(slots))
 		record.Stripe = stripe
 		_, err := (&packdir.Command{Register: &packdir.Register{Pack: record}}).Propose(w.Context(), log)

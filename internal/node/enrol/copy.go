@@ -3,12 +3,12 @@ package enrol
 import (
 	"iter"
 
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Copies yields commands that merge all that r holds into another site's registry (R8).
-func Copies(r kv.Reader) iter.Seq[[]byte] {
+func Copies(r rsm.Reader) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, stored := range r.Scan(recordKey(""), runningKey("")) {
 			record := new(api.Credential)

@@ -15,7 +15,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -331,7 +330,7 @@ func FuzzApply(f *testing.F) {
 	f.Add(command)
 	f.Add([]byte{formatVersion + 1})
 	f.Fuzz(func(t *testing.T, command []byte) {
-		store := new(kv.Mem)
+		store := new(rsm.Mem)
 		_, refused := Apply(store, &rsm.Entry{Emit: func([]byte) {}}, command)
 		list, err := find(store, new(api.ListCredentialsRequest))
 		require.NoError(t, err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -166,8 +166,8 @@ func (s *Service) countDown(ctx context.Context, _ uint64) {
 
 // running returns the site's recovery credentials that have time left.
 func (s *Service) running() (records []*api.Credential) {
-	s.config.Log.View(func(state kv.Reader) {
-		for key := range kv.ScanPrefix(state, runningKey("")) {
+	s.config.Log.View(func(state rsm.Reader) {
+		for key := range rsm.ScanPrefix(state, runningKey("")) {
 			record := new(api.Credential)
 			if decode(state.Get(recordKey(string(key[len(runningKey("")):]))), record) == nil && s.issuedHere(record) {
 				records = append(records, record)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -37,7 +36,7 @@ func decode(raw []byte, into interface{ UnmarshalVT([]byte) error }) error {
 
 // Apply merges a list of records into the registry. A record only ever gains a key,
 // once, a revocation and used time, so a command may come again at any time.
-func Apply(store kv.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
+func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 	var list api.CredentialList
 	if err := decode(command, &list); err != nil {
 		return nil, err
@@ -96,7 +95,7 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 }
 
 // find returns one page of records.
-func find(state kv.Reader, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
+func find(state rsm.Reader, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
 	list := new(api.CredentialList)
 	from, to := recordKey(request.After+"\x00"), runningKey("")
 	if exact := recordKey(request.Match); request.Match < runningMark && state.Get(exact) != nil {

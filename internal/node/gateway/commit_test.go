@@ -15,7 +15,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -28,7 +27,7 @@ var owner = &vault.Identity{Name: "a", Roles: vault.RoleSource, Source: "a"}
 // lagging is a replica that, once frozen, shows nothing newer until a Barrier.
 type lagging struct {
 	rsm.Log
-	frozen atomic.Pointer[kv.Reader]
+	frozen atomic.Pointer[rsm.Reader]
 }
 
 func (l *lagging) freeze() {
@@ -36,7 +35,7 @@ func (l *lagging) freeze() {
 	l.frozen.Store(&state)
 }
 
-func (l *lagging) View(read func(kv.Reader)) {
+func (l *lagging) View(read func(rsm.Reader)) {
 	if state := l.frozen.Load(); state != nil {
 		read(*state)
 		return

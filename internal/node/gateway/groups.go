@@ -13,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/group"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -115,7 +114,7 @@ func (s *groups) Each(count int, do func(int)) {
 
 func (s *groups) Today(ctx context.Context) (int64, error) { return s.Twin.Today(ctx) }
 
-func (s *groups) View(read func(kv.Reader)) { s.Log.View(read) }
+func (s *groups) View(read func(rsm.Reader)) { s.Log.View(read) }
 
 func (s *groups) Propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
 	return s.Log.Propose(ctx, rsm.Catalog, command.Encode())
@@ -181,7 +180,7 @@ func (s *groups) Claim(ctx context.Context, refs refset.Set, epochs vault.Cycles
 
 func (s *groups) Epochs() (epochs vault.Cycles) {
 	here := s.Peers.Self().SiteID()
-	s.Log.View(func(state kv.Reader) { epochs[here] = catalog.Epoch(state) })
+	s.Log.View(func(state rsm.Reader) { epochs[here] = catalog.Epoch(state) })
 	epochs[here.Other()] = vault.Cycle(s.twinEpoch.Load())
 	return epochs
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
@@ -139,7 +139,7 @@ func (g *Gateway) readRights(ctx context.Context, from *vault.Identity, request 
 }
 
 func (g *Gateway) isOpen(upload vault.BackupID) (open bool) {
-	g.Log.View(func(state kv.Reader) { open = catalog.GetUpload(state, upload) != nil })
+	g.Log.View(func(state rsm.Reader) { open = catalog.GetUpload(state, upload) != nil })
 	return open
 }
 

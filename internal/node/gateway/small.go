@@ -7,7 +7,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/group"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -24,10 +24,10 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 		return nil, err
 	}
 	reply := &api.BeginReply{Upload: id[:], MapVersion: g.MapVersion()}
-	g.Log.View(func(state kv.Reader) { reply.CutOff = catalog.LastCutOff(state) })
+	g.Log.View(func(state rsm.Reader) { reply.CutOff = catalog.LastCutOff(state) })
 	var parent *catalog.Backup
 	if !request.NoParent {
-		g.Log.View(func(state kv.Reader) { parent = catalog.Newest(state, request.Source) })
+		g.Log.View(func(state rsm.Reader) { parent = catalog.Newest(state, request.Source) })
 	}
 	if parent == nil || parent.Damaged || parent.Unconfirmed {
 		return reply, nil
@@ -80,7 +80,7 @@ func (g *Gateway) save(ctx context.Context, from *vault.Identity, request *api.S
 	}
 	// Another copy of the request may have got further, or the client may have withdrawn it.
 	var ended bool
-	if g.Log.View(func(state kv.Reader) { ended = catalog.Ended(state, id) }); ended {
+	if g.Log.View(func(state rsm.Reader) { ended = catalog.Ended(state, id) }); ended {
 		return g.commitAgain(ctx, from, id)
 	}
 	return nil, g.unlessRoomComes(ctx, vault.Stale, err)
@@ -152,7 +152,7 @@ func (b *smallBackup) readParent() (parent *catalog.Backup, err error) {
 		return nil, err
 	}
 	var encoded [][]byte
-	b.Log.View(func(state kv.Reader) {
+	b.Log.View(func(state rsm.Reader) {
 		if parent = catalog.GetBackup(state, b.member.Parent); parent.GetSource() == b.upload.Source && parent.RootParts == 1 {
 			encoded = parent.EncodedRefs(state)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
 
@@ -47,7 +47,7 @@ func (g *Gateway) parentSummary(ctx context.Context, u *upload) (root vault.Poin
 	var parent *catalog.Backup
 	var repeats refset.Repeats
 	var err error
-	g.Log.View(func(r kv.Reader) {
+	g.Log.View(func(r rsm.Reader) {
 		if parent = catalog.GetBackup(r, vault.BackupID(u.Parent)); parent != nil {
 			repeats, err = refset.DecodeRepeats(parent.EncodedRefs(r))
 		}

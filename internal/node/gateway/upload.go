@@ -8,7 +8,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -26,7 +25,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
 	if from.Owns(request.Source) && !request.NoParent {
-		if g.Log.View(func(state kv.Reader) { parent = catalog.Newest(state, request.Source) }); parent != nil {
+		if g.Log.View(func(state rsm.Reader) { parent = catalog.Newest(state, request.Source) }); parent != nil {
 			parentKey = g.Keys.StartRead(parent)
 		}
 	}

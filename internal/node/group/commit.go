@@ -5,7 +5,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Commit logs the prepared members at both sites (R5), and gives each its outcome.
@@ -60,7 +60,7 @@ func (p *place) record(ctx context.Context, date int64) {
 
 // conclude reads each member's outcome from this node's log, which has applied the group's end.
 func (g *Group) conclude(decideErr error) {
-	g.cluster.View(func(r kv.Reader) {
+	g.cluster.View(func(r rsm.Reader) {
 		for _, p := range g.going {
 			switch b := catalog.GetBackup(r, p.ID); {
 			case b != nil && !b.Unconfirmed:

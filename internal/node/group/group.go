@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Cluster is both sites, as one node of the home cell reaches them.
@@ -26,7 +26,7 @@ type Cluster interface {
 
 	// Today fails unless the twin has answered lately.
 	Today(ctx context.Context) (date int64, err error)
-	View(read func(kv.Reader))
+	View(read func(rsm.Reader))
 	Propose(ctx context.Context, command *catalog.Command) ([]byte, error)
 	// Decide has the twin log a group's commit, and logs the outcome here.
 	Decide(ctx context.Context, id vault.BackupID) error

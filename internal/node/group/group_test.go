@@ -8,7 +8,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/group"
 )
@@ -22,7 +21,7 @@ var errNoTwin = vault.Errorf(vault.Unavailable, "no twin")
 // homeAlone lets a group get as far as its join.
 type homeAlone struct {
 	group.Cluster
-	state  kv.Mem
+	state  rsm.Mem
 	joined []*catalog.GroupMember
 }
 
@@ -34,7 +33,7 @@ func (*homeAlone) Together(steps ...func()) {
 
 func (*homeAlone) Each(int, func(int))                  {}
 func (*homeAlone) Today(context.Context) (int64, error) { return 1, nil }
-func (h *homeAlone) View(read func(kv.Reader))          { read(&h.state) }
+func (h *homeAlone) View(read func(rsm.Reader))         { read(&h.state) }
 func (*homeAlone) Abandon(vault.BackupID)               {}
 func (*homeAlone) NewPack() (id vault.PackID)           { return id }
 func (*homeAlone) Epochs() (epochs vault.Cycles)        { return epochs }

@@ -9,8 +9,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Prepare brings about all that the members' records rely on. It crosses the link once, unless
@@ -105,7 +105,7 @@ func (g *Group) open(ctx context.Context) error {
 	}
 	g.epochs[g.id.Home()] = vault.Cycle(opened.Epoch)
 	var cutOff uint64
-	g.cluster.View(func(r kv.Reader) { cutOff = catalog.LastCutOff(r) })
+	g.cluster.View(func(r rsm.Reader) { cutOff = catalog.LastCutOff(r) })
 	g.keep(func(p *place) bool {
 		if opened.Group.Parent(p.at) != p.Parent {
 			p.Err = vault.Errorf(vault.Stale, "backup %s does not build on the last backup of %q", p.ID, p.Source)
@@ -145,7 +145,7 @@ func (g *Group) store(ctx context.Context) error {
 	}
 	g.epochs[home.Other()] = vault.Cycle(joined.Epoch)
 	var whole bool
-	g.cluster.View(func(r kv.Reader) { whole = packdir.SiteWhole(r) })
+	g.cluster.View(func(r rsm.Reader) { whole = packdir.SiteWhole(r) })
 
 	// What is not known to be live under the group's epochs, and is not pinned, is claimed now (R4).
 	unheld := refset.Set{}

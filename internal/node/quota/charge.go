@@ -9,8 +9,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -33,7 +33,7 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 		return nil, err
 	}
 	var parent, newest *catalog.Backup
-	s.config.Log.View(func(r kv.Reader) {
+	s.config.Log.View(func(r rsm.Reader) {
 		newest = catalog.Newest(r, u.Source)
 		if parent = newest; !bytes.Equal(u.Parent, newest.GetId()) {
 			id, _ := vault.ID16[vault.BackupID](u.Parent) // no backup has the zero ID
@@ -100,7 +100,7 @@ func (from *sender) foundRoom() {
 // bound returns no less than the chunks' size. It reads tables only for packs that this replica does not list.
 func (s *Service) bound(ctx context.Context, refs refset.Set) (size uint64, err error) {
 	unlisted := refset.Set{}
-	s.config.Log.View(func(r kv.Reader) {
+	s.config.Log.View(func(r rsm.Reader) {
 		for id, slots := range refs {
 			if p := packdir.Get(r, id); p != nil {
 				size += p.Bytes

@@ -17,7 +17,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -93,7 +92,7 @@ func (s *Service) limitOf(u *catalog.Upload) uint64 {
 func (s *Service) checkCell(u *catalog.Upload) error {
 	belongs := s.config.Peers.Map().CellFor(u.Source) == u.ID().Cell()
 	if !belongs {
-		s.config.Log.View(func(r kv.Reader) { belongs = catalog.Newest(r, u.Source) != nil })
+		s.config.Log.View(func(r rsm.Reader) { belongs = catalog.Newest(r, u.Source) != nil })
 	}
 	if !belongs {
 		return vault.Errorf(vault.Failed, "source %q has a quota, and now belongs to another cell: back up again", u.Source)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -79,7 +79,7 @@ func (s *Service) measureShare(ctx context.Context, of share) (uint64, error) {
 	}
 	var own, inherited [][]byte
 	whole := true
-	s.config.Log.View(func(r kv.Reader) {
+	s.config.Log.View(func(r rsm.Reader) {
 		if b := catalog.GetBackup(r, of.backup); b != nil {
 			own = b.EncodedRefs(r)
 		}

@@ -14,8 +14,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -101,7 +101,7 @@ func (s *Service) keyless() []vault.BackupID {
 
 func (s *Service) fetchKeys(ctx context.Context) error {
 	return inTurn(ctx, s, "backup keys", s.keyless(), keysAtOnce, func(_ int, id vault.BackupID) error {
-		b := view(s, func(r kv.Reader) *catalog.Backup { return catalog.GetBackup(r, id) })
+		b := view(s, func(r rsm.Reader) *catalog.Backup { return catalog.GetBackup(r, id) })
 		if b == nil || !b.Keyless(s.Peers.Self().SiteID()) {
 			return nil
 		}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -114,7 +113,7 @@ func (s *Service) adopt(ctx context.Context, commands []*catalog.Command) error 
 func (s *Service) copyTrails(ctx context.Context, from *twinReader) error {
 	for origin := range vault.Site(vault.Sites) {
 		length := from.TrailLengths[origin]
-		after := view(s, func(r kv.Reader) uint64 {
+		after := view(s, func(r rsm.Reader) uint64 {
 			if origin != s.Peers.Self().SiteID() {
 				held, _ := catalog.TrailEnd(r, origin)
 				return held
@@ -148,7 +147,7 @@ func (s *Service) abandonUploads(ctx context.Context, from *twinReader) error {
 		if err != nil {
 			return err
 		}
-		if view(s, func(r kv.Reader) bool {
+		if view(s, func(r rsm.Reader) bool {
 			u := catalog.GetUpload(r, id)
 			return !catalog.Ended(r, id) && (u == nil || u.Checkpoints < from.Checkpoints[i])
 		}) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -50,7 +50,7 @@ func (s *Service) registerLeaderless() {
 
 // fromSnapshot answers from all that this node has applied.
 func fromSnapshot[Request, Reply any](
-	s *Service, serve func(context.Context, kv.Reader, *Request) (*Reply, error),
+	s *Service, serve func(context.Context, rsm.Reader, *Request) (*Reply, error),
 ) func(context.Context, *vault.Identity, *Request) (*Reply, error) {
 	return func(ctx context.Context, _ *vault.Identity, request *Request) (*Reply, error) {
 		state, release := s.Log.Snapshot()

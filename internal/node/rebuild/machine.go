@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -22,7 +21,7 @@ var (
 )
 
 // Apply is the service's rsm.Apply.
-func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	switch {
 	case len(command) == 1 && command[0] == establishCommand:
 		store.Set(establishedKey, command)
@@ -37,9 +36,9 @@ func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	return nil, nil
 }
 
-func established(r kv.Reader) bool { return r.Get(establishedKey) != nil }
+func established(r rsm.Reader) bool { return r.Get(establishedKey) != nil }
 
-func acceptedMark(r kv.Reader) uint64 {
+func acceptedMark(r rsm.Reader) uint64 {
 	if command := r.Get(acceptedKey); command != nil {
 		return binary.BigEndian.Uint64(command[1:])
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -20,7 +19,7 @@ import (
 
 var errBehindMarks = errors.New("its cell is on old disks")
 
-func removedIn(r kv.Reader) uint64 {
+func removedIn(r rsm.Reader) uint64 {
 	_, removed := catalog.Totals(r)
 	return removed
 }
@@ -38,7 +37,7 @@ func (s *Service) forgotten(ctx context.Context) (mark, count uint64, err error)
 	if answers <= vault.ParityShards {
 		return 0, 0, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", answers)
 	}
-	lacking := func(r kv.Reader) uint64 {
+	lacking := func(r rsm.Reader) uint64 {
 		if mark <= acceptedMark(r) {
 			return 0
 		}
@@ -84,7 +83,7 @@ func (s *Service) serveAcceptOld(ctx context.Context, from *vault.Identity, requ
 }
 
 // serveRemoved answers a client that the other site, which may be on old disks, has answered alone.
-func serveRemoved(_ context.Context, state kv.Reader, request *api.BackupIDs) (*api.BackupIDs, error) {
+func serveRemoved(_ context.Context, state rsm.Reader, request *api.BackupIDs) (*api.BackupIDs, error) {
 	reply := new(api.BackupIDs)
 	for _, raw := range request.Ids {
 		id, err := vault.ID16[vault.BackupID](raw)

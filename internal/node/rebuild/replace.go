@@ -6,7 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // TwinComplete returns nil if this cell could be made again from its twin.
@@ -60,7 +60,7 @@ func (s *Service) CatchUpOnErasures(ctx context.Context) error {
 	return nil
 }
 
-func serveEnded(_ context.Context, state kv.Reader, request *Page) (*Page, error) {
+func serveEnded(_ context.Context, state rsm.Reader, request *Page) (*Page, error) {
 	ids, err := parseIDs(request.Items)
 	reply := new(Page)
 	for _, id := range ids {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cases"
@@ -47,7 +46,7 @@ var (
 )
 
 // registries are the machines whose commands merge in any order.
-var registries = map[rsm.Machine]func(kv.Reader) iter.Seq[[]byte]{rsm.Enrol: enrol.Copies, rsm.Cases: cases.Copies}
+var registries = map[rsm.Machine]func(rsm.Reader) iter.Seq[[]byte]{rsm.Enrol: enrol.Copies, rsm.Cases: cases.Copies}
 
 func (s *Service) register() {
 	standingCall.Handle(s.Server, s.serveStanding)
@@ -67,7 +66,7 @@ func (s *Service) register() {
 }
 
 // handle answers a method from a snapshot of all that the cell has committed.
-func handle[Request, Reply any](s *Service, method wire.Method[Request, Reply], serve func(context.Context, kv.Reader, *Request) (*Reply, error)) {
+func handle[Request, Reply any](s *Service, method wire.Method[Request, Reply], serve func(context.Context, rsm.Reader, *Request) (*Reply, error)) {
 	answer := fromSnapshot(s, serve)
 	method.Handle(s.Server, func(ctx context.Context, from *vault.Identity, request *Request) (*Reply, error) {
 		if err := s.Log.Barrier(ctx); err != nil {
@@ -110,19 +109,19 @@ func (s *Service) servePull(ctx context.Context, _ *vault.Identity, request *Pag
 	return &Nothing{}, err
 }
 
-func (s *Service) serveCycle(_ context.Context, state kv.Reader, request *CycleRequest) (*CycleReply, error) {
+func (s *Service) serveCycle(_ context.Context, state rsm.Reader, request *CycleRequest) (*CycleReply, error) {
 	if request.Settled && s.Stage() < Stage_SETTLED {
 		return nil, vault.Errorf(vault.Unavailable, "cell %d has yet to hear from the site's other cells", s.Peers.Self().Cell)
 	}
 	return &CycleReply{Begun: uint64(cleanup.Begun(state))}, nil
 }
 
-func (s *Service) serveLack(ctx context.Context, _ kv.Reader, request *packdir.Lack) (*Nothing, error) {
+func (s *Service) serveLack(ctx context.Context, _ rsm.Reader, request *packdir.Lack) (*Nothing, error) {
 	_, err := (&packdir.Command{Lack: request}).Propose(ctx, s.Log)
 	return &Nothing{}, err
 }
 
-func (s *Service) serveOutline(ctx context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
+func (s *Service) serveOutline(ctx context.Context, state rsm.Reader, _ *Nothing) (*Outline, error) {
 	s.twinCame.Ring()
 	for commands := range slices.Chunk(catalog.ToAskAgain(state), idsPerCopy) {
 		if err := s.adopt(ctx, commands); err != nil {
@@ -138,7 +137,7 @@ func (s *Service) serveOutline(ctx context.Context, state kv.Reader, _ *Nothing)
 	return outline, err
 }
 
-func outlineOf(_ context.Context, state kv.Reader, _ *Nothing) (*Outline, error) {
+func outlineOf(_ context.Context, state rsm.Reader, _ *Nothing) (*Outline, error) {
 	outline := &Outline{Established: established(state)}
 	for u := range catalog.Uploads(state) {
 		outline.Uploads, outline.Checkpoints = append(outline.Uploads, u.Id), append(outline.Checkpoints, u.Checkpoints)
@@ -150,12 +149,12 @@ func outlineOf(_ context.Context, state kv.Reader, _ *Nothing) (*Outline, error)
 	return outline, nil
 }
 
-func (s *Service) serveTrail(_ context.Context, state kv.Reader, request *TrailRequest) (*CopyReply, error) {
+func (s *Service) serveTrail(_ context.Context, state rsm.Reader, request *TrailRequest) (*CopyReply, error) {
 	command, entries := catalog.ToRecoverTrail(state, vault.Site(request.Origin%vault.Sites), s.Peers.Self().SiteID().Other(), request.After)
 	return &CopyReply{Commands: []*catalog.Command{command}, Done: uint32(entries)}, nil
 }
 
-func (s *Service) serveAbandon(ctx context.Context, _ kv.Reader, request *Page) (*Nothing, error) {
+func (s *Service) serveAbandon(ctx context.Context, _ rsm.Reader, request *Page) (*Nothing, error) {
 	ids, err := parseIDs(request.Items)
 	if err != nil {
 		return nil, err
@@ -167,11 +166,11 @@ func (s *Service) serveAbandon(ctx context.Context, _ kv.Reader, request *Page) 
 	return &Nothing{}, s.adopt(ctx, commands)
 }
 
-func serveSummaries(_ context.Context, state kv.Reader, after *Page) (*Page, error) {
+func serveSummaries(_ context.Context, state rsm.Reader, after *Page) (*Page, error) {
 	return &Page{Items: catalog.Summaries(state, after.Items, itemsPerPage)}, nil
 }
 
-func serveCopy(_ context.Context, state kv.Reader, request *CopyRequest) (*CopyReply, error) {
+func serveCopy(_ context.Context, state rsm.Reader, request *CopyRequest) (*CopyReply, error) {
 	reply, size := &CopyReply{Skip: request.Skip}, 0
 	ids, err := parseIDs(request.Ids)
 	if err != nil {
@@ -192,7 +191,7 @@ func serveCopy(_ context.Context, state kv.Reader, request *CopyRequest) (*CopyR
 }
 
 // serveRegistry counts its place. Records are never deleted, so a new one can cause a repeat but no gap.
-func serveRegistry(_ context.Context, state kv.Reader, request *RegistryRequest) (*RegistryReply, error) {
+func serveRegistry(_ context.Context, state rsm.Reader, request *RegistryRequest) (*RegistryReply, error) {
 	copies := registries[rsm.Machine(request.Machine)]
 	if copies == nil {
 		return nil, vault.Errorf(vault.Invalid, "machine %d keeps no registry", request.Machine)
@@ -210,7 +209,7 @@ func serveRegistry(_ context.Context, state kv.Reader, request *RegistryRequest)
 	return reply, nil
 }
 
-func servePacks(_ context.Context, state kv.Reader, after *Page) (*Page, error) {
+func servePacks(_ context.Context, state rsm.Reader, after *Page) (*Page, error) {
 	page := new(Page)
 	for _, id := range packdir.IDs(state, after.Items, itemsPerPage) {
 		page.Items = append(page.Items, id[:]...)

@@ -19,7 +19,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -123,7 +122,7 @@ func (s *Service) Whole() bool {
 	return s.Stage() >= Stage_OPEN && view(s, s.complete)
 }
 
-func (s *Service) complete(r kv.Reader) bool {
+func (s *Service) complete(r rsm.Reader) bool {
 	return established(r) && !slices.Contains(packdir.Lacking(r), s.Peers.Self().CellID())
 }
 
@@ -152,8 +151,8 @@ func (s *Service) tell(format string, args ...any) {
 
 func (s *Service) twin() wire.Caller { return site.Twin(s.Peers) }
 
-func view[T any](s *Service, read func(kv.Reader) T) (result T) {
-	s.Log.View(func(r kv.Reader) { result = read(r) })
+func view[T any](s *Service, read func(rsm.Reader) T) (result T) {
+	s.Log.View(func(r rsm.Reader) { result = read(r) })
 	return result
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -23,12 +22,12 @@ const (
 var lastKey = []byte{byte(rsm.Rehearse), 'l'}
 
 // Apply is the rsm.Apply of rehearsals. A command is an api.Rehearsal.
-func Apply(store kv.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	store.Set(lastKey, append([]byte{formatVersion}, command...))
 	return nil, nil
 }
 
-func last(r kv.Reader) *api.Rehearsal {
+func last(r rsm.Reader) *api.Rehearsal {
 	raw, result := r.Get(lastKey), new(api.Rehearsal)
 	if len(raw) == 0 || raw[0] != formatVersion || result.UnmarshalVT(raw[1:]) != nil {
 		return nil
@@ -51,7 +50,7 @@ func Serve(server wire.Registrar, log rsm.Log, wall *clock.Wall) func(*api.NodeR
 	})
 	return func(report *api.NodeReport) {
 		if report.Cell != nil {
-			log.View(func(r kv.Reader) { report.Cell.Rehearsal = last(r) })
+			log.View(func(r rsm.Reader) { report.Cell.Rehearsal = last(r) })
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -70,10 +69,10 @@ func Answer(
 }
 
 // Judge sorts out the refs that an upload wants under an epoch, by a replica's state as view shows it.
-func Judge(view func(func(kv.Reader)), refs refset.Set, epoch vault.Cycle) Verdict {
+func Judge(view func(func(rsm.Reader)), refs refset.Set, epoch vault.Cycle) Verdict {
 	v := Verdict{Missed: refset.Set{}, Condemned: refset.Set{}}
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(refs)), packsPerView) {
-		view(func(r kv.Reader) {
+		view(func(r rsm.Reader) {
 			// R10: a slot that is live before the epoch's cycle may be reclaimed under the upload.
 			v.Behind = v.Behind || packdir.Cycle(r) < epoch
 			for _, id := range ids {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/claim"
@@ -21,12 +20,12 @@ import (
 type laggingLog struct {
 	rsm.Log
 	mu  sync.Mutex
-	old kv.Reader
+	old rsm.Reader
 }
 
 func (l *laggingLog) lag() { l.old, _ = l.Snapshot() }
 
-func (l *laggingLog) View(read func(kv.Reader)) {
+func (l *laggingLog) View(read func(rsm.Reader)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.old != nil {
@@ -90,7 +89,7 @@ func (w *world) claim(epochs vault.Cycles, refs ...vault.Ref) refset.Set {
 }
 
 func (w *world) totals(at vault.Site) (totals *packdir.Totals) {
-	w.logs[0][at].Log.View(func(r kv.Reader) { totals = packdir.Sum(r) })
+	w.logs[0][at].Log.View(func(r rsm.Reader) { totals = packdir.Sum(r) })
 	return totals
 }
 

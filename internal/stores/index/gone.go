@@ -10,8 +10,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -105,7 +105,7 @@ func (s *Service) fateHere(refs refset.Set) *fate {
 	for id := range refs {
 		var pack *packdir.Pack
 		var cycle vault.Cycle
-		if s.log.View(func(r kv.Reader) { pack, cycle = packdir.Get(r, id), packdir.Cycle(r) }); pack == nil {
+		if s.log.View(func(r rsm.Reader) { pack, cycle = packdir.Get(r, id), packdir.Cycle(r) }); pack == nil {
 			found.unregistered[id] = refs[id]
 		} else {
 			found.reclaimed[id], found.inUse[id] = pack.ReclaimedSlots(), pack.InUse(cycle)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -130,7 +129,7 @@ func (c *cluster) reclaimAll() {
 	c.eachLog(0, func(log rsm.Log) {
 		for range 3 {
 			var commands []*packdir.Command
-			log.View(func(r kv.Reader) {
+			log.View(func(r rsm.Reader) {
 				commands = slices.Collect(packdir.Sweeps(r, packdir.Cycle(r)+1, packdir.Marks{}, 1))
 			})
 			for _, command := range commands {

@@ -10,8 +10,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // Grace is how long an entry may name a pack that is not registered. Whoever
@@ -82,7 +82,7 @@ func (s *Service) checkRecent(ctx context.Context) {
 // purge drops the refs that this site does not store, and the partitions that this node does not own.
 func (s *Service) purge(ctx context.Context) error {
 	var whole bool
-	if s.log.View(func(r kv.Reader) { whole = packdir.SiteWhole(r) }); !whole {
+	if s.log.View(func(r rsm.Reader) { whole = packdir.SiteWhole(r) }); !whole {
 		return vault.Errorf(vault.Busy, "packs are still being copied from the other site")
 	}
 	if err := s.flush(); err != nil {

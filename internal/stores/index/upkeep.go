@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -101,7 +101,7 @@ func (s *Service) keepWhole(ctx context.Context) {
 
 // clusterIsNew spares the nodes of a new cluster from all asking each other for nothing.
 func (s *Service) clusterIsNew() (isNew bool) {
-	s.log.View(func(r kv.Reader) {
+	s.log.View(func(r rsm.Reader) {
 		isNew = packdir.Cycle(r) == 0 && packdir.Sum(r).RegisteredPacks == 0 && packdir.SiteWhole(r)
 	})
 	return isNew

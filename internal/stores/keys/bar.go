@@ -6,7 +6,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -45,7 +44,7 @@ func (b *bar) add(names []secretName) error {
 
 // sift drops the barred shards.
 func (b *bar) sift(slots []Slot) []Slot {
-	b.log.View(func(state kv.Reader) {
+	b.log.View(func(state rsm.Reader) {
 		slots = slices.DeleteFunc(slots, func(slot Slot) bool {
 			_, ahead := b.ahead[slot.Backup]
 			return ahead || catalog.WasRemoved(state, slot.Backup)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -106,7 +105,7 @@ func (w *world) commitWith(wraps [vault.Sites]*catalog.Wrap) {
 	backup := &catalog.Backup{Source: "a", Files: 1, Wraps: wraps[:], SealedManifest: keys.Seal(&w.key, w.id, []byte("root"))}
 	w.log(0, &catalog.Command{Id: w.id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: backup, Refs: &catalog.Parts{}}}})
 	var decide []*catalog.Command
-	w.net.Nodes[0].Log.View(func(r kv.Reader) { decide = catalog.ToDecide(r, w.id, catalog.GetIntent(r, w.id).Sequence, false) })
+	w.net.Nodes[0].Log.View(func(r rsm.Reader) { decide = catalog.ToDecide(r, w.id, catalog.GetIntent(r, w.id).Sequence, false) })
 	for _, command := range decide {
 		w.log(1, command)
 	}
@@ -114,7 +113,7 @@ func (w *world) commitWith(wraps [vault.Sites]*catalog.Wrap) {
 }
 
 func (w *world) backup() (b *catalog.Backup) {
-	w.net.Nodes[0].Log.View(func(r kv.Reader) { b = catalog.GetBackup(r, w.id) })
+	w.net.Nodes[0].Log.View(func(r rsm.Reader) { b = catalog.GetBackup(r, w.id) })
 	return b
 }
 

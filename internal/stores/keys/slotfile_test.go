@@ -7,14 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
 type emptyLog struct{ rsm.Log }
 
-func (emptyLog) View(read func(kv.Reader)) { read(new(kv.Mem)) }
+func (emptyLog) View(read func(rsm.Reader)) { read(new(rsm.Mem)) }
 
 func openSlots(t *testing.T, fs vfs.FS, dir string) *slotFile {
 	t.Helper()

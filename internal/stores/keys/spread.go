@@ -12,7 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -166,7 +166,7 @@ func (s *Service) destroyEverywhere(ctx context.Context, doomed []wrapOf) ([]err
 	for _, d := range doomed {
 		request.Items = secretName{backup: d.id}.append(request.Items)
 	}
-	s.Log.View(func(state kv.Reader) { _, request.Removed = catalog.Totals(state) })
+	s.Log.View(func(state rsm.Reader) { _, request.Removed = catalog.Totals(state) })
 	members := s.Peers.Members()
 	failed := make([]bool, len(members))
 	var group sync.WaitGroup

@@ -10,7 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -132,7 +132,7 @@ func (s *Service) examine(ctx context.Context, ids []vault.BackupID) error {
 	var lacking []vault.BackupID
 	slices.SortFunc(ids, compareIDs)
 	for some := range slices.Chunk(ids, examineShare) {
-		s.Log.View(func(state kv.Reader) {
+		s.Log.View(func(state rsm.Reader) {
 			for _, id := range some {
 				b := catalog.GetBackup(state, id)
 				if b != nil && s.lacks(b) {
@@ -159,7 +159,7 @@ func (s *Service) examine(ctx context.Context, ids []vault.BackupID) error {
 	return s.slots.destroy(closed)
 }
 
-func (s *Service) isOpen(state kv.Reader, name secretName) bool {
+func (s *Service) isOpen(state rsm.Reader, name secretName) bool {
 	return catalog.SecretOpen(state, s.Peers.Self().SiteID(), name.backup, name.secret)
 }
 
@@ -178,6 +178,6 @@ func (s *Service) lacks(b *catalog.Backup) bool {
 }
 
 func (s *Service) backup(id vault.BackupID) (b *catalog.Backup) {
-	s.Log.View(func(state kv.Reader) { b = catalog.GetBackup(state, id) })
+	s.Log.View(func(state rsm.Reader) { b = catalog.GetBackup(state, id) })
 	return b
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
@@ -86,7 +86,7 @@ func (w *world) wrapsThatHold() (whole []uint64) {
 	for _, slot := range w.durableSlots() {
 		shards[slot.Secret]++
 	}
-	w.net.Nodes[0].Log.View(func(r kv.Reader) {
+	w.net.Nodes[0].Log.View(func(r rsm.Reader) {
 		for b := range catalog.Backups(r) {
 			if secret := b.Wraps[0].Secret; shards[secret] == vault.TotalShards {
 				whole = append(whole, secret)

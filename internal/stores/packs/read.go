@@ -11,8 +11,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/shard"
@@ -268,7 +268,7 @@ func SlotsAsked(wants []*shard.Want) map[*shard.Want]refset.Slots {
 // FetchOnce returns the wants that are not all in hand.
 func (s *Service) FetchOnce(ctx context.Context, wants []*shard.Want, asked map[*shard.Want]refset.Slots, depth shard.Depth) (short []*shard.Want, err error) {
 	for part := range slices.Chunk(wants, packsPerView) {
-		s.config.Log.View(func(r kv.Reader) {
+		s.config.Log.View(func(r rsm.Reader) {
 			for _, w := range part {
 				*w = shard.Want{Pack: w.Pack, Slots: asked[w]}
 				if p := packdir.Get(r, w.Pack); p != nil {

@@ -5,27 +5,27 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 // Record returns this replica's record of a pack, or nil.
 func (s *Service) Record(id vault.PackID) (p *packdir.Pack) {
-	s.config.Log.View(func(r kv.Reader) { p = packdir.Get(r, id) })
+	s.config.Log.View(func(r rsm.Reader) { p = packdir.Get(r, id) })
 	return p
 }
 
 // Located returns this replica's record of the pack that has another's shards, or nil.
 func (s *Service) Located(id vault.PackID) (p *packdir.Pack) {
-	s.config.Log.View(func(r kv.Reader) { p = packdir.Locate(r, packdir.Get(r, id)) })
+	s.config.Log.View(func(r rsm.Reader) { p = packdir.Locate(r, packdir.Get(r, id)) })
 	return p
 }
 
 // RefsOf is packdir.RefsOf on this replica.
 func (s *Service) RefsOf(id vault.PackID, slots refset.Slots) (refs []vault.Ref) {
 	if !slots.Empty() {
-		s.config.Log.View(func(r kv.Reader) { refs = packdir.RefsOf(r, id, slots) })
+		s.config.Log.View(func(r rsm.Reader) { refs = packdir.RefsOf(r, id, slots) })
 	}
 	return refs
 }

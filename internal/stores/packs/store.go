@@ -10,8 +10,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -150,7 +150,7 @@ func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack
 		reply, err := s.placeOnce(ctx, record, chunks, sum)
 		fenced := false
 		if vault.KindOf(err) == vault.Busy && record.Stripe != nil {
-			s.config.Log.View(func(r kv.Reader) { fenced = record.Stripe.Begun < packdir.FencedBefore(r) })
+			s.config.Log.View(func(r rsm.Reader) { fenced = record.Stripe.Begun < packdir.FencedBefore(r) })
 		}
 		if record.Stripe = nil; !fenced {
 			return reply, err

@@ -10,8 +10,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -166,7 +166,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 // lostMayBeTrimmed reports whether the chunks that made a pack lost may have gone since the last call.
 func (s *Service) lostMayBeTrimmed() (may bool) {
 	if s.shrunk.Swap(false) {
-		s.config.Log.View(func(r kv.Reader) { may = packdir.Sum(r).LostPacks > 0 })
+		s.config.Log.View(func(r rsm.Reader) { may = packdir.Sum(r).LostPacks > 0 })
 	}
 	return may
 }

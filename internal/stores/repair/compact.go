@@ -11,8 +11,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -188,7 +188,7 @@ func (s *Service) findDead(held []shard.Held) deadShards {
 
 // pair yields each pack of the directory with those of the sorted shards that are its own, and
 // the other shards with a nil pack.
-func pair(state kv.Reader, held []shard.Held) iter.Seq2[*packdir.Pack, []shard.Held] {
+func pair(state rsm.Reader, held []shard.Held) iter.Seq2[*packdir.Pack, []shard.Held] {
 	return func(yield func(*packdir.Pack, []shard.Held) bool) {
 		for p := range packdir.Stored(state) {
 			id, from := p.PackID(), 0

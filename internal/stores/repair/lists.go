@@ -9,8 +9,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -66,7 +66,7 @@ func (s *Service) serveList(ctx context.Context, _ *vault.Identity, part *packdi
 		return nil, err
 	}
 	listed := false
-	if s.config.Log.View(func(r kv.Reader) { listed = part.Applied(r) }); listed {
+	if s.config.Log.View(func(r rsm.Reader) { listed = part.Applied(r) }); listed {
 		return &Empty{}, nil
 	}
 	_, err := (&packdir.Command{Listing: part}).Propose(ctx, s.config.Log)

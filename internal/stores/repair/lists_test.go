@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
@@ -21,7 +21,7 @@ func TestR3_EveryCellOfTheSiteHearsOfALossAndOfItsEnd(t *testing.T) {
 			t.Helper()
 			time.Sleep(100 * time.Millisecond)
 			for _, n := range c.Nodes {
-				n.Log.View(func(r kv.Reader) {
+				n.Log.View(func(r rsm.Reader) {
 					require.Equal(t, want && n.Peer.Self().Site == 0, packdir.ReachesLoss(r, refset.Of(s.Refs[1]).Encode()), n.Peer.Self().Name)
 				})
 			}

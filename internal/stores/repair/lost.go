@@ -9,8 +9,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // waivers names the slots that this node's shards may lack: nobody can read them, and the twin does not
@@ -69,7 +69,7 @@ func (w *waivers) anyDue() bool {
 }
 
 // prune forgets those that have ended, and those that are due for a shard which is not this node's.
-func (w *waivers) prune(state kv.Reader, self uint32) {
+func (w *waivers) prune(state rsm.Reader, self uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	maps.DeleteFunc(w.packs, func(id vault.PackID, one waiver) bool {

@@ -7,8 +7,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
@@ -129,7 +129,7 @@ func (s *Service) patch(ctx context.Context, id vault.PackID, slots refset.Slots
 	}
 	var p, stored *packdir.Pack
 	begun := s.config.Log.Applied()
-	s.config.Log.View(func(r kv.Reader) { p = packdir.Get(r, id); stored = packdir.Locate(r, p) })
+	s.config.Log.View(func(r rsm.Reader) { p = packdir.Get(r, id); stored = packdir.Locate(r, p) })
 	if p.GetPlace() != nil {
 		slots = p.Place.Inward(slots)
 	}

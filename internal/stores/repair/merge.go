@@ -14,8 +14,8 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -82,7 +82,7 @@ func isSettled(p *packdir.Pack) bool {
 
 // bySource puts together the packs that one source's newest backup reaches, so that its restore reads them at one go.
 // That is known only of this cell's sources. The rest stay in the order of their age.
-func bySource(state kv.Reader, packs []*packdir.Pack) []*packdir.Pack {
+func bySource(state rsm.Reader, packs []*packdir.Pack) []*packdir.Pack {
 	stored, source := map[vault.PackID]*packdir.Pack{}, map[*packdir.Pack]int{}
 	for _, p := range packs {
 		for _, member := range packdir.Members(state, p) {

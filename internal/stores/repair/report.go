@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -102,7 +102,7 @@ func (s *Service) Report(report *api.NodeReport) {
 }
 
 func (s *Service) reportTotals(cell *api.CellReport) {
-	s.config.Log.View(func(r kv.Reader) {
+	s.config.Log.View(func(r rsm.Reader) {
 		totals := packdir.Sum(r)
 		cell.Packs, cell.Chunks, cell.ChunkBytes, cell.LostPacks = totals.Packs, totals.Chunks, totals.ChunkBytes, totals.LostPacks
 		scanned := 0

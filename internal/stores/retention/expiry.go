@@ -8,7 +8,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -38,7 +37,7 @@ func (s *Service) ExpireDue(ctx context.Context) error {
 }
 
 func (s *Service) nextDue() (left time.Duration, some bool) {
-	s.config.Log.View(func(r kv.Reader) { left, some = catalog.NextDue(r) })
+	s.config.Log.View(func(r rsm.Reader) { left, some = catalog.NextDue(r) })
 	return left, some
 }
 

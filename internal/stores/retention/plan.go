@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -32,7 +31,7 @@ type order struct {
 }
 
 // plan returns what the policies want of a source's backups that is not so already.
-func plan(r kv.Reader, planner *policy.Planner, source string) (orders []order) {
+func plan(r rsm.Reader, planner *policy.Planner, source string) (orders []order) {
 	var (
 		backups []*catalog.Backup
 		facts   []policy.Backup

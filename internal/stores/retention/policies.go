@@ -11,7 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/units"
@@ -76,7 +76,7 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 	event := &catalog.Event{Date: dated.Date, Action: "policy", By: from.Name, Detail: fmt.Sprintf("%q: undone", change.Name)}
 	if !change.Undo {
 		var now *catalog.Moment
-		s.config.Log.View(func(r kv.Reader) { now = catalog.Now(r) })
+		s.config.Log.View(func(r rsm.Reader) { now = catalog.Now(r) })
 		delay := s.settings().PolicyDelay
 		pending = &policy.Pending{
 			Rules: change.Rules, By: from.Name, NotBefore: event.Date + time.Duration(delay).Milliseconds(),
@@ -125,7 +125,7 @@ func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
 	for _, p := range set.Policies {
 		start := &catalog.Moment{Ticks: p.Pending.GetStartTicks(), RunTime: p.Pending.GetStartRunTime()}
 		var waited time.Duration
-		s.config.Log.View(func(r kv.Reader) { waited = catalog.Since(r, catalog.Now(r), start) })
+		s.config.Log.View(func(r rsm.Reader) { waited = catalog.Since(r, catalog.Now(r), start) })
 		if p.Pending == nil || waited < time.Duration(p.Pending.Delay) || reached < p.Pending.NotBefore {
 			continue
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -21,7 +20,7 @@ func nonceKey(version uint64) []byte {
 }
 
 // Apply is the settings' rsm.Apply.
-func Apply(store kv.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
+func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	command := &Command{}
 	if err := command.UnmarshalVT(raw); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed settings command: %w", err)
@@ -53,7 +52,7 @@ func Apply(store kv.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 }
 
 // logged returns nil until a map has been logged.
-func logged(r kv.Reader) (*site.Map, error) {
+func logged(r rsm.Reader) (*site.Map, error) {
 	if raw := r.Get(mapKey); raw != nil {
 		return decodeMap(raw)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/settings"
@@ -145,7 +144,7 @@ func TestR8_TheSurvivorsMapBeatsWhatTheLostSiteLoggedAlone(t *testing.T) {
 func firstMap() *site.Map { return testnet.New(context.Background(), 1, 1, nil).Map }
 
 func TestARepeatedSwapKnowsThatItWon(t *testing.T) {
-	var store kv.Mem
+	var store rsm.Mem
 	conflicts := func(version, base, nonce uint64) bool {
 		m := firstMap()
 		m.Version = version
@@ -168,7 +167,7 @@ func FuzzApply(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		store, at := &kv.Mem{}, &rsm.Entry{Emit: func([]byte) {}}
+		store, at := &rsm.Mem{}, &rsm.Entry{Emit: func([]byte) {}}
 		_, _ = settings.Apply(store, at, raw)
 		_, err := settings.Apply(store, at, seed)
 		require.NoError(t, err, "whatever was stored can be read")

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -58,7 +58,7 @@ func (s *Service) askLeader(ctx context.Context) error {
 }
 
 func (s *Service) readLog() (m *site.Map, err error) {
-	s.config.Log.View(func(r kv.Reader) { m, err = logged(r) })
+	s.config.Log.View(func(r rsm.Reader) { m, err = logged(r) })
 	return m, err
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -123,12 +122,12 @@ func (s *Service) copyTrail(ctx context.Context) { _, _ = s.trailCopies.Do(ctx, 
 func (s *Service) copyTrailBatch(waiting []struct{}) ([]struct{}, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), site.ElectionPatience)
 	defer cancel()
-	length := view(s, func(r kv.Reader) uint64 {
+	length := view(s, func(r rsm.Reader) uint64 {
 		length, _ := catalog.TrailEnd(r, s.site)
 		return length
 	})
 	for held := length - min(length, uint64(likelyUncopied*len(waiting))); held < length; {
-		value, err := s.relay(ctx, s.relays, view(s, func(r kv.Reader) *catalog.Command { return catalog.ToMirror(r, s.site, held) }))
+		value, err := s.relay(ctx, s.relays, view(s, func(r rsm.Reader) *catalog.Command { return catalog.ToMirror(r, s.site, held) }))
 		if err != nil || catalog.Mirrored(value) == held {
 			break
 		}
@@ -140,7 +139,7 @@ func (s *Service) copyTrailBatch(waiting []struct{}) ([]struct{}, error) {
 // mirrorTrail copies new entries of this site's audit trail to the twin.
 func (l *leader) mirrorTrail(ctx context.Context) (time.Duration, error) {
 	for {
-		command := view(l.Service, func(r kv.Reader) *catalog.Command {
+		command := view(l.Service, func(r rsm.Reader) *catalog.Command {
 			length, _ := catalog.TrailEnd(r, l.site)
 			switch {
 			case length == 0 || l.mirrored != nil && *l.mirrored >= length:

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -105,7 +105,7 @@ func (s *Service) serveChange(ctx context.Context, _ *vault.Identity, change *Ch
 
 // step does the next thing that the request needs, and returns its answer if it has one.
 func (r request) step(ctx context.Context) (*api.ChangeReply, error) {
-	progress := view(r.Service, func(state kv.Reader) catalog.Progress { return catalog.Advance(state, r.id, r.Intent.Request) })
+	progress := view(r.Service, func(state rsm.Reader) catalog.Progress { return catalog.Advance(state, r.id, r.Intent.Request) })
 	switch progress.Step {
 	case catalog.StepIntend:
 		return nil, r.intend(ctx, progress)
@@ -127,7 +127,7 @@ func (r request) step(ctx context.Context) (*api.ChangeReply, error) {
 func (r request) intend(ctx context.Context, progress catalog.Progress) error {
 	in, probe := r.Intent.CloneVT(), &ProbeRequest{Quorum: true, Tick: progress.Backup.Lock != nil}
 	in.Sequence, in.EventAtTwin = progress.Sequence, true
-	if view(r.Service, func(state kv.Reader) bool { return catalog.CopyLost(state, in) }) {
+	if view(r.Service, func(state rsm.Reader) bool { return catalog.CopyLost(state, in) }) {
 		return ErrCopyLost
 	}
 	if r.Refusal != nil {
@@ -143,7 +143,7 @@ func (r request) intend(ctx context.Context, progress catalog.Progress) error {
 	if err := r.complete(in, here, here); err != nil {
 		return r.refuseOnceImpatient(ctx, in, err)
 	}
-	refusal := view(r.Service, func(state kv.Reader) *catalog.Refusal { return catalog.Check(state, progress.Backup, in) })
+	refusal := view(r.Service, func(state rsm.Reader) *catalog.Refusal { return catalog.Check(state, progress.Backup, in) })
 	if refusal != nil {
 		return r.refuse(ctx, in, refusal)
 	}
@@ -203,7 +203,7 @@ func (r request) answer(ctx context.Context, progress catalog.Progress) (reply *
 		if reply.Receipt, err = r.receipt(ctx, r.id); err != nil {
 			return nil, err
 		}
-		r.config.Log.View(func(state kv.Reader) {
+		r.config.Log.View(func(state rsm.Reader) {
 			if by, none := vault.ID16[vault.BackupID](catalog.GetTombstone(state, r.id).GetErasure().GetReplacement()); none == nil {
 				progress.Backup = catalog.GetBackup(state, by)
 			}

@@ -12,7 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/audit"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -250,7 +250,7 @@ func TestRestoresOpenWithTheOtherSiteDeadAndReachItsAuditTrailLater(t *testing.T
 		time.Sleep(time.Minute)
 		r.net.Cut.Store(false)
 		time.Sleep(time.Second)
-		require.Equal(r, []string{"restore by carol"}, view(r.at(east), func(state kv.Reader) (story []string) {
+		require.Equal(r, []string{"restore by carol"}, view(r.at(east), func(state rsm.Reader) (story []string) {
 			var chain audit.Chain
 			for entry := range catalog.Trail(state, west, 0) {
 				event, _ := chain.Follow(entry) // a broken entry tells the wrong story

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -34,7 +34,7 @@ func (s *Service) serveClock(context.Context, *vault.Identity, *api.Empty) (*Clo
 
 // OwnDate is this node's idea of the date. It is good only for showing to people.
 func (s *Service) OwnDate() int64 {
-	return view(s, func(r kv.Reader) int64 { return catalog.Steady(r, s.config.Clock.Now().UnixMilli()) })
+	return view(s, func(r rsm.Reader) int64 { return catalog.Steady(r, s.config.Clock.Now().UnixMilli()) })
 }
 
 // readVoters returns the clocks of most of the cell's voters or more, in order, and how many are "most".
@@ -119,7 +119,7 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 	if err != nil {
 		return nil, err
 	}
-	date := view(s, func(r kv.Reader) int64 { return catalog.Steady(r, dates[len(dates)/2]) })
+	date := view(s, func(r rsm.Reader) int64 { return catalog.Steady(r, dates[len(dates)/2]) })
 	return &Reading{Date: date, Reached: dates[len(dates)-majority], HoldsRevision: view(s, catalog.GetSourceHolds).GetRevision()}, nil
 }
 

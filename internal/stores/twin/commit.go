@@ -7,7 +7,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -62,7 +62,7 @@ func (s *Service) Commit(ctx context.Context, u *catalog.Upload, c Commit) (*api
 // RollForward has the twin log the commit of a backup or a group, if that is outstanding, and logs the outcome.
 // The members of a group, which all come at once after their node's death, share one try.
 func (s *Service) RollForward(ctx context.Context, id vault.BackupID) error {
-	id = view(s, func(r kv.Reader) vault.BackupID { return catalog.DecidedAs(r, id) })
+	id = view(s, func(r rsm.Reader) vault.BackupID { return catalog.DecidedAs(r, id) })
 	return pace.Retry(ctx, site.ElectionPatience, func() error {
 		select {
 		case <-ctx.Done():
@@ -91,7 +91,7 @@ func (s *Service) Backup(ctx context.Context, id vault.BackupID) (*catalog.Backu
 // Refs returns the refset of a backup that this node has seen.
 func (s *Service) Refs(id vault.BackupID) (refset.Set, error) {
 	var b *catalog.Backup
-	parts := view(s, func(r kv.Reader) [][]byte {
+	parts := view(s, func(r rsm.Reader) [][]byte {
 		if b = catalog.GetBackup(r, id); b == nil {
 			return nil
 		}

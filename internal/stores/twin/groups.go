@@ -6,7 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -18,7 +18,7 @@ const GroupLife = site.CallTimeout
 type Orphans struct{ firstSeen map[vault.BackupID]time.Time }
 
 // Find returns the commands that end those that were open at the last look too, and whether any group is open.
-func (o *Orphans) Find(state kv.Reader, home vault.Site, now time.Time, alive func(vault.NodeID) bool) (ends []*catalog.Command, open bool) {
+func (o *Orphans) Find(state rsm.Reader, home vault.Site, now time.Time, alive func(vault.NodeID) bool) (ends []*catalog.Command, open bool) {
 	seen := map[vault.BackupID]time.Time{}
 	for id := range catalog.Groups(state) {
 		if id.Home() != home {

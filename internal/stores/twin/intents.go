@@ -6,7 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // ReadClocks brings both sites' run time up to date, and returns an intent that holds only their dates (R13).
@@ -42,7 +42,7 @@ func (s *Service) Drive(ctx context.Context, id vault.BackupID, in *catalog.Inte
 			refusal  *catalog.Refusal
 		)
 		// It has no request ID, so it takes over any other such intent for the same backup.
-		s.config.Log.View(func(r kv.Reader) {
+		s.config.Log.View(func(r rsm.Reader) {
 			if progress = catalog.Advance(r, id, nil); progress.Step == catalog.StepIntend {
 				refusal = catalog.Check(r, progress.Backup, in)
 			}

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -66,14 +66,14 @@ func (s *Service) serveLease(ctx context.Context, _ *vault.Identity, request *ap
 		return &Applied{}, nil
 	}
 	// A restore that keeps asking must not keep an erasure waiting.
-	if view(s, func(r kv.Reader) bool { return catalog.GetTombstone(r, id) != nil }) {
+	if view(s, func(r rsm.Reader) bool { return catalog.GetTombstone(r, id) != nil }) {
 		return nil, catalog.NoSuchBackup(id)
 	}
 	l.leases.keep(id, request.Lease)
 	if err := l.confirm(ctx); err != nil {
 		return nil, err
 	}
-	if view(s, func(r kv.Reader) bool { return catalog.GetBackup(r, id) == nil }) {
+	if view(s, func(r rsm.Reader) bool { return catalog.GetBackup(r, id) == nil }) {
 		return nil, catalog.NoSuchBackup(id)
 	}
 	return &Applied{Index: s.config.Log.Applied()}, nil

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -47,7 +47,7 @@ func (s *Service) serveList(ctx context.Context, from *vault.Identity, request *
 }
 
 // matching yields the backups that a request asks for, of one source or of all.
-func matching(r kv.Reader, source string, request *api.ListRequest) iter.Seq[*catalog.Backup] {
+func matching(r rsm.Reader, source string, request *api.ListRequest) iter.Seq[*catalog.Backup] {
 	named := func(id vault.BackupID) bool { return request.IdPrefix == "" || printedWith(id, request.IdPrefix) }
 	whole, notWhole := vault.ParseBackupID(request.IdPrefix)
 	switch {
@@ -103,7 +103,7 @@ func visibleSource(from *vault.Identity, asked string) (string, error) {
 	return from.Source, nil
 }
 
-func newest(r kv.Reader, source string) *catalog.Backup {
+func newest(r rsm.Reader, source string) *catalog.Backup {
 	if source != "" {
 		return catalog.Newest(r, source)
 	}
@@ -113,7 +113,7 @@ func newest(r kv.Reader, source string) *catalog.Backup {
 	return catalog.GetBackup(r, last)
 }
 
-func newestAdmitted(r kv.Reader, source string, request *api.ListRequest) *catalog.Backup {
+func newestAdmitted(r rsm.Reader, source string, request *api.ListRequest) *catalog.Backup {
 	for _, id := range slices.Backward(slices.Collect(catalog.Listed(r, source, nil))) {
 		if b := catalog.GetBackup(r, id); request.Admits(b.Source, b.Created) {
 			return b

@@ -8,14 +8,13 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // BenchmarkListing searches a million backups of 50,000 sources, in memory.
 func BenchmarkListing(b *testing.B) {
-	state, at := new(kv.Mem), &rsm.Entry{Site: west, Emit: func([]byte) {}}
+	state, at := new(rsm.Mem), &rsm.Entry{Site: west, Emit: func([]byte) {}}
 	for i := range 1_000_000 {
 		id := vault.NewBackupID(0, east, int64(i), uint64(i)*0x9e3779b97f4a7c15)
 		_, err := catalog.Apply(state, at, (&catalog.Command{Id: id[:], Op: &catalog.Command_Decide{Decide: &catalog.Decide{

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -19,7 +19,7 @@ var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.pre
 // Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
 // It calls other cells only for a source's first backup in this one, if the source has had another cell or the backup is empty.
 func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmpty bool) error {
-	p := view(s, func(r kv.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, b.Source) })
+	p := view(s, func(r rsm.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, b.Source) })
 	if p == nil {
 		m, suspect := s.config.Peers.Map(), b.Empty(stream) && !allowEmpty
 		var cells []vault.CellID
@@ -70,7 +70,7 @@ func (s *Service) servePrecedent(ctx context.Context, _ *vault.Identity, request
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if p := view(s, func(r kv.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, request.Source) }); p != nil {
+	if p := view(s, func(r rsm.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, request.Source) }); p != nil {
 		return p, nil
 	}
 	return new(catalog.Precedent), nil

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -21,7 +21,7 @@ func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalo
 	s.stamp(erasure, here, here)
 	erasure.HoldsRevision = 0 // an erasure waits for the holds that are on their way
 	return func(b *catalog.Backup) *catalog.Refusal {
-		return view(s, func(r kv.Reader) *catalog.Refusal { return catalog.Check(r, b, erasure) })
+		return view(s, func(r rsm.Reader) *catalog.Refusal { return catalog.Check(r, b, erasure) })
 	}, nil
 }
 
@@ -55,7 +55,7 @@ var ErrCopyLost = errors.New("the redaction was interrupted")
 
 // absent is the error for an ID that is no backup at this site.
 func (s *Service) absent(id vault.BackupID) error {
-	if view(s, func(r kv.Reader) bool { return catalog.Swapping(r, id) || catalog.GetBackup(r, id) != nil }) {
+	if view(s, func(r rsm.Reader) bool { return catalog.Swapping(r, id) || catalog.GetBackup(r, id) != nil }) {
 		return vault.Errorf(vault.Unavailable, "backup %s is a redacted copy that this site has yet to confirm", id)
 	}
 	return catalog.NoSuchBackup(id)

@@ -8,7 +8,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -86,13 +85,13 @@ func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, e
 // relayIntent returns the twin's decision, if the intent is outstanding.
 func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (value []byte, outstanding bool, err error) {
 	if sequence == catalog.FirstSequence {
-		if patched := view(s, func(r kv.Reader) *catalog.Command { return catalog.ToDecidePatched(r, id) }); patched != nil {
+		if patched := view(s, func(r rsm.Reader) *catalog.Command { return catalog.ToDecidePatched(r, id) }); patched != nil {
 			if value, err := s.relay(ctx, s.decisions, patched); vault.KindOf(err) != vault.Stale {
 				return value, true, err
 			}
 		}
 	}
-	commands := view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
+	commands := view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
 	value, err = s.relay(ctx, s.decisions, commands...)
 	return value, len(commands) > 0, err
 }
@@ -114,7 +113,7 @@ func (s *Service) decide(ctx context.Context, id vault.BackupID, sequence uint64
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if len(view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })) > 0 {
+	if len(view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })) > 0 {
 		return nil, vault.Errorf(vault.Unavailable, "the other site knows of later changes to backup %s than its home", id)
 	}
 	return nil, nil

@@ -16,7 +16,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -206,7 +205,7 @@ func (r *rig) erase(s vault.Site, id vault.BackupID) vault.Kind {
 // states returns how each site lists a backup.
 func (r *rig) states(id vault.BackupID) (states [vault.Sites]string) {
 	for s := range states {
-		switch b := view(r.at(vault.Site(s)), func(state kv.Reader) *catalog.Backup { return catalog.GetBackup(state, id) }); {
+		switch b := view(r.at(vault.Site(s)), func(state rsm.Reader) *catalog.Backup { return catalog.GetBackup(state, id) }); {
 		case b == nil:
 			states[s] = "absent"
 		case b.Unconfirmed:

@@ -19,7 +19,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -146,14 +145,14 @@ func (s *Service) twin() wire.Caller { return site.Twin(s.config.Peers) }
 type replica interface{ log() rsm.Log }
 
 // view reads this node's state, which may be stale. read must be short.
-func view[T any](s replica, read func(kv.Reader) T) (result T) {
-	s.log().View(func(r kv.Reader) { result = read(r) })
+func view[T any](s replica, read func(rsm.Reader) T) (result T) {
+	s.log().View(func(r rsm.Reader) { result = read(r) })
 	return result
 }
 
 // find reads a record, and makes sure that one which seems absent is.
-func find[T any](ctx context.Context, s replica, id vault.BackupID, get func(kv.Reader, vault.BackupID) *T) (*T, error) {
-	read := func(r kv.Reader) *T { return get(r, id) }
+func find[T any](ctx context.Context, s replica, id vault.BackupID, get func(rsm.Reader, vault.BackupID) *T) (*T, error) {
+	read := func(r rsm.Reader) *T { return get(r, id) }
 	if found := view(s, read); found != nil {
 		return found, nil
 	}

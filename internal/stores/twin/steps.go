@@ -6,7 +6,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -74,7 +73,7 @@ func (s *Steps) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 			joined.Epochs[s.Site], joined.Epochs[s.Site.Other()] = vault.Cycle(u.Epoch), vault.Cycle(there.Epoch)
 			return joined, nil
 		}
-		commands = view(s, func(r kv.Reader) []*catalog.Command { return catalog.ToCheckpoint(r, u.ID(), there.Checkpoints+1) })
+		commands = view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToCheckpoint(r, u.ID(), there.Checkpoints+1) })
 		if len(commands) == 0 {
 			return Joined{}, catalog.NoSuchUpload(u.ID())
 		}
@@ -84,7 +83,7 @@ func (s *Steps) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 // Pinned returns the refsets of an upload's parent and of its checkpoints.
 func (s *Steps) Pinned(id vault.BackupID) (parent, checkpoint refset.Set, err error) {
 	var encoded *catalog.Pins
-	s.Log.View(func(r kv.Reader) { encoded = catalog.Pinned(r, id) })
+	s.Log.View(func(r rsm.Reader) { encoded = catalog.Pinned(r, id) })
 	if encoded == nil {
 		return nil, nil, catalog.NoSuchUpload(id)
 	}
@@ -129,7 +128,7 @@ func (s *Steps) Abort(ctx context.Context, id vault.BackupID) error {
 
 // LogCommit logs an upload's record with its encoded refset, and returns once both sites have.
 func (s *Steps) LogCommit(ctx context.Context, id vault.BackupID, commit *catalog.Commit, parts [][]byte) (*api.Backup, error) {
-	pins := view(s, func(r kv.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
+	pins := view(s, func(r rsm.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
 	ahead, refs := catalog.StagedOrPatched(pins, id, s.Nonce(), parts)
 	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
 		return nil, vault.NoEffect(err)
@@ -170,7 +169,7 @@ func (s *Steps) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, 
 func (s *Steps) Outcome(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
 	backup, err := s.Committed(ctx, id)
 	if vault.KindOf(err) == vault.NotFound {
-		switch view(s, func(r kv.Reader) catalog.Fate { return catalog.FateOf(r, id) }) {
+		switch view(s, func(r rsm.Reader) catalog.Fate { return catalog.FateOf(r, id) }) {
 		case catalog.StillOpen:
 			return nil, vault.Errorf(vault.Unavailable, "upload %s has ended at the other site, and not yet here", id)
 		case catalog.Live:

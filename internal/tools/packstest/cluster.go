@@ -17,7 +17,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -83,10 +82,10 @@ func (n *Node) Hang() (resume func()) {
 // laggingLog gives snapshots of an old state, once it has one, until the next Barrier.
 type laggingLog struct {
 	rsm.Log
-	Old atomic.Pointer[kv.Reader]
+	Old atomic.Pointer[rsm.Reader]
 }
 
-func (l *laggingLog) Snapshot() (kv.Reader, func()) {
+func (l *laggingLog) Snapshot() (rsm.Reader, func()) {
 	if old := l.Old.Load(); old != nil {
 		return *old, func() {}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
@@ -28,15 +27,15 @@ type cell struct {
 	nodes  []*node
 	leader *node
 	term   uint64
-	store  kv.Mem
+	store  rsm.Mem
 	newest version
-	past   []kv.Reader // only in harsh runs
+	past   []rsm.Reader // only in harsh runs
 }
 
 // version is a cell's state after some entry. It never changes.
 type version struct {
 	index uint64
-	state kv.Reader
+	state rsm.Reader
 }
 
 type node struct {
@@ -55,7 +54,7 @@ type node struct {
 }
 
 func (w *world) newCell(s vault.Site, id vault.CellID) *cell {
-	c := &cell{world: w, site: s, id: id, newest: version{state: new(kv.Mem)}}
+	c := &cell{world: w, site: s, id: id, newest: version{state: new(rsm.Mem)}}
 	for range nodesPerCell {
 		c.nodes = append(c.nodes, &node{cell: c, version: c.newest, sessions: map[vault.BackupID]session{}})
 	}
@@ -112,7 +111,7 @@ func (n *node) clock() int64 { return n.cell.world.date() + n.offset.Millisecond
 
 // recorder notes the keys that a command changes.
 type recorder struct {
-	*kv.Mem
+	*rsm.Mem
 	written []byte
 }
 
@@ -209,10 +208,10 @@ func (t *task) barrier() error {
 }
 
 // view is this node's state, which may be stale.
-func (t *task) view() kv.Reader { return t.node.state }
+func (t *task) view() rsm.Reader { return t.node.state }
 
 // find reads a record, and makes sure that one which seems absent is.
-func find[T any](t *task, id vault.BackupID, get func(kv.Reader, vault.BackupID) *T) (*T, error) {
+func find[T any](t *task, id vault.BackupID, get func(rsm.Reader, vault.BackupID) *T) (*T, error) {
 	if found := get(t.view(), id); found != nil {
 		return found, nil
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/group"
 )
 
@@ -105,7 +105,7 @@ func (c *cluster) Today(context.Context) (int64, error) {
 	return dated.Date, err
 }
 
-func (c *cluster) View(read func(kv.Reader)) { read(c.node.state) }
+func (c *cluster) View(read func(rsm.Reader)) { read(c.node.state) }
 
 func (c *cluster) Propose(_ context.Context, command *catalog.Command) ([]byte, error) {
 	if command.GetOpenGroup() == nil {

@@ -8,8 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
 )
 
@@ -29,7 +29,7 @@ const (
 
 func (t *task) rollBack(at vault.Site) {
 	t.sleep(t.upTo(stormFor * 2 / 3))
-	var stores []*kv.Mem
+	var stores []*rsm.Mem
 	for _, c := range t.cells[at] {
 		stores = append(stores, c.store.Clone())
 	}
@@ -59,7 +59,7 @@ func (t *task) rollBack(at vault.Site) {
 	t.backfill(at)
 }
 
-func (w *world) countForgotten(c *cell, image kv.Reader) {
+func (w *world) countForgotten(c *cell, image rsm.Reader) {
 	for id := range catalog.Groups(image) {
 		if catalog.Ended(c.newest.state, id) {
 			w.Counts["old disks: ended groups open again"]++
@@ -120,8 +120,8 @@ func (t *task) reopen(at vault.Site) {
 // compare adopts all in which the twin is ahead, as a cell does when all of its nodes have restarted.
 func (t *task) compare() error {
 	era := t.era
-	read := func(first bool) (kv.Reader, error) {
-		return call(t, t.node.cell.twin().anyNode(), func(t *task) (kv.Reader, error) {
+	read := func(first bool) (rsm.Reader, error) {
+		return call(t, t.node.cell.twin().anyNode(), func(t *task) (rsm.Reader, error) {
 			err := t.barrier()
 			if err == nil && first {
 				_, err = t.propose(catalog.ToAskAgain(t.view())...)

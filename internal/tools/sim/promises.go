@@ -9,8 +9,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // story is what clients have asked and been told about one ID, in true time, and what the checks have seen of it.
@@ -70,13 +70,13 @@ func (w *world) newStory(p plan) *story {
 	return s
 }
 
-func (w *world) state(at vault.Site, cell vault.CellID) kv.Reader {
+func (w *world) state(at vault.Site, cell vault.CellID) rsm.Reader {
 	return w.cells[at][cell].newest.state
 }
 
 // checkStep checks all that a command can have changed: each ID that a written key names and,
 // if the directory has lost chunks, each that has not ended at the site.
-func (w *world) checkStep(c *cell, before kv.Reader, written []byte) {
+func (w *world) checkStep(c *cell, before rsm.Reader, written []byte) {
 	was, now := packdir.Sum(before), packdir.Sum(c.newest.state)
 	shrank := now.Chunks < was.Chunks || now.Packs < was.Packs
 	for _, s := range w.stories {

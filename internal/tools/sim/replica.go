@@ -5,7 +5,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
@@ -18,7 +17,7 @@ type replica struct {
 	rsm.Log
 	t *task
 	// old, if set, is what it shows until its first barrier.
-	old kv.Reader
+	old rsm.Reader
 }
 
 func (r *replica) Propose(_ context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
@@ -30,14 +29,14 @@ func (r *replica) Barrier(context.Context) error {
 	return r.t.barrier()
 }
 
-func (r *replica) Snapshot() (kv.Reader, func()) {
+func (r *replica) Snapshot() (rsm.Reader, func()) {
 	if r.old != nil {
 		return r.old, func() {}
 	}
 	return r.t.view(), func() {}
 }
 
-func (r *replica) View(read func(kv.Reader)) {
+func (r *replica) View(read func(rsm.Reader)) {
 	state, _ := r.Snapshot()
 	read(state)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -37,7 +36,7 @@ func (l *sharedLog) Propose(_ context.Context, machine rsm.Machine, command []by
 	l.mu.Lock()
 	l.index++
 	at := &rsm.Entry{Index: l.index, Term: 1, Site: l.site, Cell: l.cell, Emit: func(e []byte) { events = append(events, bytes.Clone(e)) }}
-	l.state.Write(l.index, func(store kv.Writer) { result, err = l.machines[machine](store, at, command) })
+	l.state.Write(l.index, func(store rsm.Writer) { result, err = l.machines[machine](store, at, command) })
 	watchers := l.watchers[machine]
 	l.mu.Unlock()
 	for _, event := range events {
@@ -48,13 +47,13 @@ func (l *sharedLog) Propose(_ context.Context, machine rsm.Machine, command []by
 	return result, err
 }
 
-func (l *sharedLog) View(read func(kv.Reader)) {
+func (l *sharedLog) View(read func(rsm.Reader)) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	l.state.Read(read)
 }
 
-func (l *sharedLog) Snapshot() (kv.Reader, func()) {
+func (l *sharedLog) Snapshot() (rsm.Reader, func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.state.Snapshot()

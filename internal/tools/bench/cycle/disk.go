@@ -13,8 +13,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/kv"
 	"github.com/lockvault/lockvault/internal/log/lsm"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // onDisk is a node's own store, as a testnet.State.
@@ -25,20 +25,20 @@ func openOnDisk(dir string) (onDisk, error) {
 	return onDisk{store}, err
 }
 
-func (d onDisk) Write(index uint64, change func(kv.Writer)) {
+func (d onDisk) Write(index uint64, change func(rsm.Writer)) {
 	w := d.Begin()
 	change(w)
 	w.Index = index
 	w.Commit(0)
 }
 
-func (d onDisk) Read(look func(kv.Reader)) {
+func (d onDisk) Read(look func(rsm.Reader)) {
 	v := d.Acquire()
 	defer v.Release()
 	look(v)
 }
 
-func (d onDisk) Snapshot() (kv.Reader, func()) {
+func (d onDisk) Snapshot() (rsm.Reader, func()) {
 	v := d.Acquire()
 	return v, v.Release
 }

@@ -1,11 +1,12 @@
-// Package kv is the ordered key-value view through which state machines reach
-// their state. A state machine that uses only this does no I/O of its own.
+package rsm
+
+import "iter"
+
+// Reader and Writer are the ordered key-value view through which state machines reach
+// their state. A state machine that uses only these does no I/O of its own.
 //
 // No method returns an error: a store that cannot read or write its own files
 // stops the node, which then rejoins its cell.
-package kv
-
-import "iter"
 
 // Reader reads keys. Callers must not change the slices that it hands out.
 type Reader interface {
