@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/health"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const (
@@ -151,7 +151,7 @@ func limitOf(state *Recovery, bytes uint64, before, after gauges) string {
 	}
 	seconds := state.Took.Seconds()
 	rate := func(bytes uint64, seconds float64) string {
-		return show.Bytes(uint64(float64(bytes)/seconds)) + " a second"
+		return human.Bytes(uint64(float64(bytes)/seconds)) + " a second"
 	}
 	busy := (after.cpu - after.idle - before.cpu + before.idle) / seconds / float64(runtime.GOMAXPROCS(0))
 	switch {
@@ -162,7 +162,7 @@ func limitOf(state *Recovery, bytes uint64, before, after gauges) string {
 	case dueBytes/uint64(len(due)) < smallSourceBytes:
 		return fmt.Sprintf("round trips to the cluster, since the sources are small: raise \"parallel\" to pass %.0f sources a second", float64(len(state.Sources))/seconds)
 	case len(due) > 1 && 2*longest.Done > dueBytes && longest.Took.Seconds() > limitingShare*state.DueTook.Seconds():
-		return fmt.Sprintf("the source %.*s, whose %s came at %s", maxNameRunes, longest.Source, show.Bytes(longest.Done), rate(longest.Done, longest.Took.Seconds()))
+		return fmt.Sprintf("the source %.*s, whose %s came at %s", maxNameRunes, longest.Source, human.Bytes(longest.Done), rate(longest.Done, longest.Took.Seconds()))
 	}
 	limit := "the site's disks or the network to them, at " + rate(bytes, seconds)
 	if b, a := before.site, after.site; b != nil && a != nil && a.NodesUp > 0 && a.ShardReads > b.ShardReads && a.ShardBytesRead > b.ShardBytesRead {

@@ -4,7 +4,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -12,7 +12,7 @@ type (
 	// BackupID names a backup. Its text is 32 hexadecimal digits.
 	BackupID = vault.BackupID
 	// Span is a length of time: calendar years, then a duration. The zero Span means none.
-	Span = units.Span
+	Span = human.Span
 	// Kind says what an error means for the caller. errors.Is(err, kind) tests for it.
 	Kind = vault.Kind
 	// Config is a credential, and all that is needed to reach the cluster with it.
@@ -50,7 +50,7 @@ func KindOf(err error) Kind { return vault.KindOf(err) }
 func ParseBackupID(text string) (BackupID, error) { return vault.ParseBackupID(text) }
 
 // ParseSpan reads a length of time such as "90s", "10min", "36h", "30d", "6mo" or "7y". It refuses "6m".
-func ParseSpan(text string) (Span, error) { return units.ParseSpan(text) }
+func ParseSpan(text string) (Span, error) { return human.ParseSpan(text) }
 
 // LoadConfig reads a config file.
 func LoadConfig(path string) (*Config, error) { return config.LoadClient(path) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) acceptOldCommand() *cobra.Command {
@@ -21,7 +21,7 @@ trail. Cells that have forgotten nothing ignore it.`,
 	reason, yes := command.Flags().String("reason", "", "why, as `TEXT` for the audit trail"), yesFlag(command)
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
 	command.RunE = func(command *cobra.Command, args []string) error {
-		ctx, name := command.Context(), show.Name(args[0])
+		ctx, name := command.Context(), human.Name(args[0])
 		c, err := a.connect()
 		if err == nil && !*yes {
 			err = a.confirm(ctx, fmt.Sprintf("Let %s restore backups that were erased", name))
@@ -37,7 +37,7 @@ trail. Cells that have forgotten nothing ignore it.`,
 			if forgotten == 0 {
 				fmt.Fprintf(w, "No cell at %s is waiting for this.\n", name)
 			} else {
-				fmt.Fprintf(w, "%s serves again. It has forgotten the erasure or expiry of %s.\n", name, show.Count(forgotten, "backup"))
+				fmt.Fprintf(w, "%s serves again. It has forgotten the erasure or expiry of %s.\n", name, human.Count(forgotten, "backup"))
 			}
 		})
 		return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) auditCommand() *cobra.Command {
@@ -68,7 +68,7 @@ func (e auditRow) String() string {
 	if e.Refused != "" {
 		detail = "REFUSED: " + e.Refused
 	}
-	return fmt.Sprintf(auditColumns, show.Time(e.Date), show.Name(e.Action), backup, show.Name(e.By), show.Line(detail))
+	return fmt.Sprintf(auditColumns, human.Time(e.Date), human.Name(e.Action), backup, human.Name(e.By), human.Line(detail))
 }
 
 func (a *app) auditVerifyCommand() *cobra.Command {
@@ -105,8 +105,8 @@ Keep what --json prints away from the cluster: with --since, a later check also 
 				for _, t := range trails {
 					rows = append(rows, []string{t.Site, strconv.Itoa(t.Cell), strconv.FormatUint(t.Entries, 10), strconv.FormatUint(t.Uncopied, 10), t.Hash})
 				}
-				show.Table(w, []string{"SITE", "CELL", "ENTRIES", "NOT YET COPIED", "LAST HASH"}, rows)
-				show.Printf(w, "The audit trail is whole.\n")
+				human.Table(w, []string{"SITE", "CELL", "ENTRIES", "NOT YET COPIED", "LAST HASH"}, rows)
+				human.Printf(w, "The audit trail is whole.\n")
 			})
 		},
 	}

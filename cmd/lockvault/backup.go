@@ -15,8 +15,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const (
@@ -71,7 +70,7 @@ output is committed only if the command exits 0.`,
 	flags.BoolVar(&f.Reread, "reread", false, "read every file, even those that look unchanged")
 	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only list what would be backed up")
-	flags.Var((*units.Size)(&f.BytesPerSecond), "limit-rate", "send at most this much a second")
+	flags.Var((*human.Size)(&f.BytesPerSecond), "limit-rate", "send at most this much a second")
 	return command
 }
 
@@ -112,7 +111,7 @@ func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
 		command := exec.Command(args[0], args[1:]...) //nolint:noctx // the backup stops it
 		command.Stdin, command.Stderr = a.stdin, a.stderr
 		return client.Command(f.stdinName, command), nil
-	case show.IsTerminal(a.stdin):
+	case human.IsTerminal(a.stdin):
 		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: pipe the data in, or give a command after --")
 	}
 	return client.Stream(f.stdinName, a.stdin), nil
@@ -147,9 +146,9 @@ type backupJSON struct {
 func (j *backupJSON) noteTo(w io.Writer) func(client.Note) {
 	j.Notes = []noteJSON{}
 	return func(n client.Note) {
-		show.Printf(w, "lockvault: %s: %s: %s\n", n.Kind, show.Name(n.Path), show.Line(n.Reason))
+		human.Printf(w, "lockvault: %s: %s: %s\n", n.Kind, human.Name(n.Path), human.Line(n.Reason))
 		if len(j.Notes) < maxNotesInJSON {
-			j.Notes = append(j.Notes, noteJSON{n.Kind.String(), show.Name(n.Path), show.Line(n.Reason)})
+			j.Notes = append(j.Notes, noteJSON{n.Kind.String(), human.Name(n.Path), human.Line(n.Reason)})
 		}
 	}
 }
@@ -177,7 +176,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		return vault.Errorf(vault.Invalid, "give --source NAME: the name of this machine or data set")
 	}
 	var total atomic.Uint64
-	if f.stdinName == "" && show.IsTerminal(a.stderr) {
+	if f.stdinName == "" && human.IsTerminal(a.stderr) {
 		measuring, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {
@@ -186,9 +185,9 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 			}
 		}()
 	}
-	bar, summary := show.NewProgress(a.stderr, "Backing up"), &backupJSON{}
+	bar, summary := human.NewProgress(a.stderr, "Backing up"), &backupJSON{}
 	notes := a.stderr
-	if show.IsTerminal(notes) {
+	if human.IsTerminal(notes) {
 		notes = &lossyWriter{to: bar, patience: outputPatience}
 	}
 	f.Progress, f.Note = func(done uint64) { bar.Set(done, total.Load()) }, summary.noteTo(notes)
@@ -200,16 +199,16 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
 	summary.KeepUntil, summary.LockedUntil = dateOrNull(result.KeepUntil), dateOrNull(result.LockedUntil)
 	if summary.Shrunk = result.ShrunkFrom > 0; summary.Shrunk {
-		a.note("this backup has shrunk to %s, from %s: check that its source is whole", show.Bytes(result.LogicalBytes), show.Bytes(result.ShrunkFrom))
+		a.note("this backup has shrunk to %s, from %s: check that its source is whole", human.Bytes(result.LogicalBytes), human.Bytes(result.ShrunkFrom))
 	}
 	a.printDone(summary, func(w io.Writer) {
-		show.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
-			result.ID, show.Count(result.Files, "file"), show.Bytes(result.LogicalBytes), show.Bytes(result.NewBytes))
+		human.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
+			result.ID, human.Count(result.Files, "file"), human.Bytes(result.LogicalBytes), human.Bytes(result.NewBytes))
 		if !result.KeepUntil.IsZero() {
-			show.Printf(w, "It is kept until %s\n", show.Time(result.KeepUntil))
+			human.Printf(w, "It is kept until %s\n", human.Time(result.KeepUntil))
 		}
 		if !result.LockedUntil.IsZero() {
-			show.Printf(w, "It is locked until %s\n", show.Time(result.LockedUntil))
+			human.Printf(w, "It is locked until %s\n", human.Time(result.LockedUntil))
 		}
 	})
 	return err
@@ -218,10 +217,10 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 func (a *app) previewBackup(ctx context.Context, paths []string, filter client.Filter) (err error) {
 	var counts client.Counts
 	summary := &backupJSON{}
-	writeErr := show.Buffered(a.stdout, func(w io.Writer) {
+	writeErr := human.Buffered(a.stdout, func(w io.Writer) {
 		counts, err = client.Preview(ctx, paths, filter, func(e *client.Entry) error {
 			if e.Path != "" && !a.json {
-				show.Printf(w, "%s\n", show.Name(e.Path))
+				human.Printf(w, "%s\n", human.Name(e.Path))
 			}
 			return nil
 		}, summary.noteTo(a.stderr))
@@ -231,6 +230,6 @@ func (a *app) previewBackup(ctx context.Context, paths []string, filter client.F
 	}
 	summary.setCounts(counts)
 	return a.print(summary, func(io.Writer) {
-		a.note("dry run: would back up %s, %s", show.Count(counts.Files, "file"), show.Bytes(counts.LogicalBytes))
+		a.note("dry run: would back up %s, %s", human.Count(counts.Files, "file"), human.Bytes(counts.LogicalBytes))
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // outputPatience is how long a backup waits for the reader of its notes.
@@ -19,7 +19,7 @@ const outputPatience = 5 * time.Second
 func (a *app) outliveOutput() {
 	// Unlike signal.Ignore, this is not inherited by the command that is backed up.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
-	if show.IsTerminal(a.stderr) {
+	if human.IsTerminal(a.stderr) {
 		return
 	}
 	notes := &lossyWriter{to: a.stderr, patience: outputPatience}

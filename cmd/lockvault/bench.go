@@ -13,7 +13,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 	"github.com/lockvault/lockvault/internal/tools/dev"
 )
@@ -40,14 +40,14 @@ this machine and removes it again.`,
 // benchTarget is the flags that choose the cluster for a benchmark.
 type benchTarget struct {
 	nodes     int
-	chunkSize units.Size
-	linkRTT   units.Duration
+	chunkSize human.Size
+	linkRTT   human.Duration
 	dir       string
 	settings  config.Settings
 }
 
 func newBenchTarget(flags *pflag.FlagSet) *benchTarget {
-	t := &benchTarget{chunkSize: 1 << 10, linkRTT: units.Duration(20 * time.Millisecond)}
+	t := &benchTarget{chunkSize: 1 << 10, linkRTT: human.Duration(20 * time.Millisecond)}
 	flags.IntVar(&t.nodes, "nodes", dev.DefaultNodes, "nodes of the cluster that is started")
 	flags.Var(&t.chunkSize, "chunk-size", "its average chunk size")
 	flags.Var(&t.linkRTT, "wan-rtt", "its round trip between the sites")
@@ -56,7 +56,7 @@ func newBenchTarget(flags *pflag.FlagSet) *benchTarget {
 }
 
 func everyFlag(flags *pflag.FlagSet, every *time.Duration) {
-	flags.Var((*units.Duration)(every), "every", "start each timed part on a multiple of this time, so that generators on several machines coincide")
+	flags.Var((*human.Duration)(every), "every", "start each timed part on a multiple of this time, so that generators on several machines coincide")
 }
 
 // onCluster runs play on the cluster that the config names, or else on one that it starts.

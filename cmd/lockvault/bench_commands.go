@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/bench/commands"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
@@ -18,8 +18,8 @@ const maxMachines = 20_000
 func (a *app) benchCommandsCommand() *cobra.Command {
 	options := commands.Options{Report: func(f *commands.Figures) {
 		if !a.json {
-			show.Printf(a.stdout, "Night %d: window %.2f s for %s; p50 %.0f ms, p99 %.0f ms; the commands took %.1f CPU s\n",
-				f.Night, f.Window, show.Count(f.Backups, "backup"), 1000*f.P50, 1000*f.P99, f.CommandCPU)
+			human.Printf(a.stdout, "Night %d: window %.2f s for %s; p50 %.0f ms, p99 %.0f ms; the commands took %.1f CPU s\n",
+				f.Night, f.Window, human.Count(f.Backups, "backup"), 1000*f.P50, 1000*f.P99, f.CommandCPU)
 		}
 	}}
 	cmd := &cobra.Command{
@@ -51,7 +51,7 @@ difference. The last line is the last night's window in seconds.`,
 			if err != nil {
 				return err
 			}
-			return a.print(nights, func(w io.Writer) { show.Printf(w, "%.2f\n", nights[len(nights)-1].Window) })
+			return a.print(nights, func(w io.Writer) { human.Printf(w, "%.2f\n", nights[len(nights)-1].Window) })
 		})
 	}
 	return cmd

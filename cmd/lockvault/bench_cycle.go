@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/bench/cycle"
 )
 
@@ -33,16 +33,16 @@ each ten million slots, so the default is then 25 million.`,
 				return err
 			}
 			return a.print(r, func(w io.Writer) {
-				show.Printf(w, "%s in %s, %s and %s; generated, with no chunk bytes and no replication.\n",
-					show.Count(r.Slots, "slot"), show.Count(r.Packs, "pack"), show.Count(r.Backups, "backup"), show.Count(r.Cells, "cell"))
+				human.Printf(w, "%s in %s, %s and %s; generated, with no chunk bytes and no replication.\n",
+					human.Count(r.Slots, "slot"), human.Count(r.Packs, "pack"), human.Count(r.Backups, "backup"), human.Count(r.Cells, "cell"))
 				if r.StateBytes > 0 {
-					show.Printf(w, "Their records take %s on disk.\n", show.Bytes(r.StateBytes))
+					human.Printf(w, "Their records take %s on disk.\n", human.Bytes(r.StateBytes))
 				}
 				row := func(name string, t cycle.Timing) []string {
-					return []string{name, fmt.Sprintf("%.3f s", t.Seconds), fmt.Sprint(t.Pairs), fmt.Sprint(t.LogEntries), show.Bytes(t.Memory)}
+					return []string{name, fmt.Sprintf("%.3f s", t.Seconds), fmt.Sprint(t.Pairs), fmt.Sprint(t.LogEntries), human.Bytes(t.Memory)}
 				}
-				show.Table(w, []string{"CYCLE", "TIME", "PAIRS MARKED", "LOG ENTRIES", "PEAK MEMORY"}, [][]string{row("cold", r.Cold), row("warm", r.Warm)})
-				show.Printf(w, "Reclaimed exactly the %s that no backup reaches.\n", show.Count(r.Reclaimed, "slot"))
+				human.Table(w, []string{"CYCLE", "TIME", "PAIRS MARKED", "LOG ENTRIES", "PEAK MEMORY"}, [][]string{row("cold", r.Cold), row("warm", r.Warm)})
+				human.Printf(w, "Reclaimed exactly the %s that no backup reaches.\n", human.Count(r.Reclaimed, "slot"))
 			})
 		},
 	}

@@ -14,8 +14,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/bench/history"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
@@ -37,8 +36,8 @@ them before the time is up.`,
 		Args: cobra.NoArgs,
 	}
 	options, flags := history.Options{Record: io.Discard}, cmd.Flags()
-	var length units.Duration
-	pause := units.Duration(100 * time.Millisecond)
+	var length human.Duration
+	pause := human.Duration(100 * time.Millisecond)
 	flags.Uint64Var(&options.Seed, "seed", 1, "fixes the faults and each client's choices")
 	flags.IntVar(&options.Clients, "clients", 24, "clients that work at once")
 	flags.IntVar(&options.Machines, "machines", 8, "further clients, which make one small backup after another")
@@ -107,7 +106,7 @@ func (a *app) printHistory(r *history.Result) error {
 			}
 			rows = append(rows, []string{verb, strings.Join(counts, ", ")})
 		}
-		show.Table(w, []string{"REQUEST", "ANSWERS"}, rows)
+		human.Table(w, []string{"REQUEST", "ANSWERS"}, rows)
 		rows = nil
 		for _, name := range slices.Sorted(maps.Keys(r.ByFault)) {
 			f, stalls := r.ByFault[name], ""
@@ -117,12 +116,12 @@ func (a *app) printHistory(r *history.Result) error {
 			rows = append(rows, []string{name, fmt.Sprint(f.Count), stalls})
 		}
 		if len(rows) > 0 {
-			show.Table(w, []string{"FAULT", "COUNT", "STALL: MEDIAN, WORST"}, rows)
+			human.Table(w, []string{"FAULT", "COUNT", "STALL: MEDIAN, WORST"}, rows)
 		}
 		for _, v := range r.Violations[:min(len(r.Violations), shownViolations)] {
-			show.Printf(w, "Broken: %s. %s:\n  %s\n", v.Promise, v.Why, v.Event)
+			human.Printf(w, "Broken: %s. %s:\n  %s\n", v.Promise, v.Why, v.Event)
 		}
-		show.Printf(w, "%s and %s in %.0f s: %s, %s.\n", show.Count(r.Operations, "request"), show.Count(r.Faults, "fault"), r.Seconds,
-			show.Count(len(r.Violations), "violation"), show.Count(len(r.Needless), "needless error"))
+		human.Printf(w, "%s and %s in %.0f s: %s, %s.\n", human.Count(r.Operations, "request"), human.Count(r.Faults, "fault"), r.Seconds,
+			human.Count(len(r.Violations), "violation"), human.Count(len(r.Needless), "needless error"))
 	}), r.Err())
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/bench/night"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 	"github.com/lockvault/lockvault/internal/tools/dev"
@@ -105,10 +105,10 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 				return err
 			}
 			return a.print(result, func(w io.Writer) {
-				show.Printf(w, "Both listings match, and %s gave the right answer. After cleanup, %d of %s are duplicates.\n",
-					show.Count(result.Restored, "restore"), result.DuplicateChunks, show.Count(result.Chunks, "chunk"))
-				show.Printf(w, "The fullest cell holds %.2f times the mean.\n", result.Imbalance)
-				show.Printf(w, "%.2f\n", result.Nights[options.Nights-1].Window)
+				human.Printf(w, "Both listings match, and %s gave the right answer. After cleanup, %d of %s are duplicates.\n",
+					human.Count(result.Restored, "restore"), result.DuplicateChunks, human.Count(result.Chunks, "chunk"))
+				human.Printf(w, "The fullest cell holds %.2f times the mean.\n", result.Imbalance)
+				human.Printf(w, "%.2f\n", result.Nights[options.Nights-1].Window)
 			})
 		})
 	}
@@ -121,14 +121,14 @@ func (a *app) printNight(f *night.Figures) {
 	if a.json {
 		w = a.stderr
 	}
-	show.Printf(w, "Night %d: window %.2f s for %s; p50 %.0f ms, p99 %.0f ms, slowest %.0f ms; %d retries\n",
-		f.Night, f.Window, show.Count(f.Backups, "backup"), 1000*f.P50, 1000*f.P99, 1000*f.Slowest, f.Retries)
-	show.Printf(w, "  %s logical, %s sent, %s between the sites; deduplication %.1fx; %d of %s are duplicates\n",
-		show.Bytes(f.LogicalBytes), show.Bytes(f.SentBytes), show.Bytes(f.LinkBytes), f.DedupRatio, f.DuplicateChunks, show.Count(f.Chunks, "chunk"))
-	show.Printf(w, "  nodes: %.1f CPU s, %s; load generator: %.1f CPU s, %s\n",
-		f.NodeCPU, show.Bytes(f.NodeMemory), f.GeneratorCPU, show.Bytes(f.GeneratorMemory))
+	human.Printf(w, "Night %d: window %.2f s for %s; p50 %.0f ms, p99 %.0f ms, slowest %.0f ms; %d retries\n",
+		f.Night, f.Window, human.Count(f.Backups, "backup"), 1000*f.P50, 1000*f.P99, 1000*f.Slowest, f.Retries)
+	human.Printf(w, "  %s logical, %s sent, %s between the sites; deduplication %.1fx; %d of %s are duplicates\n",
+		human.Bytes(f.LogicalBytes), human.Bytes(f.SentBytes), human.Bytes(f.LinkBytes), f.DedupRatio, f.DuplicateChunks, human.Count(f.Chunks, "chunk"))
+	human.Printf(w, "  nodes: %.1f CPU s, %s; load generator: %.1f CPU s, %s\n",
+		f.NodeCPU, human.Bytes(f.NodeMemory), f.GeneratorCPU, human.Bytes(f.GeneratorMemory))
 	if f.Erased > 0 {
-		show.Printf(w, "  inside the window: %s erased, %s reclaimed; the last backup waited %.2f s for that\n",
-			show.Count(f.Erased, "backup"), show.Count(f.Reclaimed, "chunk"), f.Held)
+		human.Printf(w, "  inside the window: %s erased, %s reclaimed; the last backup waited %.2f s for that\n",
+			human.Count(f.Erased, "backup"), human.Count(f.Reclaimed, "chunk"), f.Held)
 	}
 }

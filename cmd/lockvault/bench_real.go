@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/bench/realnight"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
@@ -65,9 +65,9 @@ func (a *app) printRealNight(f *realnight.Figures) {
 	if a.json {
 		w = a.stderr
 	}
-	show.Printf(w, "Night %d: window %.2f s; CPU s: nodes %.1f, clients %.1f; sent %s in %s; now %s in %s; rewrote %s, freed %s\n",
-		f.Night, f.Window, f.NodeCPU, f.ClientCPU, show.Bytes(f.SentBytes), show.Count(f.PacksMade, "pack"),
-		show.Bytes(f.ChunkBytes), show.Count(f.Packs, "pack"), show.Bytes(f.RewrittenBytes), show.Bytes(f.FreedBytes))
+	human.Printf(w, "Night %d: window %.2f s; CPU s: nodes %.1f, clients %.1f; sent %s in %s; now %s in %s; rewrote %s, freed %s\n",
+		f.Night, f.Window, f.NodeCPU, f.ClientCPU, human.Bytes(f.SentBytes), human.Count(f.PacksMade, "pack"),
+		human.Bytes(f.ChunkBytes), human.Count(f.Packs, "pack"), human.Bytes(f.RewrittenBytes), human.Bytes(f.FreedBytes))
 }
 
 func printRealResult(w io.Writer, result *realnight.Result) {
@@ -76,9 +76,9 @@ func printRealResult(w io.Writer, result *realnight.Result) {
 		rewritten, freed = rewritten+f.RewrittenBytes, freed+f.FreedBytes
 	}
 	last := result.Nights[len(result.Nights)-1]
-	show.Printf(w, "%s of %s a night. In all, the nodes rewrote %s and freed %s.\n",
-		show.Count(last.Backups, "backup"), show.Bytes(last.LogicalBytes), show.Bytes(rewritten), show.Bytes(freed))
-	show.Printf(w, "Both listings match, and %s gave the right answer: %s in %.1f s.\n",
-		show.Count(result.Restored, "restore"), show.Bytes(result.RestoredBytes), result.RestoreTime)
-	show.Printf(w, "%.2f\n", last.Window)
+	human.Printf(w, "%s of %s a night. In all, the nodes rewrote %s and freed %s.\n",
+		human.Count(last.Backups, "backup"), human.Bytes(last.LogicalBytes), human.Bytes(rewritten), human.Bytes(freed))
+	human.Printf(w, "Both listings match, and %s gave the right answer: %s in %.1f s.\n",
+		human.Count(result.Restored, "restore"), human.Bytes(result.RestoredBytes), result.RestoreTime)
+	human.Printf(w, "%.2f\n", last.Window)
 }

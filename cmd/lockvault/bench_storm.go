@@ -7,9 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 	"github.com/lockvault/lockvault/internal/tools/bench/storm"
 )
@@ -44,7 +43,7 @@ site, and the nodes' caches are not emptied.`,
 	target := newBenchTarget(flags)
 	flags.Uint64Var(&options.Seed, "seed", 1, "chooses the data")
 	flags.IntVar(&options.Servers, "servers", 200, "servers to restore")
-	flags.Var((*units.Size)(&options.Bytes), "size", "what they hold in all (default: 120 KB each, as in the nightly stand-in)")
+	flags.Var((*human.Size)(&options.Bytes), "size", "what they hold in all (default: 120 KB each, as in the nightly stand-in)")
 	flags.IntVar(&options.Nights, "nights", 30, "nights for which they age")
 	flags.IntVar(&options.Critical, "critical", 10, "restores that are marked critical")
 	flags.IntVar(&options.Rounds, "rounds", 3, "times that each storm is run; the median counts")
@@ -54,10 +53,10 @@ site, and the nodes' caches are not emptied.`,
 		if min(options.Critical, options.Nights, options.Rounds) < 1 || options.Critical > options.Servers ||
 			options.Servers > maxStormServers || options.Bytes > maxStormBytes {
 			return vault.Errorf(vault.Invalid, "--nights, --rounds and --critical must be at least 1, --servers from --critical to %d, and --size at most %s",
-				maxStormServers, show.Bytes(int64(maxStormBytes)))
+				maxStormServers, human.Bytes(int64(maxStormBytes)))
 		}
 		if options.Bytes > 0 && !flags.Changed("chunk-size") {
-			target.chunkSize = units.Size(site.DefaultSettings().ChunkSize)
+			target.chunkSize = human.Size(site.DefaultSettings().ChunkSize)
 		}
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
 			if cluster.Dev == nil && profile {
@@ -82,17 +81,17 @@ func printStorm(w io.Writer, result *storm.Result) {
 			continue
 		}
 		bytes := math.Max(float64(f.Bytes), 1)
-		show.Printf(w, "After night %d: %s in %.3f s, %.2f GB/s; rounds took %.3f s\n",
-			f.Night, show.Bytes(f.Bytes), f.Seconds, bytes/f.Seconds/1e9, f.Rounds)
-		show.Printf(w, "  critical ones ended by %.3f s (alone: %.3f s), after %d others; half of the others by %.3f s\n",
+		human.Printf(w, "After night %d: %s in %.3f s, %.2f GB/s; rounds took %.3f s\n",
+			f.Night, human.Bytes(f.Bytes), f.Seconds, bytes/f.Seconds/1e9, f.Rounds)
+		human.Printf(w, "  critical ones ended by %.3f s (alone: %.3f s), after %d others; half of the others by %.3f s\n",
 			f.Critical, f.CriticalAlone, f.Overtook, f.MedianOther)
-		show.Printf(w, "  %d index lookups; %.1f pack reads for each MiB restored, %.2f bytes read for each byte\n",
+		human.Printf(w, "  %d index lookups; %.1f pack reads for each MiB restored, %.2f bytes read for each byte\n",
 			f.IndexLookups, float64(f.PackReads)/bytes*(1<<20), float64(f.BytesRead)/bytes)
-		show.Printf(w, "  nodes: %.1f CPU s; load generator: %.1f CPU s\n", f.NodeCPU, f.GeneratorCPU)
+		human.Printf(w, "  nodes: %.1f CPU s; load generator: %.1f CPU s\n", f.NodeCPU, f.GeneratorCPU)
 	}
-	show.Printf(w, "Every byte matched.")
+	human.Printf(w, "Every byte matched.")
 	if result.Fresh != nil {
-		show.Printf(w, " The aged storm took %.2f times as long as the fresh one.", result.Slowdown)
+		human.Printf(w, " The aged storm took %.2f times as long as the fresh one.", result.Slowdown)
 	}
-	show.Printf(w, "\n%.3f\n", result.Aged.Seconds)
+	human.Printf(w, "\n%.3f\n", result.Aged.Seconds)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 	"github.com/lockvault/lockvault/internal/tools/bench/sweep"
 )
@@ -31,8 +31,8 @@ cleanup comes first, for comparison. Every backup is then restored from both sit
 				return err
 			}
 			return errors.Join(a.print(r, func(w io.Writer) {
-				show.Printf(w, "%s open at once.\n", show.Count(r.Uploads, "upload"))
-				show.Table(w, []string{"ROUND", "RESCUED BY SITE", "MISSES", "RESENT", "FAILED", "DAMAGED", "P50", "P99"},
+				human.Printf(w, "%s open at once.\n", human.Count(r.Uploads, "upload"))
+				human.Table(w, []string{"ROUND", "RESCUED BY SITE", "MISSES", "RESENT", "FAILED", "DAMAGED", "P50", "P99"},
 					[][]string{sweepRow("quiet", r.Quiet), sweepRow("racing", r.Racing)})
 			}), r.Err())
 		})
@@ -42,7 +42,7 @@ cleanup comes first, for comparison. Every backup is then restored from both sit
 
 func sweepRow(name string, r sweep.Round) []string {
 	return []string{
-		name, fmt.Sprintf("%d, %d", r.Rescued[0], r.Rescued[1]), fmt.Sprint(r.Misses), show.Bytes(r.ResentBytes),
+		name, fmt.Sprintf("%d, %d", r.Rescued[0], r.Rescued[1]), fmt.Sprint(r.Misses), human.Bytes(r.ResentBytes),
 		fmt.Sprint(r.Failed), fmt.Sprint(r.Damaged), fmt.Sprintf("%.2f s", r.P50), fmt.Sprintf("%.2f s", r.P99),
 	}
 }

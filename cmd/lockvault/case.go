@@ -13,7 +13,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) caseCommand() *cobra.Command {
@@ -61,32 +61,32 @@ func caseAsJSON(c *client.Case) *caseJSON {
 }
 
 func (c *caseJSON) String() string {
-	line := fmt.Sprintf(caseColumns, c.State, show.Time(c.Received), show.Time(c.Deadline), show.Name(c.Reference))
+	line := fmt.Sprintf(caseColumns, c.State, human.Time(c.Received), human.Time(c.Deadline), human.Name(c.Reference))
 	if c.RetainedUntil != nil {
-		line += "  (until " + show.Time(*c.RetainedUntil) + ")"
+		line += "  (until " + human.Time(*c.RetainedUntil) + ")"
 	}
 	return line
 }
 
 func (c *caseJSON) describe(w io.Writer) {
 	if c.RetainedUntil != nil {
-		show.Printf(w, "Case %s is retained until %s: only locked backups hold its paths.\n", show.Name(c.Reference), show.Time(*c.RetainedUntil))
+		human.Printf(w, "Case %s is retained until %s: only locked backups hold its paths.\n", human.Name(c.Reference), human.Time(*c.RetainedUntil))
 		return
 	}
-	show.Printf(w, "Case %s is %s. Its deadline is %s.\n", show.Name(c.Reference), c.State, show.Time(c.Deadline))
+	human.Printf(w, "Case %s is %s. Its deadline is %s.\n", human.Name(c.Reference), c.State, human.Time(c.Deadline))
 }
 
 func shownPaths(paths []string) []string {
 	shown := []string{}
 	for _, path := range paths {
-		shown = append(shown, show.Name(path))
+		shown = append(shown, human.Name(path))
 	}
 	return shown
 }
 
 func describeOtherNames(w io.Writer, c *client.Case) {
 	if len(c.OtherNames) > 0 {
-		show.Printf(w, "Hard links to the same files, to remove at the source too: %s\n", strings.Join(shownPaths(c.OtherNames), ", "))
+		human.Printf(w, "Hard links to the same files, to remove at the source too: %s\n", strings.Join(shownPaths(c.OtherNames), ", "))
 	}
 }
 
@@ -198,18 +198,18 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 	var rows [][]string
 	for _, f := range found {
 		out.Backups = append(out.Backups, findingJSON{listingAsJSON(f.Backup), findingStatus(f), strings.TrimSpace(f.Protected + " " + f.Unreadable)})
-		rows = append(rows, []string{f.Backup.ID.String(), show.Time(f.Backup.Created), findingStatus(f), show.Time(f.Backup.LockedUntil), f.Backup.Source})
+		rows = append(rows, []string{f.Backup.ID.String(), human.Time(f.Backup.Created), findingStatus(f), human.Time(f.Backup.LockedUntil), f.Backup.Source})
 	}
 	return a.print(out, func(w io.Writer) {
 		if out.describe(w); !of.Closed.IsZero() {
 			return
 		}
-		show.Printf(w, "Paths: %s\n", strings.Join(out.Paths, ", "))
+		human.Printf(w, "Paths: %s\n", strings.Join(out.Paths, ", "))
 		if describeOtherNames(w, of); len(rows) == 0 {
-			show.Printf(w, "No backup holds them.\n")
+			human.Printf(w, "No backup holds them.\n")
 			return
 		}
-		show.Table(w, []string{"ID", "CREATED", "STATUS", "LOCKED UNTIL", "SOURCE"}, rows)
+		human.Table(w, []string{"ID", "CREATED", "STATUS", "LOCKED UNTIL", "SOURCE"}, rows)
 	})
 }
 
@@ -238,7 +238,7 @@ func (a *app) closeCase(ctx context.Context, c *client.Client, of *client.Case) 
 	if err := c.CloseCaseWaiting(ctx, of, func(running int) {
 		if running > 0 && told == 0 {
 			told = running
-			a.note("waiting for %s that began before now and may hold the paths", show.Count(running, "running backup"))
+			a.note("waiting for %s that began before now and may hold the paths", human.Count(running, "running backup"))
 		}
 	}); err != nil {
 		return err
@@ -281,7 +281,7 @@ func (a *app) noteCases(ctx context.Context, c *client.Client, id client.BackupI
 
 func (a *app) noteOpenCases(from string, references []string) {
 	for _, reference := range references {
-		a.note("the open erasure request %s covers files in this restore of %s: tell the compliance officer", show.Name(reference), from)
+		a.note("the open erasure request %s covers files in this restore of %s: tell the compliance officer", human.Name(reference), from)
 	}
 }
 

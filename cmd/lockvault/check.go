@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 type siteCheckJSON struct {
@@ -67,7 +67,7 @@ func describeChecks(checks []client.SiteCheck) (sites []siteCheckJSON) {
 		for _, d := range check.Damage {
 			damage := damageJSON{ID: d.ID, Source: d.Source, Problem: d.Problem, Files: d.Files, Paths: []string{}}
 			for _, path := range d.Paths {
-				damage.Paths = append(damage.Paths, show.Name(path))
+				damage.Paths = append(damage.Paths, human.Name(path))
 			}
 			site.Damage = append(site.Damage, damage)
 		}
@@ -79,17 +79,17 @@ func describeChecks(checks []client.SiteCheck) (sites []siteCheckJSON) {
 func printChecks(w io.Writer, sites []siteCheckJSON) {
 	for _, site := range sites {
 		if site.Error != "" {
-			show.Printf(w, "%s: not checked in full.\n", show.Name(site.Name))
+			human.Printf(w, "%s: not checked in full.\n", human.Name(site.Name))
 		} else {
-			show.Printf(w, "%s: %s checked, %d damaged.\n", show.Name(site.Name), show.Count(site.Backups, "backup"), site.Damaged)
+			human.Printf(w, "%s: %s checked, %d damaged.\n", human.Name(site.Name), human.Count(site.Backups, "backup"), site.Damaged)
 		}
 		for _, damage := range site.Damage {
-			show.Printf(w, "  %s of %s: %s\n", damage.ID, show.Name(damage.Source), show.Line(damage.Problem))
+			human.Printf(w, "  %s of %s: %s\n", damage.ID, human.Name(damage.Source), human.Line(damage.Problem))
 			for _, path := range damage.Paths {
-				show.Printf(w, "    %s\n", path)
+				human.Printf(w, "    %s\n", path)
 			}
 			if unnamed := damage.Files - uint64(len(damage.Paths)); unnamed > 0 {
-				show.Printf(w, "    %s not named here\n", show.Count(unnamed, "file"))
+				human.Printf(w, "    %s not named here\n", human.Count(unnamed, "file"))
 			}
 		}
 	}
@@ -99,7 +99,7 @@ func printChecks(w io.Writer, sites []siteCheckJSON) {
 func checkOutcome(checks []client.SiteCheck) (err error) {
 	for _, check := range checks {
 		if check.Damaged > 0 {
-			return vault.Errorf(vault.Damaged, "damage found at %s in %s", check.Site, show.Count(check.Damaged, "backup"))
+			return vault.Errorf(vault.Damaged, "damage found at %s in %s", check.Site, human.Count(check.Damaged, "backup"))
 		}
 		if check.Err != nil {
 			err = fmt.Errorf("check %s: %w", check.Site, check.Err)

@@ -7,13 +7,13 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // choice says what an ID of "latest" refers to.
 type choice struct {
 	client.NewestOptions
-	at units.Moment
+	at human.Moment
 }
 
 // sourceFlag adds the flags that go with an ID of "latest".

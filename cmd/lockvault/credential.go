@@ -17,9 +17,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
@@ -53,7 +52,7 @@ type grantFlags struct {
 	roles    []string
 	source   string
 	recovery bool
-	validFor units.Duration
+	validFor human.Duration
 }
 
 func (g *grantFlags) addTo(command *cobra.Command) {
@@ -140,9 +139,9 @@ For one NAME it prints the token alone. Otherwise each line is a name, a tab and
 			return a.print(result, func(w io.Writer) {
 				for i, grant := range grants {
 					if len(grants) > 1 || listPath != "" {
-						show.Printf(w, "%s\t", show.Line(grant.Name))
+						human.Printf(w, "%s\t", human.Line(grant.Name))
 					}
-					show.Printf(w, "%s\n", tokens[i])
+					human.Printf(w, "%s\n", tokens[i])
 				}
 			})
 		},
@@ -289,9 +288,9 @@ func (a *app) showingCredentials(
 				if r.RecoverySite != "" {
 					roles = "recovery at " + r.RecoverySite
 				}
-				rows[i] = []string{r.Name, r.Serial, roles, r.Source, r.State, show.Time(r.Created)}
+				rows[i] = []string{r.Name, r.Serial, roles, r.Source, r.State, human.Time(r.Created)}
 			}
-			show.Table(w, []string{"NAME", "SERIAL", "ROLES", "SOURCE", "STATE", "CREATED"}, rows)
+			human.Table(w, []string{"NAME", "SERIAL", "ROLES", "SOURCE", "STATE", "CREATED"}, rows)
 		})
 		if !changes {
 			return err

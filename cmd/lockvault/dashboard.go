@@ -16,7 +16,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/dashboard"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
@@ -62,8 +62,8 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 				defer metrics.Close()
 			}
 			if err := a.print(map[string]string{"url": url, "password": made}, func(w io.Writer) {
-				if show.Printf(w, "The dashboard is at %s\n", url); made != "" {
-					show.Printf(w, "Its password is %s\n", made)
+				if human.Printf(w, "The dashboard is at %s\n", url); made != "" {
+					human.Printf(w, "Its password is %s\n", made)
 				}
 			}); err != nil {
 				return err

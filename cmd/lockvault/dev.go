@@ -10,8 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/dev"
 )
 
@@ -104,8 +103,8 @@ func (d *devApp) start() *cobra.Command {
 
 func (d *devApp) up() *cobra.Command {
 	var options dev.Options
-	var chunkSize, capacity units.Size
-	var rtt units.Duration
+	var chunkSize, capacity human.Size
+	var rtt human.Duration
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster, new or with its data, and wait until backups can commit",
@@ -116,12 +115,12 @@ func (d *devApp) up() *cobra.Command {
 	flags, settings := command.Flags(), &options.Settings
 	flags.IntVar(&options.Nodes, "nodes", 0, "the `NUMBER` of nodes in both sites together (default 16)")
 	flags.Var(&chunkSize, "chunk-size", "the average chunk `SIZE`: a power of two from 1KiB to 1MiB (default 64KiB)")
-	flags.Var((*units.Duration)(&settings.MaxSkew), "max-skew", "how wrong a clock may be before it could end a lock early (default 15m)")
-	flags.Var((*units.Duration)(&settings.UploadTimeout), "upload-timeout", "end an upload that is silent for this long (default 5m)")
-	flags.Var((*units.Duration)(&settings.MaxLock), "max-lock", "the longest lock to accept (default 30y)")
-	flags.Var((*units.Duration)(&settings.CompactionDeadline), "compaction-deadline", "reclaimed bytes leave the disks within this time (default 7d)")
-	flags.Var((*units.Duration)(&settings.CleanupInterval), "cleanup-interval", "how often cleanup starts by itself (default 10m)")
-	flags.Var((*units.Duration)(&settings.PolicyDelay), "policy-delay", "how long a policy change can be undone (default 3d)")
+	flags.Var((*human.Duration)(&settings.MaxSkew), "max-skew", "how wrong a clock may be before it could end a lock early (default 15m)")
+	flags.Var((*human.Duration)(&settings.UploadTimeout), "upload-timeout", "end an upload that is silent for this long (default 5m)")
+	flags.Var((*human.Duration)(&settings.MaxLock), "max-lock", "the longest lock to accept (default 30y)")
+	flags.Var((*human.Duration)(&settings.CompactionDeadline), "compaction-deadline", "reclaimed bytes leave the disks within this time (default 7d)")
+	flags.Var((*human.Duration)(&settings.CleanupInterval), "cleanup-interval", "how often cleanup starts by itself (default 10m)")
+	flags.Var((*human.Duration)(&settings.PolicyDelay), "policy-delay", "how long a policy change can be undone (default 3d)")
 	flags.Var(&capacity, "capacity", "the `SIZE` of each node's disk (default: all that is free)")
 	flags.Var(&rtt, "wan-rtt", "add this to the round trip between the sites")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -165,8 +164,8 @@ func (d *devApp) printUp(cluster *dev.Cluster) error {
 		Cells  int    `json:"cells_per_site"`
 	}{cluster.ClientConfig(), len(m.Nodes), len(m.Cells)}
 	return d.print(result, func(w io.Writer) {
-		show.Printf(w, "%s are up, in %s at each of east and west. To use them, set LOCKVAULT_CONFIG to\n%s\n",
-			show.Count(result.Nodes, "node"), show.Count(result.Cells, "cell"), show.Line(result.Config))
+		human.Printf(w, "%s are up, in %s at each of east and west. To use them, set LOCKVAULT_CONFIG to\n%s\n",
+			human.Count(result.Nodes, "node"), human.Count(result.Cells, "cell"), human.Line(result.Config))
 	})
 }
 
@@ -194,7 +193,7 @@ func (d *devApp) nodes() *cobra.Command {
 					}
 					rows = append(rows, []string{n.Name, strconv.Itoa(n.Cell), state, pid, n.Address, n.DataDir})
 				}
-				show.Table(w, []string{"NODE", "CELL", "STATE", "PID", "ADDRESS", "DATA"}, rows)
+				human.Table(w, []string{"NODE", "CELL", "STATE", "PID", "ADDRESS", "DATA"}, rows)
 			})
 		},
 	}
@@ -224,7 +223,7 @@ func (d *devApp) skew() *cobra.Command {
   lockvault dev skew --dir /tmp/vault west -- -10y
   lockvault dev skew --dir /tmp/vault all 0s`,
 		RunE: d.acting(func(ctx context.Context, c *dev.Cluster, args []string) error {
-			offset, err := units.ParseDuration(args[1])
+			offset, err := human.ParseDuration(args[1])
 			if err != nil {
 				return vault.Errorf(vault.Invalid, "offset %q: %v", args[1], err)
 			}
@@ -234,7 +233,7 @@ func (d *devApp) skew() *cobra.Command {
 }
 
 func (d *devApp) profile() *cobra.Command {
-	length := units.Duration(10 * time.Second)
+	length := human.Duration(10 * time.Second)
 	command := &cobra.Command{
 		Use: "profile TARGET", Short: "Record CPU, heap, mutex, block and goroutine profiles of running nodes", Args: cobra.ExactArgs(1),
 		Example: `  lockvault dev profile --dir /tmp/vault east --for 5s

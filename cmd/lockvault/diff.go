@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) diffCommand() *cobra.Command {
@@ -25,9 +25,9 @@ func (a *app) diffCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, args []string) error {
 		older, newer := *source, *source
 		if args[1] == client.Latest && args[0] != client.Latest {
-			older.at = units.Moment{}
+			older.at = human.Moment{}
 		} else {
-			newer.at = units.Moment{}
+			newer.at = human.Moment{}
 		}
 		c, from, err := a.chosenBackup(command.Context(), args[0], older)
 		if err != nil {

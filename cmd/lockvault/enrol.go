@@ -12,7 +12,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const maxTokenBytes = 64 << 10
@@ -59,7 +59,7 @@ func (a *app) readToken() (string, error) {
 	if token := os.Getenv("LOCKVAULT_TOKEN"); token != "" {
 		return token, nil
 	}
-	if show.IsTerminal(a.stdin) {
+	if human.IsTerminal(a.stdin) {
 		return "", vault.Errorf(vault.Invalid, "no token: give it on standard input or in LOCKVAULT_TOKEN")
 	}
 	token, err := config.ReadText(io.LimitReader(a.stdin, maxTokenBytes))
@@ -96,10 +96,10 @@ func (a *app) printCredentialFile(made *client.Config, path string) error {
 	result := map[string]any{"config": path, "name": id.Name, "serial": id.Serial, "roles": id.Roles.Names(), "source": id.Source}
 	purpose := "as " + strings.Join(id.Roles.Names(), " and ")
 	if result["recovery"] = id.Recovery; id.Recovery {
-		purpose = "to restore " + show.Name(id.Source) + " for a short time. To back up, enrol again once both sites are up"
+		purpose = "to restore " + human.Name(id.Source) + " for a short time. To back up, enrol again once both sites are up"
 	}
 	return a.print(result, func(w io.Writer) {
-		show.Printf(w, "%s holds credential %s, for %s %s.\n", show.Line(path), id.Serial, show.Name(id.Name), purpose)
+		human.Printf(w, "%s holds credential %s, for %s %s.\n", human.Line(path), id.Serial, human.Name(id.Name), purpose)
 	})
 }
 

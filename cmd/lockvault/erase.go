@@ -12,7 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const maxAnswerBytes = 64
@@ -52,7 +52,7 @@ The receipt goes to $XDG_STATE_HOME/lockvault/receipts unless --receipt names a 
 		}
 		saved := a.keepReceipt(*receiptPath, receipt)
 		a.printDone(receipt, func(w io.Writer) {
-			show.Printf(w, "Erased backup %s. Its bytes leave the disks by %s.\n%s", id, show.Time(receipt.BytesGoneBy), saved)
+			human.Printf(w, "Erased backup %s. Its bytes leave the disks by %s.\n%s", id, human.Time(receipt.BytesGoneBy), saved)
 		})
 		return nil
 	}
@@ -71,14 +71,14 @@ func (a *app) keepReceipt(path string, receipt *client.Receipt) string {
 		a.note("the receipt was not saved (%v): get it with \"lockvault receipt %s\"", err, receipt.Backup)
 		return ""
 	}
-	return "Receipt: " + show.Name(path) + "\n"
+	return "Receipt: " + human.Name(path) + "\n"
 }
 
 func (a *app) confirmErasure(ctx context.Context, c *client.Client, verb string, id client.BackupID) error {
 	about := ""
 	// A backup that is not listed may still be in the middle of an erasure, so its home is asked all the same.
 	if l, err := c.Describe(ctx, id); err == nil {
-		about = fmt.Sprintf(" of %s, made %s (%s)", show.Name(l.Source), show.Time(l.Created), show.Bytes(l.LogicalBytes))
+		about = fmt.Sprintf(" of %s, made %s (%s)", human.Name(l.Source), human.Time(l.Created), human.Bytes(l.LogicalBytes))
 	} else if !errors.Is(err, client.NotFound) {
 		return err
 	}
@@ -86,7 +86,7 @@ func (a *app) confirmErasure(ctx context.Context, c *client.Client, verb string,
 }
 
 func (a *app) confirm(ctx context.Context, question string) error {
-	show.Printf(a.stderr, "%s? This cannot be undone. [y/N] ", question)
+	human.Printf(a.stderr, "%s? This cannot be undone. [y/N] ", question)
 	answered := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(io.LimitReader(a.stdin, maxAnswerBytes)).ReadString('\n') // no answer means no
@@ -98,7 +98,7 @@ func (a *app) confirm(ctx context.Context, question string) error {
 	case <-ctx.Done():
 	}
 	if !strings.HasSuffix(line, "\n") {
-		show.Printf(a.stderr, "\n")
+		human.Printf(a.stderr, "\n")
 	}
 	if answer := strings.ToLower(strings.TrimSpace(line)); answer != "y" && answer != "yes" {
 		return vault.Errorf(vault.Failed, "nothing was changed: answer yes, or give --yes")

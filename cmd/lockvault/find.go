@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) findCommand() *cobra.Command {
@@ -28,7 +28,7 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 			}
 			out := a.rows()
 			return out.end(c.Find(command.Context(), args[0], options, func(backup *client.Listing, e *client.Entry) error {
-				return out.add(matchRow{backup.ID, show.Name(backup.Source), backup.Created, newEntryRow(e)})
+				return out.add(matchRow{backup.ID, human.Name(backup.Source), backup.Created, newEntryRow(e)})
 			}))
 		},
 	}

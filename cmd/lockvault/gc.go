@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) gcCommand() *cobra.Command {
@@ -34,10 +34,10 @@ sites. Backups and restores go on meanwhile. The cluster also does this by itsel
 			}
 			return a.print(map[string]any{"finished": wait, "sites": sites}, func(w io.Writer) {
 				if !wait {
-					show.Printf(w, "Cleanup has started. Use --wait to wait for its end.\n")
+					human.Printf(w, "Cleanup has started. Use --wait to wait for its end.\n")
 				}
 				for _, s := range sites {
-					show.Printf(w, "Reclaimed %s at %s.\n", show.Count(s.Chunks, "chunk"), show.Name(s.Site))
+					human.Printf(w, "Reclaimed %s at %s.\n", human.Count(s.Chunks, "chunk"), human.Name(s.Site))
 				}
 			})
 		},

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
@@ -50,7 +50,7 @@ PLAN is a YAML file with two sites. Each disk becomes a node, and a site needs a
 			if out == "" && secretsPath != "" {
 				return vault.Errorf(vault.Invalid, "name a folder for the configs with --out")
 			}
-			nodes, advice := plan.Nodes(), func(w io.Writer) { show.Printf(w, "\nThe plan can work. Give --out FOLDER to make its configs.\n") }
+			nodes, advice := plan.Nodes(), func(w io.Writer) { human.Printf(w, "\nThe plan can work. Give --out FOLDER to make its configs.\n") }
 			if out != "" {
 				if advice, err = writeConfigs(plan, out, secretsPath); err != nil {
 					return err
@@ -88,8 +88,8 @@ func writeConfigs(plan *install.Plan, out, secretsPath string) (advice func(io.W
 	if err != nil {
 		return nil, err
 	}
-	in := func(name string) string { return show.Line(filepath.Join(out, name)) }
+	in := func(name string) string { return human.Line(filepath.Join(out, name)) }
 	return func(w io.Writer) {
-		show.Printf(w, initAdvice, in(install.SecretsFile), in(install.AdminFile), id.Serial, in(install.HostsDir))
+		human.Printf(w, initAdvice, in(install.SecretsFile), in(install.AdminFile), id.Serial, in(install.HostsDir))
 	}, plan.Write(out, cluster, admin)
 }

@@ -12,8 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 type listingJSON struct {
@@ -68,9 +67,9 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 		out.Holds = append(out.Holds, holdJSON(hold))
 	}
 	if d := l.Details; d != nil {
-		out.Top, out.Paths, out.Labels = new(show.Name(d.Top)), []string{}, d.Labels
+		out.Top, out.Paths, out.Labels = new(human.Name(d.Top)), []string{}, d.Labels
 		for _, path := range d.Paths {
-			out.Paths = append(out.Paths, show.Name(path))
+			out.Paths = append(out.Paths, human.Name(path))
 		}
 	}
 	return out
@@ -78,7 +77,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 
 func (a *app) listCommand() *cobra.Command {
 	var options client.ListOptions
-	var since, until units.Moment
+	var since, until human.Moment
 	var labels []string
 	var brief bool
 	command := &cobra.Command{
@@ -128,10 +127,10 @@ func (j *listingJSON) String() string {
 		about = cmp.Or(*j.Top, about)
 	}
 	for _, name := range slices.Sorted(maps.Keys(j.Labels)) {
-		about += "  " + show.Name(name+"="+j.Labels[name])
+		about += "  " + human.Name(name+"="+j.Labels[name])
 	}
-	return fmt.Sprintf(listingColumns, l.ID, show.Time(l.Created), show.Bytes(l.LogicalBytes), show.Time(l.LockedUntil), show.Time(l.KeepUntil),
-		show.Name(l.Source), about+remarks(l))
+	return fmt.Sprintf(listingColumns, l.ID, human.Time(l.Created), human.Bytes(l.LogicalBytes), human.Time(l.LockedUntil), human.Time(l.KeepUntil),
+		human.Name(l.Source), about+remarks(l))
 }
 
 // remarks says what is unusual about a backup.
@@ -144,13 +143,13 @@ func remarks(l *client.Listing) string {
 		all = append(all, "incomplete")
 	}
 	if l.ShrunkFrom > 0 {
-		all = append(all, "shrunk from "+show.Bytes(l.ShrunkFrom))
+		all = append(all, "shrunk from "+human.Bytes(l.ShrunkFrom))
 	}
 	if l.Damaged {
 		all = append(all, "damaged")
 	}
 	for _, hold := range l.Holds {
-		all = append(all, "held: "+show.Name(hold.Name))
+		all = append(all, "held: "+human.Name(hold.Name))
 	}
 	if len(all) == 0 {
 		return ""

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) lockCommand() *cobra.Command {
@@ -124,14 +124,14 @@ func (a *app) printHolds(get func(*client.Client) ([]client.Hold, error)) error 
 	out, rows := []holdJSON{}, [][]string{}
 	for _, h := range holds {
 		out = append(out, holdJSON(h))
-		rows = append(rows, []string{show.Name(h.Sources), show.Name(h.Name), show.Time(h.Placed), show.Name(h.PlacedBy), show.Name(h.Reason)})
+		rows = append(rows, []string{human.Name(h.Sources), human.Name(h.Name), human.Time(h.Placed), human.Name(h.PlacedBy), human.Name(h.Reason)})
 	}
 	a.printDone(out, func(w io.Writer) {
 		if len(rows) == 0 {
-			show.Printf(w, "No source is held.\n")
+			human.Printf(w, "No source is held.\n")
 			return
 		}
-		show.Table(w, []string{"SOURCES", "HOLD", "PLACED", "BY", "REASON"}, rows)
+		human.Table(w, []string{"SOURCES", "HOLD", "PLACED", "BY", "REASON"}, rows)
 	})
 	return nil
 }
@@ -141,15 +141,15 @@ func (a *app) printChanged(id client.BackupID, listing *client.Listing) {
 	a.printDone(listingAsJSON(listing), func(w io.Writer) {
 		switch {
 		case listing == nil:
-			show.Printf(w, "Done. Backup %s has since expired or been erased.\n", id)
+			human.Printf(w, "Done. Backup %s has since expired or been erased.\n", id)
 			return
 		case listing.LockedUntil.IsZero():
-			show.Printf(w, "Backup %s has %s and no lock.\n", id, show.Count(len(listing.Holds), "hold"))
+			human.Printf(w, "Backup %s has %s and no lock.\n", id, human.Count(len(listing.Holds), "hold"))
 		default:
-			show.Printf(w, "Backup %s is locked until %s.\n", id, show.Time(listing.LockedUntil))
+			human.Printf(w, "Backup %s is locked until %s.\n", id, human.Time(listing.LockedUntil))
 		}
 		for _, hold := range listing.Holds {
-			show.Printf(w, "  held: %s (%s)\n", show.Name(hold.Name), show.Name(hold.Reason))
+			human.Printf(w, "  held: %s (%s)\n", human.Name(hold.Name), human.Name(hold.Reason))
 		}
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) lsCommand() *cobra.Command {
@@ -68,14 +68,14 @@ type entryRow struct {
 func newEntryRow(e *client.Entry) entryRow {
 	return entryRow{
 		Path: showPath(e.Path), Type: e.Kind.String(), Size: e.Size, Mode: fmt.Sprintf("%04o", e.Mode),
-		UID: e.UID, GID: e.GID, User: show.Name(e.User), Group: show.Name(e.Group),
-		Modified: e.ModTime.UTC().Format(time.RFC3339Nano), Target: show.Name(e.Target), Torn: e.Torn, entry: e,
+		UID: e.UID, GID: e.GID, User: human.Name(e.User), Group: human.Name(e.Group),
+		Modified: e.ModTime.UTC().Format(time.RFC3339Nano), Target: human.Name(e.Target), Torn: e.Torn, entry: e,
 	}
 }
 
 func (r entryRow) String() string {
 	line := fmt.Sprintf("%-11s %-8s %-8s %12d %s %s", r.entry.FileMode(),
-		cmp.Or(r.User, strconv.Itoa(int(r.UID))), cmp.Or(r.Group, strconv.Itoa(int(r.GID))), r.Size, show.Time(r.entry.ModTime), r.Path)
+		cmp.Or(r.User, strconv.Itoa(int(r.UID))), cmp.Or(r.Group, strconv.Itoa(int(r.GID))), r.Size, human.Time(r.entry.ModTime), r.Path)
 	if r.Target != "" {
 		line += " -> " + r.Target
 	}
@@ -83,4 +83,4 @@ func (r entryRow) String() string {
 }
 
 // showPath escapes a path in a backup, whose top folder has the empty one.
-func showPath(path string) string { return cmp.Or(show.Name(path), ".") }
+func showPath(path string) string { return cmp.Or(human.Name(path), ".") }

@@ -11,16 +11,15 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 func (a *app) nodeConfigCommand() *cobra.Command {
 	var disk, secretsPath, out string
 	var metricsPort int
-	var capacity units.Size
+	var capacity human.Size
 	command := &cobra.Command{
 		Use: "config NODE|SITE --secrets FILE --out FOLDER", Short: "Make a node's config again", Args: cobra.ExactArgs(1),
 		Long: `Makes a node's config again, or those of a whole site. Folder, metrics port and capacity
@@ -72,7 +71,7 @@ are those noted in the secrets. A flag changes one, and is noted there in turn.`
 		}
 		return a.print(nodes, func(w io.Writer) {
 			for _, n := range nodes {
-				show.Printf(w, "Wrote %s.\n", show.Line(filepath.Join(out, n.Config)))
+				human.Printf(w, "Wrote %s.\n", human.Line(filepath.Join(out, n.Config)))
 			}
 		})
 	}

@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // print writes a command's result: value with --json, and otherwise what forPeople writes.
@@ -16,7 +16,7 @@ func (a *app) print(value any, forPeople func(w io.Writer)) error {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(value)
 	}
-	return show.Buffered(a.stdout, forPeople)
+	return human.Buffered(a.stdout, forPeople)
 }
 
 // printDone is print after a change. It cannot fail, since the exit code would say that nothing has changed.
@@ -42,5 +42,5 @@ func (a *app) hideOutput() {
 
 // note writes one line to standard error.
 func (a *app) note(format string, args ...any) {
-	_, _ = fmt.Fprintln(a.stderr, "lockvault:", show.Line(fmt.Sprintf(format, args...)))
+	_, _ = fmt.Fprintln(a.stderr, "lockvault:", human.Line(fmt.Sprintf(format, args...)))
 }

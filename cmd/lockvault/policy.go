@@ -11,8 +11,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const defaultKeepAll = 48 * time.Hour
@@ -74,7 +73,7 @@ func ruleFlags(command *cobra.Command) func() *client.PolicyRules {
 	flags.Var(&within, "keep-all", "keep every backup for this long")
 	for i, name := range policy.TierNames {
 		rules.Tiers = append(rules.Tiers, new(client.PolicyTier))
-		flags.Var((*units.Count)(&rules.Tiers[i].Keep), name, "keep this `NUMBER` of "+name+" backups")
+		flags.Var((*human.Number)(&rules.Tiers[i].Keep), name, "keep this `NUMBER` of "+name+" backups")
 		flags.Var(&locks[i], "lock-"+name, "lock each "+name+" backup for this long")
 	}
 	return func() *client.PolicyRules {
@@ -132,7 +131,7 @@ func (a *app) changePolicy(ctx context.Context, c *client.Client, set *client.Po
 	if err != nil {
 		return err
 	}
-	a.note(`the policies would then expire %s and lock %d: see "policy preview", or stop the change with "policy undo"`, show.Count(expired, "backup"), locked)
+	a.note(`the policies would then expire %s and lock %d: see "policy preview", or stop the change with "policy undo"`, human.Count(expired, "backup"), locked)
 	a.shown(a.printPolicies(set))
 	return nil
 }
@@ -178,8 +177,8 @@ func newEffectRow(e *client.PolicyEffect) fmt.Stringer {
 }
 
 func (r effectRow) String() string {
-	return fmt.Sprintf(effectColumns, r.ID, show.Time(r.Created), show.Time(r.effect.Expires), show.Time(r.effect.LockedUntil),
-		show.Name(r.Source)+remarks(r.listing))
+	return fmt.Sprintf(effectColumns, r.ID, human.Time(r.Created), human.Time(r.effect.Expires), human.Time(r.effect.LockedUntil),
+		human.Name(r.Source)+remarks(r.listing))
 }
 
 type policyJSON struct {
@@ -206,10 +205,10 @@ func rulesAsJSON(r *client.PolicyRules) *rulesJSON {
 	if r == nil {
 		return nil
 	}
-	out := &rulesJSON{r.Sources, r.Zone, units.SpanText(0, time.Duration(r.Within)), map[string]uint32{}, map[string]string{}}
+	out := &rulesJSON{r.Sources, r.Zone, human.SpanText(0, time.Duration(r.Within)), map[string]uint32{}, map[string]string{}}
 	for i, tier := range r.Tiers {
 		if out.Keep[policy.TierNames[i]] = tier.Keep; tier.Locks() {
-			out.Lock[policy.TierNames[i]] = units.SpanText(tier.LockYears, time.Duration(tier.LockNanos))
+			out.Lock[policy.TierNames[i]] = human.SpanText(tier.LockYears, time.Duration(tier.LockNanos))
 		}
 	}
 	return out
@@ -221,19 +220,19 @@ func (a *app) printPolicies(set *client.Policies) error {
 	for _, p := range set.Policies {
 		entry := policyJSON{Name: p.Name, Rules: rulesAsJSON(p.Rules)}
 		if p.Rules != nil {
-			rows = append(rows, []string{p.Name, "now", p.Rules.Summary(units.SpanText)})
+			rows = append(rows, []string{p.Name, "now", p.Rules.Summary(human.SpanText)})
 		}
 		if p.Pending != nil {
 			entry.Pending = &pendingJSON{rulesAsJSON(p.Pending.Rules), p.Pending.By, time.UnixMilli(p.Pending.NotBefore).UTC()}
-			rows = append(rows, []string{p.Name, show.Time(entry.Pending.NotBefore), p.Pending.Rules.Summary(units.SpanText)})
+			rows = append(rows, []string{p.Name, human.Time(entry.Pending.NotBefore), p.Pending.Rules.Summary(human.SpanText)})
 		}
 		all = append(all, entry)
 	}
 	return a.print(all, func(w io.Writer) {
 		if len(rows) == 0 {
-			show.Printf(w, "No policies: a backup without --keep stays until it is erased.\n")
+			human.Printf(w, "No policies: a backup without --keep stays until it is erased.\n")
 			return
 		}
-		show.Table(w, []string{"POLICY", "FROM", "RULES"}, rows)
+		human.Table(w, []string{"POLICY", "FROM", "RULES"}, rows)
 	})
 }

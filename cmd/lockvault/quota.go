@@ -9,8 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) quotaCommand() *cobra.Command {
@@ -35,7 +34,7 @@ func (a *app) quotaCommand() *cobra.Command {
 }
 
 func (a *app) setQuota(ctx context.Context, c *client.Client, args []string) error {
-	var size units.Size
+	var size human.Size
 	if err := size.Set(args[1]); err != nil || size == 0 {
 		return vault.Errorf(vault.Invalid, "%q is not a size above zero, such as 500GiB", args[1])
 	}
@@ -68,14 +67,14 @@ func (a *app) listQuotas(ctx context.Context, c *client.Client, _ []string) erro
 	}
 	return a.print(quotas, func(w io.Writer) {
 		if len(quotas) == 0 {
-			show.Printf(w, "No quotas.\n")
+			human.Printf(w, "No quotas.\n")
 			return
 		}
 		var rows [][]string
 		for _, q := range quotas {
-			rows = append(rows, []string{q.Sources, show.Bytes(q.Bytes)})
+			rows = append(rows, []string{q.Sources, human.Bytes(q.Bytes)})
 		}
-		show.Table(w, []string{"SOURCES", "QUOTA FOR EACH"}, rows)
+		human.Table(w, []string{"SOURCES", "QUOTA FOR EACH"}, rows)
 	})
 }
 
@@ -87,8 +86,8 @@ func (a *app) showUsage(ctx context.Context, c *client.Client, args []string) er
 	return a.print(used, func(w io.Writer) {
 		quota := "no quota"
 		if used.Quota > 0 {
-			quota = "a quota of " + show.Bytes(used.Quota)
+			quota = "a quota of " + human.Bytes(used.Quota)
 		}
-		show.Printf(w, "%s is charged %s for %s, and has %s.\n", show.Name(args[0]), show.Bytes(used.Bytes), show.Count(used.Backups, "backup"), quota)
+		human.Printf(w, "%s is charged %s for %s, and has %s.\n", human.Name(args[0]), human.Bytes(used.Bytes), human.Count(used.Backups, "backup"), quota)
 	})
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
-	"github.com/lockvault/lockvault/internal/protocol/show"
 )
 
 func (a *app) receiptCommand() *cobra.Command {
@@ -93,7 +93,7 @@ func verifyReceipt(r *client.Receipt, trust *pki.Trust) (validReceipt, error) {
 
 func (v validReceipt) String() string {
 	return fmt.Sprintf("Valid: backup %s was erased at the request of %s, made %s. Its bytes leave the disks by %s. Signed by %s and %s.",
-		v.Backup, show.Name(v.RequestedBy), show.Time(v.RequestedAt), show.Time(v.BytesGoneBy), show.Name(v.SignedBy[0]), show.Name(v.SignedBy[1]))
+		v.Backup, human.Name(v.RequestedBy), human.Time(v.RequestedAt), human.Time(v.BytesGoneBy), human.Name(v.SignedBy[0]), human.Name(v.SignedBy[1]))
 }
 
 // trust loads the cluster's authorities from a PEM file, or with no path from the client's config.

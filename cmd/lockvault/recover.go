@@ -17,8 +17,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) recoverCommand() *cobra.Command {
@@ -58,7 +57,7 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 			return err
 		}
 		if flags.Changed("at") {
-			var moment units.Moment
+			var moment human.Moment
 			if err := moment.Set(at); err != nil {
 				return vault.Errorf(vault.Invalid, "--at: %v", err)
 			}
@@ -115,14 +114,14 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 		a.note("warning: the journal of this recovery could not be kept: %v", result.Unremembered)
 	}
 	for _, s := range result.Sources {
-		a.noteOpenCases(show.Name(s.Source), s.OpenCases)
+		a.noteOpenCases(human.Name(s.Source), s.OpenCases)
 	}
 	out := recoveryAsJSON(result)
 	a.printDone(out, func(w io.Writer) {
 		printRecovery(w, result, "restored", true)
-		show.Printf(w, "\n%d of %s came back, with %s, in %v.\n", out.Recovered, show.Count(len(out.Sources), "source"), show.Bytes(out.Bytes), rounded(result.Took))
+		human.Printf(w, "\n%d of %s came back, with %s, in %v.\n", out.Recovered, human.Count(len(out.Sources), "source"), human.Bytes(out.Bytes), rounded(result.Took))
 		if result.Sources[0].Critical && ctx.Err() == nil {
-			show.Printf(w, "The critical ones had ended after %v, of the %v allowed.\n", rounded(result.DueTook), result.Deadline)
+			human.Printf(w, "The critical ones had ended after %v, of the %v allowed.\n", rounded(result.DueTook), result.Deadline)
 		}
 	})
 	if err != nil {
@@ -144,8 +143,8 @@ func (a *app) rehearse(ctx context.Context, c *client.Client, plan *client.Recov
 	out.Rehearsal = r
 	return cmp.Or(err, a.print(out, func(w io.Writer) {
 		printRecovery(w, result.Recovery, "verified", false)
-		show.Printf(w, "\nRead and verified %s from %s in %v, and wrote nothing.\n%s.\nThe limit was %s.\n",
-			show.Bytes(r.Bytes), show.Name(r.Site), rounded(result.Took), r.Verdict(), show.Line(r.Limit))
+		human.Printf(w, "\nRead and verified %s from %s in %v, and wrote nothing.\n%s.\nThe limit was %s.\n",
+			human.Bytes(r.Bytes), human.Name(r.Site), rounded(result.Took), r.Verdict(), human.Line(r.Limit))
 	}))
 }
 

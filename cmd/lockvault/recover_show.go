@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // accountEvery is how often a recovery prints how far each running source has come.
@@ -16,7 +16,7 @@ const accountEvery = 5 * time.Second
 
 // watchRecovery has a recovery's progress shown on standard error, until stop.
 func (a *app) watchRecovery(options *client.RecoverOptions, doing string) (stop func()) {
-	bar, told := show.NewProgress(a.stderr, doing), time.Duration(-1)
+	bar, told := human.NewProgress(a.stderr, doing), time.Duration(-1)
 	options.Progress = func(r *client.Recovery) {
 		var done, total uint64
 		var running []string
@@ -27,7 +27,7 @@ func (a *app) watchRecovery(options *client.RecoverOptions, doing string) (stop 
 				earlier++
 				continue
 			case s.State == client.Running:
-				running = append(running, fmt.Sprintf("  %s: %s of %s\n", show.Name(s.Source), show.Bytes(s.Done), show.Bytes(max(s.Done, s.Total))))
+				running = append(running, fmt.Sprintf("  %s: %s of %s\n", human.Name(s.Source), human.Bytes(s.Done), human.Bytes(max(s.Done, s.Total))))
 			case s.State != client.Waiting:
 				ended, s.Total = ended+1, s.Done
 			}
@@ -36,25 +36,25 @@ func (a *app) watchRecovery(options *client.RecoverOptions, doing string) (stop 
 		switch bar.Set(done, total); {
 		case told < 0:
 			if earlier > 0 {
-				show.Printf(bar, "Carrying on: %s came back earlier. --restart begins anew.\n", show.Count(earlier, "source"))
+				human.Printf(bar, "Carrying on: %s came back earlier. --restart begins anew.\n", human.Count(earlier, "source"))
 			}
-			show.Printf(bar, "%s %s, %s\n", doing, show.Count(len(r.Sources)-earlier, "source"), show.Bytes(total))
+			human.Printf(bar, "%s %s, %s\n", doing, human.Count(len(r.Sources)-earlier, "source"), human.Bytes(total))
 		case r.Took-told >= accountEvery:
 			left := ""
 			if r.Left > 0 {
 				left = fmt.Sprintf(", about %v left", max(r.Left.Round(time.Second), time.Second))
 			}
-			show.Printf(bar, "%d of %d ended, %s of %s%s\n%s", ended+earlier, len(r.Sources), show.Bytes(done), show.Bytes(total), left, strings.Join(running, ""))
+			human.Printf(bar, "%d of %d ended, %s of %s%s\n%s", ended+earlier, len(r.Sources), human.Bytes(done), human.Bytes(total), left, strings.Join(running, ""))
 		default:
 			return
 		}
 		told = r.Took
 	}
 	options.Ended = func(s client.RecoveredSource) {
-		show.Printf(bar, "%s: %s\n", show.Name(s.Source), show.Line(outcomeOf(s, "done")))
+		human.Printf(bar, "%s: %s\n", human.Name(s.Source), human.Line(outcomeOf(s, "done")))
 	}
 	options.Missed = func(source, path string, why error) {
-		show.Printf(bar, "lockvault: not restored: %s: %s: %s\n", show.Name(source), showPath(path), show.Line(why.Error()))
+		human.Printf(bar, "lockvault: not restored: %s: %s: %s\n", human.Name(source), showPath(path), human.Line(why.Error()))
 	}
 	return bar.Stop
 }
@@ -77,7 +77,7 @@ func outcomeOf(s client.RecoveredSource, success string) string {
 		{s.Restored.Renumbered.Count, "with owners renumbered"}, {s.Restored.Strangers.Count, "with owners unknown here"}, {s.Restored.Deleted, "deleted"},
 	} {
 		if of.count > 0 {
-			success += fmt.Sprintf(", %s %s", show.Count(of.count, "path"), of.what)
+			success += fmt.Sprintf(", %s %s", human.Count(of.count, "path"), of.what)
 		}
 	}
 	return success + remarks(s.Backup)
@@ -88,12 +88,12 @@ func printRecovery(w io.Writer, r *client.Recovery, success string, withDest boo
 	var back, lacking [][]string
 	header := []string{"SOURCE", "CRITICAL", "BACKUP", "MADE", "SIZE", "TIME", "TO", "RESULT"}
 	for _, s := range r.Sources {
-		row := []string{s.Source, "-", "-", "-", show.Bytes(s.Total), rounded(s.Took).String(), s.Dest, outcomeOf(s, success)}
+		row := []string{s.Source, "-", "-", "-", human.Bytes(s.Total), rounded(s.Took).String(), s.Dest, outcomeOf(s, success)}
 		if s.Critical {
 			row[1] = "yes"
 		}
 		if s.Backup != nil {
-			row[2], row[3] = s.Backup.ID.String()[:12], show.Time(s.Backup.Created)
+			row[2], row[3] = s.Backup.ID.String()[:12], human.Time(s.Backup.Created)
 		}
 		if !withDest {
 			row = slices.Delete(row, 6, 7)
@@ -107,7 +107,7 @@ func printRecovery(w io.Writer, r *client.Recovery, success string, withDest boo
 	if !withDest {
 		header = slices.Delete(header, 6, 7)
 	}
-	show.Table(w, header, append(back, lacking...))
+	human.Table(w, header, append(back, lacking...))
 }
 
 type recoveryJSON struct {
@@ -135,7 +135,7 @@ type recoveredJSON struct {
 func recoveryAsJSON(r *client.Recovery) *recoveryJSON {
 	out := &recoveryJSON{Seconds: r.Took.Seconds(), DueSeconds: r.DueTook.Seconds(), DeadlineSeconds: r.Deadline.Seconds()}
 	for _, s := range r.Sources {
-		one := recoveredJSON{s.Source, show.Name(s.Dest), s.Critical, s.State, s.Earlier, "", listingAsJSON(s.Backup), s.Done, s.Took.Seconds()}
+		one := recoveredJSON{s.Source, human.Name(s.Dest), s.Critical, s.State, s.Earlier, "", listingAsJSON(s.Backup), s.Done, s.Took.Seconds()}
 		if s.Err != nil {
 			one.Error = s.Err.Error()
 		}

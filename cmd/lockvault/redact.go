@@ -13,7 +13,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const (
@@ -73,7 +73,7 @@ and erases the original, all in one change. A locked or held backup is refused w
 			return err
 		}
 		done, saved := redactionJSON{listingAsJSON(replacement), receipt}, a.keepReceipt("", receipt)
-		a.printDone(done, func(w io.Writer) { show.Printf(w, "%s\n%s", done, saved) })
+		a.printDone(done, func(w io.Writer) { human.Printf(w, "%s\n%s", done, saved) })
 		return nil
 	}
 	return command
@@ -90,7 +90,7 @@ func (a *app) caseRedactCommand() *cobra.Command {
 			return err
 		}
 		if asked := redactable(found); len(asked) > 0 && !*yes {
-			if err := a.confirm(ctx, "Redact "+show.Count(len(asked), "backup")+", except any that are locked or held"); err != nil {
+			if err := a.confirm(ctx, "Redact "+human.Count(len(asked), "backup")+", except any that are locked or held"); err != nil {
 				return err
 			}
 		}
@@ -107,9 +107,9 @@ func (a *app) caseRedactCommand() *cobra.Command {
 			if len(left) > len(redactable(left)) {
 				kind = vault.Failed
 			}
-			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, show.Count(run.done, "backup"), len(left))
+			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, human.Count(run.done, "backup"), len(left))
 		}
-		a.note("redacted %s", show.Count(run.done, "backup"))
+		a.note("redacted %s", human.Count(run.done, "backup"))
 		return nil
 	}, "redact", "Redact every backup that is due; exit 3 if locked or held ones remain")
 	yes = yesFlag(command)

@@ -19,7 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/dev"
 	"github.com/lockvault/lockvault/internal/tools/install"
@@ -174,7 +174,7 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 		return fmt.Errorf("the cluster has taken the change, but (see lockvault node config): %w", err)
 	}
 	if r.hardware != nil {
-		r.note("move the files in %s to /etc/lockvault/nodes/ on their hosts, and start the new nodes", show.Line(filepath.Join(r.out, install.HostsDir)))
+		r.note("move the files in %s to /etc/lockvault/nodes/ on their hosts, and start the new nodes", human.Line(filepath.Join(r.out, install.HostsDir)))
 	}
 	if r.wait {
 		if err := r.showProgress(ctx, c); err != nil {
@@ -184,9 +184,9 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 	return r.print(map[string]any{"finished": r.wait, "added": nodes}, func(w io.Writer) {
 		printNodes(w, nodes)
 		if r.wait {
-			show.Printf(w, "Done: the cluster is healthy.\n")
+			human.Printf(w, "Done: the cluster is healthy.\n")
 		} else {
-			show.Printf(w, "The change has begun. lockvault status shows its progress, and is healthy once it is done.\n")
+			human.Printf(w, "The change has begun. lockvault status shows its progress, and is healthy once it is done.\n")
 		}
 	})
 }
@@ -197,7 +197,7 @@ func printNodes(w io.Writer, nodes []install.Node) {
 		rows[i] = []string{n.Name, strconv.Itoa(n.Cell), n.Rack, n.Address, n.DataDir}
 	}
 	if len(rows) > 0 {
-		show.Table(w, []string{"NODE", "CELL", "RACK", "ADDRESS", "DISK"}, rows)
+		human.Table(w, []string{"NODE", "CELL", "RACK", "ADDRESS", "DISK"}, rows)
 	}
 }
 
@@ -237,7 +237,7 @@ func (r *reshaper) showProgress(ctx context.Context, c *client.Client) error {
 		const mostShown = 3
 		if now := strings.Join(status.Problems[:min(len(status.Problems), mostShown)], "; "); now != shown {
 			shown = now
-			r.note("%s", show.Line(now))
+			r.note("%s", human.Line(now))
 		}
 	}
 	return context.Cause(ctx)

@@ -13,8 +13,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 func (a *app) restoreCommand() *cobra.Command {
@@ -74,7 +73,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 			if *yes {
 				return nil
 			}
-			return a.confirm(command.Context(), fmt.Sprintf("Backup %s has no record of what it excluded or could not read. Delete all that it lacks from %s", id, show.Name(args[1])))
+			return a.confirm(command.Context(), fmt.Sprintf("Backup %s has no record of what it excluded or could not read. Delete all that it lacks from %s", id, human.Name(args[1])))
 		}
 		return a.restore(command.Context(), c, id, args[1], options)
 	}
@@ -96,7 +95,7 @@ func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
 			a.note("--critical needs the restore role, so this restore takes its turn with the others")
 		}
 	}
-	command.Flags().Var((*units.Size)(&options.BytesPerSecond), "limit-rate", "fetch at most this much a second")
+	command.Flags().Var((*human.Size)(&options.BytesPerSecond), "limit-rate", "fetch at most this much a second")
 }
 
 func (a *app) noteIncomplete(l *client.Listing) {
@@ -109,10 +108,10 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 	incomplete := false
 	options.Opened = func(l *client.Listing) { incomplete = l.Incomplete; a.noteIncomplete(l) }
 	// The bar starts late, since it would draw over a question.
-	bar := sync.OnceValue(func() *show.Progress { return show.NewProgress(a.stderr, "Restoring") })
+	bar := sync.OnceValue(func() *human.Progress { return human.NewProgress(a.stderr, "Restoring") })
 	options.Progress = func(done, total uint64) { bar().Set(done, total) }
 	options.Missed = func(path string, why error) {
-		show.Printf(bar(), "lockvault: not restored: %s: %s\n", showPath(path), show.Line(why.Error()))
+		human.Printf(bar(), "lockvault: not restored: %s: %s\n", showPath(path), human.Line(why.Error()))
 	}
 	var spared client.Shortfall
 	options.Changed = func(action client.Action, path string) {
@@ -126,18 +125,18 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 		return err
 	}
 	if of := result.Renumbered; of.Count > 0 {
-		a.note("%s got owners by name, such as %s: %v. --numeric-owner keeps the numbers", show.Count(of.Count, "path"), showPath(of.Path), of.Why)
+		a.note("%s got owners by name, such as %s: %v. --numeric-owner keeps the numbers", human.Count(of.Count, "path"), showPath(of.Path), of.Why)
 	}
 	if of := result.Strangers; of.Count > 0 {
-		a.note("%s may now belong to somebody else, such as %s: %v", show.Count(of.Count, "path"), showPath(of.Path), of.Why)
+		a.note("%s may now belong to somebody else, such as %s: %v", human.Count(of.Count, "path"), showPath(of.Path), of.Why)
 	}
 	if spared.Count > 0 {
-		a.note("--delete spared %s that the backup does not speak for, such as %s. --dry-run lists them", show.Count(spared.Count, "path"), showPath(spared.Path))
+		a.note("--delete spared %s that the backup does not speak for, such as %s. --dry-run lists them", human.Count(spared.Count, "path"), showPath(spared.Path))
 	}
 	a.noteShortfall("the owner", result.Owners)
 	a.noteShortfall("some attributes", result.Attributes)
 	if result.Torn > 0 {
-		a.note("%s kept changing during the backup, and may be inconsistent", show.Count(result.Torn, "file"))
+		a.note("%s kept changing during the backup, and may be inconsistent", human.Count(result.Torn, "file"))
 	}
 	if err != nil {
 		return err
@@ -148,9 +147,9 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 		"incomplete": incomplete, "deleted": result.Deleted, "spared": spared.Count,
 		"owners_renumbered": result.Renumbered.Count, "owners_unknown": result.Strangers.Count, "open_cases": cases,
 	}, func(w io.Writer) {
-		show.Printf(w, "Restored %s, %s, to %s\n", show.Count(result.Files, "file"), show.Bytes(result.Bytes), show.Name(dest))
+		human.Printf(w, "Restored %s, %s, to %s\n", human.Count(result.Files, "file"), human.Bytes(result.Bytes), human.Name(dest))
 		if result.ReusedBytes > 0 || options.Delete {
-			show.Printf(w, "Found %s on the disk already, and deleted %s\n", show.Bytes(result.ReusedBytes), show.Count(result.Deleted, "path"))
+			human.Printf(w, "Found %s on the disk already, and deleted %s\n", human.Bytes(result.ReusedBytes), human.Count(result.Deleted, "path"))
 		}
 	})
 }
@@ -174,16 +173,16 @@ func (a *app) previewRestore(ctx context.Context, c *client.Client, id client.Ba
 
 func (a *app) noteShortfall(what string, of client.Shortfall) {
 	if of.Count > 0 {
-		a.note("could not set %s of %s, such as %s: %v", what, show.Count(of.Count, "path"), showPath(of.Path), of.Why)
+		a.note("could not set %s of %s, such as %s: %v", what, human.Count(of.Count, "path"), showPath(of.Path), of.Why)
 	}
 }
 
 func (a *app) restoreTar(ctx context.Context, c *client.Client, id client.BackupID, options client.ReadOptions) error {
-	if show.IsTerminal(a.stdout) {
+	if human.IsTerminal(a.stdout) {
 		return vault.Errorf(vault.Invalid, "--tar would write an archive to the terminal: redirect it to a file or a pipe")
 	}
 	a.noteCases(ctx, c, id, options.Paths...)
-	bar := show.NewProgress(a.stderr, "Restoring")
+	bar := human.NewProgress(a.stderr, "Restoring")
 	defer bar.Stop()
 	return c.WriteTar(ctx, a.stdout, id, options, bar.Set)
 }

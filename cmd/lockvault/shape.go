@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -28,7 +28,7 @@ It is refused while the site works, or while the other is an unfinished copy.`,
 		at, err := m.SiteNamed(args[0])
 		want := &intention{
 			change: &client.Reshaping{Lost: true, WholeSite: true}, perCell: config.MinCellNodes,
-			question: fmt.Sprintf("Shut every node of %s out for good", show.Name(args[0])),
+			question: fmt.Sprintf("Shut every node of %s out for good", human.Name(args[0])),
 		}
 		for cell := range vault.CellID(len(m.Cells)) {
 			want.cells[at] = append(want.cells[at], cell)
@@ -57,7 +57,7 @@ It is refused while the cell works, or while its twin is an unfinished copy.`,
 	}, true, func(m *site.Map, args []string) (*intention, error) {
 		want, err := inCell(m, args, config.MinCellNodes)
 		want.change.Lost = true
-		want.question = fmt.Sprintf("Shut every node of cell %s at %s out for good", show.Name(args[1]), show.Name(args[0]))
+		want.question = fmt.Sprintf("Shut every node of cell %s at %s out for good", human.Name(args[1]), human.Name(args[0]))
 		return want, err
 	}))
 	return command

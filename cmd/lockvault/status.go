@@ -13,15 +13,14 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // maxDownShown is how many of a site's nodes that are down the text locates. JSON has them all.
 const maxDownShown = 16
 
 func (a *app) statusCommand() *cobra.Command {
-	var patience units.Duration
+	var patience human.Duration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show both sites' health and space",
@@ -72,13 +71,13 @@ func writeStatus(w io.Writer, status *client.Status) {
 			rows[i] = append(rows[i], figure[1])
 		}
 	}
-	show.Table(w, header, rows)
-	show.Printf(w, "\n%s: %s.\n", status.Verdict.Title(), status.Verdict.Meaning())
+	human.Table(w, header, rows)
+	human.Printf(w, "\n%s: %s.\n", status.Verdict.Title(), status.Verdict.Meaning())
 	for _, problem := range status.Problems {
-		show.Printf(w, "  problem: %s\n", show.Line(problem))
+		human.Printf(w, "  problem: %s\n", human.Line(problem))
 	}
 	for _, warning := range status.Warnings {
-		show.Printf(w, "  warning: %s\n", show.Line(warning))
+		human.Printf(w, "  warning: %s\n", human.Line(warning))
 	}
 	if status.Advice != nil {
 		writeAdvice(w, status)
@@ -94,13 +93,13 @@ func writeAdvice(w io.Writer, status *client.Status) {
 			}
 		}
 	}
-	if show.Printf(w, "\n%s\n%s\n", show.Line(status.Advice.Risk), show.Line(status.Advice.Works)); len(rows) > 0 {
-		show.Printf(w, "\n")
-		show.Table(w, []string{"DOWN", "HOST", "RACK", "DISK"}, rows)
+	if human.Printf(w, "\n%s\n%s\n", human.Line(status.Advice.Risk), human.Line(status.Advice.Works)); len(rows) > 0 {
+		human.Printf(w, "\n")
+		human.Table(w, []string{"DOWN", "HOST", "RACK", "DISK"}, rows)
 	}
-	show.Printf(w, "\n")
+	human.Printf(w, "\n")
 	for _, step := range status.Advice.Steps {
-		show.Printf(w, "  to do: %s\n", show.Line(step))
+		human.Printf(w, "  to do: %s\n", human.Line(step))
 	}
 }
 
@@ -125,9 +124,9 @@ func siteFigures(s *client.SiteStatus) [][2]string {
 		{"Backups running", number(s.OpenUploads)},
 		{"Chunks", number(s.Chunks)},
 		{"Duplicate chunks", number(s.DuplicateChunks)},
-		{"Size of chunks", show.Bytes(s.ChunkBytes)},
-		{"On disk", show.Bytes(s.DiskBytes)},
-		{"Free", show.Bytes(s.FreeBytes)},
+		{"Size of chunks", human.Bytes(s.ChunkBytes)},
+		{"On disk", human.Bytes(s.DiskBytes)},
+		{"Free", human.Bytes(s.FreeBytes)},
 		{"Last cleanup", cleanup},
 		{"Dead bytes on disk", waiting},
 	}

@@ -15,8 +15,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/planfile"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 )
 
 const (
@@ -98,7 +98,7 @@ func parse(raw []byte, now time.Time) (*Plan, error) {
 		"restore": func(n *yaml.Node) error { steps = n; return nil },
 		"at":      p.readTime(&usual),
 		"deadline": readText(func(text string) error {
-			if err := (*units.Duration)(&plan.Deadline).Set(text); err != nil || plan.Deadline > 0 {
+			if err := (*human.Duration)(&plan.Deadline).Set(text); err != nil || plan.Deadline > 0 {
 				return err
 			}
 			return errors.New("the deadline cannot be zero")
@@ -213,7 +213,7 @@ func (p *parser) readList(into *[]string, check func(string) error) func(*yaml.N
 
 func (p *parser) readTime(into *Step) func(*yaml.Node) error {
 	return readText(func(text string) error {
-		moment, err := units.ParseMoment(text, p.now)
+		moment, err := human.ParseMoment(text, p.now)
 		into.At, into.at = moment.Last, text
 		return err
 	})

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // Verdict is a cluster's health in a word.
@@ -70,7 +70,7 @@ func (j *judge) risk() (atRisk bool, text string) {
 		if s.FailuresTolerated == 0 {
 			return s.Name + " cannot spare another node"
 		}
-		return fmt.Sprintf("%s can lose %s in any cell", s.Name, show.Count(s.FailuresTolerated, "more node"))
+		return fmt.Sprintf("%s can lose %s in any cell", s.Name, human.Count(s.FailuresTolerated, "more node"))
 	}
 	switch {
 	case j.Verdict == DataLost:

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const (
@@ -186,32 +186,32 @@ func (j *judge) explain(now time.Time) {
 func (j *judge) explainSite(s *Site) {
 	before := len(j.Problems)
 	if s.LostPacks > 0 {
-		j.problem("%s has %s with chunks that neither site can read: run lockvault check", s.Name, show.Count(s.LostPacks, "pack"))
+		j.problem("%s has %s with chunks that neither site can read: run lockvault check", s.Name, human.Count(s.LostPacks, "pack"))
 	}
 	if len(s.CellsWithoutLeader) > 0 {
-		j.problem("%s has %s without a leader: %s", s.Name, show.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))
+		j.problem("%s has %s without a leader: %s", s.Name, human.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))
 	}
 	if len(s.FullCells) > 0 {
-		j.problem("%s has %s, where backups are refused: %s", s.Name, show.Count(len(s.FullCells), "full cell"), list(s.FullCells))
+		j.problem("%s has %s, where backups are refused: %s", s.Name, human.Count(len(s.FullCells), "full cell"), list(s.FullCells))
 	}
 	if len(s.NodesDown) > 0 {
-		j.problem("%s has %s down: %s", s.Name, show.Count(len(s.NodesDown), "node"), list(s.NodesDown))
+		j.problem("%s has %s down: %s", s.Name, human.Count(len(s.NodesDown), "node"), list(s.NodesDown))
 	}
 	if len(s.NodesCatchingUp) > 0 {
-		j.problem("%s has %s catching up: %s", s.Name, show.Count(len(s.NodesCatchingUp), "node"), list(s.NodesCatchingUp))
+		j.problem("%s has %s catching up: %s", s.Name, human.Count(len(s.NodesCatchingUp), "node"), list(s.NodesCatchingUp))
 	}
 	if s.DegradedPacks > 0 || s.DegradedKeys > 0 {
 		j.problem("%s has %s and %s short of a shard, to be repaired",
-			s.Name, show.Count(s.DegradedPacks, "pack"), show.Count(s.DegradedKeys, "backup key"))
+			s.Name, human.Count(s.DegradedPacks, "pack"), human.Count(s.DegradedKeys, "backup key"))
 	}
 	if len(j.Problems) == before && s.FailuresTolerated < vault.ParityShards {
 		j.problem("%s has a cell that is short of voters or shards", s.Name)
 	}
 	if len(s.NodesSlow) > 0 {
-		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s demoted for a slow disk or link: %s", s.Name, show.Count(len(s.NodesSlow), "node"), list(s.NodesSlow)))
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s demoted for a slow disk or link: %s", s.Name, human.Count(len(s.NodesSlow), "node"), list(s.NodesSlow)))
 	}
 	if len(s.WrongClocks) > 0 {
-		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s: %s", s.Name, show.Count(len(s.WrongClocks), "wrong clock"), list(s.WrongClocks)))
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s: %s", s.Name, human.Count(len(s.WrongClocks), "wrong clock"), list(s.WrongClocks)))
 	}
 }
 
@@ -232,7 +232,7 @@ func offset(ahead Seconds) string {
 func (s Seconds) String() string {
 	const day = 24 * 60 * 60
 	if s >= 2*day {
-		return show.Count(int(s/day), "day")
+		return human.Count(int(s/day), "day")
 	}
 	return s.Duration().Round(time.Second).String()
 }

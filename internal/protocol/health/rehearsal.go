@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // Rehearsal is the result of reading all that a recovery plan names, from one site.
@@ -39,16 +39,16 @@ func RehearsalOf(r *api.Rehearsal) *Rehearsal {
 
 // Verdict says in one sentence whether the deadline would be met.
 func (r *Rehearsal) Verdict() string {
-	due := show.Count(int(r.Sources), "source")
+	due := human.Count(int(r.Sources), "source")
 	if r.CriticalSources > 0 {
-		due = show.Count(int(r.CriticalSources), "critical source")
+		due = human.Count(int(r.CriticalSources), "critical source")
 	}
 	times := fmt.Sprintf("%s took %v of the %v allowed", due, r.DueTook.Duration().Round(time.Second/10), r.Deadline.Duration())
 	switch {
 	case r.Met:
 		return "The deadline would be met: " + times
 	case r.Failed > 0:
-		return fmt.Sprintf("The deadline would be missed: %d of %s could not be read", r.Failed, show.Count(int(r.Sources), "source"))
+		return fmt.Sprintf("The deadline would be missed: %d of %s could not be read", r.Failed, human.Count(int(r.Sources), "source"))
 	}
 	return "The deadline would be missed: " + times
 }

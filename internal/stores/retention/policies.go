@@ -13,8 +13,8 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 )
 
 // rememberedRequests is how many policy changes can be told from their repeats.
@@ -82,7 +82,7 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 			Rules: change.Rules, By: from.Name, NotBefore: event.Date + time.Duration(delay).Milliseconds(),
 			Delay: delay, StartTicks: now.Ticks, StartRunTime: now.RunTime,
 		}
-		event.Detail = fmt.Sprintf("%q will become: %s", change.Name, change.Rules.Summary(units.SpanText))
+		event.Detail = fmt.Sprintf("%q will become: %s", change.Name, change.Rules.Summary(human.SpanText))
 	}
 	var result *policy.Set
 	_, err = s.config.UpdateMap(ctx, func(m *site.Map) error {
@@ -139,7 +139,7 @@ func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
 		if err != nil {
 			return 0, err
 		}
-		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(units.SpanText))
+		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(human.SpanText))
 		return 0, s.config.Catalog.AuditOnce(ctx, rand.Uint64(), &catalog.Event{Date: date, Action: "policy", By: p.Pending.By, Detail: detail})
 	}
 	return 0, nil

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
@@ -46,12 +46,12 @@ func (d *Dashboard) ticks(from, to time.Time) (ticks []string) {
 
 func (d *Dashboard) windowChart(w report.Window) chart {
 	most := max(slices.Max(w.Slices[:]), 1)
-	c := chart{Top: show.Count(most, "backup"), Ticks: d.ticks(w.From, w.To)}
+	c := chart{Top: human.Count(most, "backup"), Ticks: d.ticks(w.From, w.To)}
 	width := full / float64(len(w.Slices))
 	for i, count := range w.Slices {
 		if count > 0 {
 			height := max(full*float64(count)/float64(most), 1)
-			title := show.Count(count, "backup") + " from " + d.date(w.From.Add(time.Duration(i)*w.Slice()))
+			title := human.Count(count, "backup") + " from " + d.date(w.From.Add(time.Duration(i)*w.Slice()))
 			c.Bars = append(c.Bars, bar{width * (float64(i) + 0.1), full - height, width * 0.8, height, title})
 		}
 	}
@@ -66,7 +66,7 @@ func (d *Dashboard) spaceChart(status *client.Status) chart {
 		most = max(most, slices.Max(s.DiskBytes[:]))
 	}
 	most += most / 10
-	c := chart{Top: show.Bytes(most), Ticks: d.ticks(from, status.Time)}
+	c := chart{Top: human.Bytes(most), Ticks: d.ticks(from, status.Time)}
 	for i, site := range status.Sites {
 		var points strings.Builder
 		for _, s := range samples {

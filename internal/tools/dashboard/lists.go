@@ -15,7 +15,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
@@ -64,7 +64,7 @@ func search[T any](page *listPage, items []T, nameOf func(T) string) (found []T)
 	var exact []T
 	for _, item := range items {
 		name := nameOf(item)
-		if key, shown := searchKey(name), show.Name(name); key == wanted {
+		if key, shown := searchKey(name), human.Name(name); key == wanted {
 			exact = append(exact, item)
 		} else if strings.Contains(key, wanted) || shown != name && strings.Contains(searchKey(shown), wanted) {
 			found = append(found, item)
@@ -138,7 +138,7 @@ func protected(page *listPage, made *report.Report, r *http.Request) bool {
 		return false
 	}
 	if len(all) == report.MaxProtected {
-		page.Note = "These are the newest " + show.Count(len(all), "backup") + ". A source's page has all of its own."
+		page.Note = "These are the newest " + human.Count(len(all), "backup") + ". A source's page has all of its own."
 	}
 	page.Protected = turn(page, r, search(page, all, func(p report.Protected) string { return p.Source }))
 	return true
@@ -159,7 +159,7 @@ func (d *Dashboard) source(w http.ResponseWriter, r *http.Request) {
 		http.Redirect(w, r, "/sources", http.StatusSeeOther)
 		return
 	}
-	if page.Title = show.Name(page.Name); page.Report.Value != nil {
+	if page.Title = human.Name(page.Name); page.Report.Value != nil {
 		page.Source = page.Report.Value.Catalogue.Source(page.Name)
 	}
 	var all []*client.Listing

@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/health"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
@@ -92,7 +92,7 @@ func (d *Dashboard) date(t time.Time) string { return t.In(d.config.Zone).Format
 
 func (d *Dashboard) formats() template.FuncMap {
 	return template.FuncMap{
-		"name": show.Name, "line": show.Line, "bytes": show.Bytes[uint64], "count": show.Count[int], "date": d.date,
+		"name": human.Name, "line": human.Line, "bytes": human.Bytes[uint64], "count": human.Count[int], "date": d.date,
 		"length": report.Length, "sourceLink": sourceLink, "tone": tone, "flaws": flaws, "standing": d.standing,
 		"windowChart": d.windowChart, "spaceChart": d.spaceChart,
 		"zone":    func(t time.Time) string { return t.In(d.config.Zone).Format("MST") },
@@ -100,7 +100,7 @@ func (d *Dashboard) formats() template.FuncMap {
 		"minus":   func(a, b int) int { return a - b },
 		"plus":    func(a, b uint64) uint64 { return a + b },
 		"total":   func(n uint64) string { return humanize.Comma(int64(n)) },
-		"count64": show.Count[uint64],
+		"count64": human.Count[uint64],
 		"clock":   func(t time.Time) string { return t.In(d.config.Zone).Format("Mon 15:04") },
 		"age": func(s health.Seconds) string {
 			return strings.TrimSpace(humanize.RelTime(time.Time{}, time.Time{}.Add(max(s.Duration(), time.Second)), "", ""))
@@ -149,5 +149,5 @@ func (d *Dashboard) standing(e report.Erasure) string {
 	case e.Left < day:
 		return "under a day left"
 	}
-	return show.Count(int(e.Left/day), "day") + " left"
+	return human.Count(int(e.Left/day), "day") + " left"
 }

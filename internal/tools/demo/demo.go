@@ -17,7 +17,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/health"
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/dev"
 )
 
@@ -58,7 +58,7 @@ func Run(ctx context.Context, folder string, out io.Writer, command Command) (er
 	}
 	defer func() {
 		if err = errors.Join(err, s.cleanUp()); err == nil {
-			show.Printf(out, "\nDone in %.1f s, and the cluster is removed. To keep one running: lockvault dev up --dir DIR\n", time.Since(began).Seconds())
+			human.Printf(out, "\nDone in %.1f s, and the cluster is removed. To keep one running: lockvault dev up --dir DIR\n", time.Since(began).Seconds())
 		}
 	}()
 	if s.folder, err = chooseFolder(folder, s.scratch); err != nil {
@@ -79,7 +79,7 @@ func Run(ctx context.Context, folder string, out io.Writer, command Command) (er
 		{"Bring east back, and erase the two unlocked backups", s.erase},
 		{"Clean up: the record's chunks go, and the shared ones stay", s.reclaim},
 	} {
-		show.Printf(out, "\n%d. %s\n", i+1, chapter.title)
+		human.Printf(out, "\n%d. %s\n", i+1, chapter.title)
 		if err := chapter.tell(); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (s *story) cleanUp() (err error) {
 	return errors.Join(err, removeTree(s.scratch))
 }
 
-func (s *story) say(format string, args ...any) { show.Printf(s.out, "     "+format+"\n", args...) }
+func (s *story) say(format string, args ...any) { human.Printf(s.out, "     "+format+"\n", args...) }
 
 // run shows a command and carries it out. Its JSON goes into result, unless that is nil.
 func (s *story) run(result any, stdin io.Reader, args ...string) error {
@@ -106,7 +106,7 @@ func (s *story) run(result any, stdin io.Reader, args ...string) error {
 
 // expect is run for a command that must end in one of the given ways. It returns the command's message.
 func (s *story) expect(ends []vault.Kind, result any, stdin io.Reader, args ...string) (string, error) {
-	show.Printf(s.out, "   $ lockvault %s\n", show.Line(strings.ReplaceAll(strings.Join(args, " "), s.scratch, "$DEMO")))
+	human.Printf(s.out, "   $ lockvault %s\n", human.Line(strings.ReplaceAll(strings.Join(args, " "), s.scratch, "$DEMO")))
 	return s.quietly(ends, result, stdin, args...)
 }
 
@@ -138,7 +138,7 @@ func (s *story) backUpFolder(into *backup, flags ...string) error {
 	if err != nil {
 		return err
 	}
-	s.say("%s are safe at both sites, and %s had to be sent.", show.Bytes(into.LogicalBytes), show.Bytes(into.NewBytes))
+	s.say("%s are safe at both sites, and %s had to be sent.", human.Bytes(into.LogicalBytes), human.Bytes(into.NewBytes))
 	if leftOut != "" {
 		s.say("Note: %s", leftOut)
 	}
@@ -159,7 +159,7 @@ func (s *story) deduplicate() error {
 	stored, err := s.storedBytes()
 	if err == nil {
 		s.say("Three backups of %s in all take %s of chunks at each site.",
-			show.Bytes(s.locked.LogicalBytes+s.copied.LogicalBytes+s.record.LogicalBytes), show.Bytes(stored))
+			human.Bytes(s.locked.LogicalBytes+s.copied.LogicalBytes+s.record.LogicalBytes), human.Bytes(stored))
 	}
 	return err
 }
@@ -190,7 +190,7 @@ func (s *story) loseASite() error {
 	}
 	files, err := compare(s.ctx, s.folder, restored)
 	if err == nil {
-		s.say("Compared %s with the originals: identical.", show.Count(files, "file"))
+		s.say("Compared %s with the originals: identical.", human.Count(files, "file"))
 	}
 	return err
 }
@@ -228,7 +228,7 @@ func (s *story) reclaim() error {
 	if after >= before {
 		return fmt.Errorf("cleanup left %d of %d bytes", after, before)
 	}
-	s.say("Each site's chunks went from %s to %s.", show.Bytes(before), show.Bytes(after))
+	s.say("Each site's chunks went from %s to %s.", human.Bytes(before), human.Bytes(after))
 	if err := s.run(nil, nil, "check", "--read-data"); err != nil {
 		return err
 	}

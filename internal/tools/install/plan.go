@@ -16,8 +16,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/planfile"
-	"github.com/lockvault/lockvault/internal/protocol/units"
 )
 
 const (
@@ -240,7 +240,7 @@ func readPort(into *int) func(*yaml.Node) error {
 }
 
 func (p *parser) readChunkSize(n *yaml.Node) error {
-	var size units.Size
+	var size human.Size
 	err := size.Set(n.Value)
 	if p.settings.ChunkSize = uint64(size); err == nil {
 		err = chunk.CheckAverage(uint64(size))
@@ -254,7 +254,7 @@ func (p *parser) readChunkSize(n *yaml.Node) error {
 // readSpan is for the times of locks and policies, where "m" could mean months.
 func (p *parser) readSpan(into *time.Duration) func(*yaml.Node) error {
 	return func(n *yaml.Node) error {
-		if _, err := units.ParseSpan(n.Value); err != nil {
+		if _, err := human.ParseSpan(n.Value); err != nil {
 			return planfile.Wrong(n, "%q: %v", n.Value, err)
 		}
 		return p.readDuration(into)(n)
@@ -263,7 +263,7 @@ func (p *parser) readSpan(into *time.Duration) func(*yaml.Node) error {
 
 func (p *parser) readDuration(into *time.Duration) func(*yaml.Node) error {
 	return func(n *yaml.Node) error {
-		err := (*units.Duration)(into).Set(n.Value)
+		err := (*human.Duration)(into).Set(n.Value)
 		if err == nil && *into == 0 {
 			err = errors.New("it cannot be zero")
 		} else if err == nil {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/units"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // Period says how a report's window is chosen: the last so long, or the last set hours to have ended. It is a flag's value.
@@ -32,7 +32,7 @@ var hoursForm = regexp.MustCompile(`^(\d\d?:\d\d)\s*(?:[-–—]|to)\s*(\d\d?:\d
 // Set reads a duration, or hours such as 20:00-06:00.
 func (p *Period) Set(text string) error {
 	if !strings.Contains(text, ":") {
-		length, err := units.ParseDuration(strings.TrimSpace(text))
+		length, err := human.ParseDuration(strings.TrimSpace(text))
 		if err == nil && length < time.Second {
 			err = vault.Errorf(vault.Invalid, "the window must be a second or longer")
 		}
@@ -51,7 +51,7 @@ func (p *Period) Set(text string) error {
 
 func (p *Period) String() string {
 	if p.last != 0 {
-		return units.SpanText(0, p.last)
+		return human.SpanText(0, p.last)
 	}
 	return p.opens.Format(clockLayout) + "-" + p.closes.Format(clockLayout)
 }

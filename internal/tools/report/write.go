@@ -11,19 +11,19 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/lockvault/lockvault/internal/protocol/show"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // WriteText writes the report as tables, with at most limit sources in each. w keeps its own errors.
 func (r *Report) WriteText(w io.Writer, limit int) {
-	show.Printf(w, "From %s to %s (%s)\n", show.Time(r.Window.From), show.Time(r.Window.To), Length(r.Window.Length()))
+	human.Printf(w, "From %s to %s (%s)\n", human.Time(r.Window.From), human.Time(r.Window.To), Length(r.Window.Length()))
 	rehearsal := "none"
 	if r.Rehearsal != nil {
-		rehearsal = show.Time(r.Rehearsal.Finished) + ". " + r.Rehearsal.Verdict()
+		rehearsal = human.Time(r.Rehearsal.Finished) + ". " + r.Rehearsal.Verdict()
 	}
-	show.Table(w, []string{"Sources", fmt.Sprintf("%s: %s missed, %s incomplete", comma(r.Sources), comma(len(r.Missed)), comma(len(r.Incomplete)))}, [][]string{
-		{"In the window", show.Count(r.Window.Backups, "backup") + " of " + show.Bytes(r.Window.LogicalBytes) + " in " + Length(r.Window.Used())},
-		{"In all", show.Count(r.Space.Backups, "backup") + " of " + show.Bytes(r.Space.LogicalBytes)},
+	human.Table(w, []string{"Sources", fmt.Sprintf("%s: %s missed, %s incomplete", comma(r.Sources), comma(len(r.Missed)), comma(len(r.Incomplete)))}, [][]string{
+		{"In the window", human.Count(r.Window.Backups, "backup") + " of " + human.Bytes(r.Window.LogicalBytes) + " in " + Length(r.Window.Used())},
+		{"In all", human.Count(r.Space.Backups, "backup") + " of " + human.Bytes(r.Space.LogicalBytes)},
 		{"Deduplication", r.Space.Saving()},
 		{"Protected", fmt.Sprintf("%s locked (%s ending within 7 days), %s held", comma(r.Locks.Locked), comma(r.Locks.EndingSoon), comma(r.Locks.Held))},
 		{"Restores running", comma(int(r.Restores))},
@@ -33,9 +33,9 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 	for _, e := range r.Erasures {
 		state := e.State
 		if !e.RetainedUntil.IsZero() {
-			state += " until " + show.Time(e.RetainedUntil)
+			state += " until " + human.Time(e.RetainedUntil)
 		}
-		rows = append(rows, []string{e.Reference, show.Time(e.Deadline), state})
+		rows = append(rows, []string{e.Reference, human.Time(e.Deadline), state})
 	}
 	section(w, "Open erasure requests", []string{"CASE", "DEADLINE", "STATE"}, rows)
 	for _, finding := range r.Findings() {
@@ -44,18 +44,18 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 			if s.Backup == "" {
 				rows = append(rows, []string{s.Name, "none", "-", "-", "-"})
 			} else {
-				rows = append(rows, []string{s.Name, s.Backup, show.Time(s.Created), show.Bytes(s.LogicalBytes), s.Growth()})
+				rows = append(rows, []string{s.Name, s.Backup, human.Time(s.Created), human.Bytes(s.LogicalBytes), s.Growth()})
 			}
 		}
 		section(w, finding.Title, []string{"SOURCE", "BACKUP", "CREATED", "SIZE", "GROWTH"}, rows)
 		if more := len(finding.Sources) - limit; more > 0 {
-			show.Printf(w, "and %s more: --all lists them\n", comma(more))
+			human.Printf(w, "and %s more: --all lists them\n", comma(more))
 		}
 	}
 	rows = nil
 	for _, day := range r.Days {
 		if day.Backups > 0 || len(rows) > 0 {
-			rows = append(rows, []string{day.Date, comma(day.Backups), show.Bytes(day.LogicalBytes)})
+			rows = append(rows, []string{day.Date, comma(day.Backups), human.Bytes(day.LogicalBytes)})
 		}
 	}
 	section(w, "Backups kept, by day", []string{"DAY", "BACKUPS", "SIZE"}, rows)
@@ -63,8 +63,8 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 
 func section(w io.Writer, title string, header []string, rows [][]string) {
 	if len(rows) > 0 {
-		show.Printf(w, "\n%s\n", title)
-		show.Table(w, header, rows)
+		human.Printf(w, "\n%s\n", title)
+		human.Table(w, header, rows)
 	}
 }
 
@@ -90,16 +90,16 @@ func (s Space) Saving() string {
 	if s.ChunkBytes == 0 {
 		return "not known"
 	}
-	return fmt.Sprintf("%.1f to 1, in %s of chunks", s.Ratio, show.Bytes(s.ChunkBytes))
+	return fmt.Sprintf("%.1f to 1, in %s of chunks", s.Ratio, human.Bytes(s.ChunkBytes))
 }
 
 // Growth prints GrowthBytes with its sign.
 func (s Source) Growth() string {
 	switch {
 	case s.GrowthBytes > 0:
-		return "+" + show.Bytes(s.GrowthBytes)
+		return "+" + human.Bytes(s.GrowthBytes)
 	case s.GrowthBytes < 0:
-		return "-" + show.Bytes(-s.GrowthBytes)
+		return "-" + human.Bytes(-s.GrowthBytes)
 	}
 	return "-"
 }
@@ -141,10 +141,10 @@ func stamp(t time.Time) string {
 	return t.UTC().Format(time.RFC3339)
 }
 
-// cell escapes a name so that no spreadsheet finds a formula in it, with show.Name's escapes alone.
+// cell escapes a name so that no spreadsheet finds a formula in it, with human.Name's escapes alone.
 // In many countries a spreadsheet splits at semicolons, where a new cell could begin.
 func cell(name string) string {
-	text := strings.ReplaceAll(show.Name(name), ";", `\x3b`)
+	text := strings.ReplaceAll(human.Name(name), ";", `\x3b`)
 	for _, start := range []string{"=", "+", "-", "@", " ", `"`, "'", "＝", "＋", "－", "＠"} {
 		if strings.HasPrefix(text, start) {
 			var escaped strings.Builder

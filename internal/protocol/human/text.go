@@ -1,6 +1,8 @@
-// Package show formats output for people. Whatever bytes a name holds, it stays
-// text: it never moves the cursor, starts a line or ends a column.
-package show
+// Package human writes text for people, and reads the durations and sizes that they write.
+//
+// Whatever bytes a name holds, it stays text: it never moves the cursor, starts a line or ends a column.
+// Nothing that is read has overflowed, and the types that hold it are command-line flag values.
+package human
 
 import (
 	"bufio"

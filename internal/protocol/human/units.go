@@ -1,6 +1,4 @@
-// Package units reads durations and sizes as people write them. Its types are
-// command-line flag values. Nothing that it accepts has overflowed.
-package units
+package human
 
 import (
 	"errors"
@@ -197,20 +195,20 @@ func (s *Size) String() string {
 // Type implements pflag.Value.
 func (*Size) Type() string { return "SIZE" }
 
-// Count is a flag value for a whole number. The flag package's own would read 030 as 24.
-type Count uint32
+// Number is a flag value for a whole number. The flag package's own would read 030 as 24.
+type Number uint32
 
 // Set implements pflag.Value.
-func (c *Count) Set(text string) error {
+func (c *Number) Set(text string) error {
 	n, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {
 		return errors.New("give a whole number")
 	}
-	*c = Count(n)
+	*c = Number(n)
 	return nil
 }
 
-func (c *Count) String() string { return strconv.FormatUint(uint64(*c), 10) }
+func (c *Number) String() string { return strconv.FormatUint(uint64(*c), 10) }
 
 // Type implements pflag.Value.
-func (*Count) Type() string { return "NUMBER" }
+func (*Number) Type() string { return "NUMBER" }
