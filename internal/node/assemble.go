@@ -18,7 +18,6 @@ import (
 	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
-	"github.com/lockvault/lockvault/internal/node/rehearsal"
 	"github.com/lockvault/lockvault/internal/node/reshape"
 	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -90,7 +89,7 @@ func (n *node) openCell() (err error) {
 		Uses:               catalog.Uses(),
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
-			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: rehearsal.Apply,
+			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: status.ApplyRehearsal,
 		},
 	})
 	if err == nil {
@@ -196,7 +195,7 @@ func (n *node) openCatalog() (err error) {
 	})
 	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)
-	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, rehearsal.Serve(twinChecked{n}, n.cell, &n.clock))
+	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, status.ServeRehearsals(twinChecked{n}, n.cell, &n.clock))
 	return nil
 }
 

@@ -6,8 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lockvault/lockvault/internal/base/web"
-	"github.com/lockvault/lockvault/internal/node/metrics"
+	"github.com/lockvault/lockvault/internal/node/status"
 )
 
 // serveMetrics starts before the node has caught up, so that one which never does is seen.
@@ -19,6 +18,8 @@ func (n *node) serveMetrics(ctx context.Context, group *errgroup.Group) error {
 	if err != nil {
 		return fmt.Errorf("serve metrics: %w", err)
 	}
-	group.Go(func() error { return web.Serve(ctx, listener, metrics.Handler(n.status, n.peers, n.logger), n.logger) })
+	group.Go(func() error {
+		return status.ServeHTTP(ctx, listener, status.Metrics(n.status, n.peers, n.logger), n.logger)
+	})
 	return nil
 }

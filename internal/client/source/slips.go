@@ -6,12 +6,13 @@ import (
 	"os/user"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/text/unicode/norm"
 
-	"github.com/lockvault/lockvault/internal/base/lazy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -31,10 +32,16 @@ type reading struct {
 }
 
 var (
-	variable  = lazy.Regexp(`^(~[\w.-]*)(?:/|$)|\$\{\w+\}|\$\w+|%\w+%`)
-	otherTool = lazy.Regexp(`^(--exclude[= ]|-\s|!\s|(sh|fm|pp|pf|re):)\s*|\s+(#|//).*$|\s*[,;]$`)
-	separator = lazy.Regexp(`[\s,;|]+`)
-	asRegexp  = strings.NewReplacer(`.*`, `*`, `\.`, `.`)
+	variable = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`^(~[\w.-]*)(?:/|$)|\$\{\w+\}|\$\w+|%\w+%`)
+	})
+	otherTool = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`^(--exclude[= ]|-\s|!\s|(sh|fm|pp|pf|re):)\s*|\s+(#|//).*$|\s*[,;]$`)
+	})
+	separator = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`[\s,;|]+`)
+	})
+	asRegexp = strings.NewReplacer(`.*`, `*`, `\.`, `.`)
 )
 
 // expand puts in home folders and environment variables. Any that is not set stays, as in $RECYCLE.BIN.

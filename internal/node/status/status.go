@@ -1,5 +1,5 @@
-// Package status gathers every node's report. It asks each cell through one of
-// its nodes, stores nothing, and leaves out whoever does not answer in time.
+// Package status gathers and serves what the cluster reports of itself. It asks each cell
+// through one of its nodes, and leaves out whoever does not answer in time.
 package status
 
 import (

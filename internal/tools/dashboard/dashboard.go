@@ -20,7 +20,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/base/web"
+	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
@@ -119,7 +119,7 @@ func (d *Dashboard) Serve(ctx context.Context, listener, metrics net.Listener) e
 	if metrics != nil {
 		group.Go(func() error { return d.serveMetrics(ctx, metrics) })
 	}
-	group.Go(func() error { return web.Serve(ctx, listener, d.handler(), d.config.Logger) })
+	group.Go(func() error { return status.ServeHTTP(ctx, listener, d.handler(), d.config.Logger) })
 	return group.Wait()
 }
 

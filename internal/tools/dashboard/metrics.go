@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/lockvault/lockvault/internal/base/web"
+	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
@@ -20,7 +20,7 @@ const (
 )
 
 func (d *Dashboard) serveMetrics(ctx context.Context, listener net.Listener) error {
-	return web.Serve(ctx, listener, d.metricsHandler(), d.config.Logger)
+	return status.ServeHTTP(ctx, listener, d.metricsHandler(), d.config.Logger)
 }
 
 // metricsHandler serves the report's counts, which no node has. It names no source and no case.

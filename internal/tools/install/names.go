@@ -6,11 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
-	"github.com/lockvault/lockvault/internal/base/lazy"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 )
@@ -29,9 +30,13 @@ func ReadNames(file string, add func(name string) error) error {
 }
 
 var (
-	heading = lazy.Regexp(`(?i)^((dns|host|computer|machine|device|server|pc|source|user)[ _-]?)?names?:?$|^(hosts?|computers?|machines|devices?|servers|sources|fqdn):?$`)
+	heading = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?i)^((dns|host|computer|machine|device|server|pc|source|user)[ _-]?)?names?:?$|^(hosts?|computers?|machines|devices?|servers|sources|fqdn):?$`)
+	})
 	// Lines of a hosts file, a table, an inventory, a bulleted list or a script.
-	notOneName = lazy.Regexp(`^[-*+•/'<(]|['.:]$|[*?|=\[\]{}]|\s\s|:\s|^\S*[\d.]\S*\s|\s\S*(\pL\d|\d\.\d|\w\.\w)|\s[^\pL\d]`)
+	notOneName = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`^[-*+•/'<(]|['.:]$|[*?|=\[\]{}]|\s\s|:\s|^\S*[\d.]\S*\s|\s\S*(\pL\d|\d\.\d|\w\.\w)|\s[^\pL\d]`)
+	})
 )
 
 func isAlphanumeric(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }

@@ -1,5 +1,4 @@
-// Package web runs an HTTP server in which every wait and every header is bounded.
-package web
+package status
 
 import (
 	"context"
@@ -16,8 +15,9 @@ const (
 	maxHeaderBytes = 32 << 10
 )
 
-// Serve answers requests until ctx ends, and then closes the listener and returns nil.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+// ServeHTTP answers requests until ctx ends, and then closes the listener and returns nil.
+// Every wait and every header is bounded.
+func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	server := &http.Server{
 		Handler: handler, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadTimeout: readPatience, WriteTimeout: writePatience, IdleTimeout: idlePatience, MaxHeaderBytes: maxHeaderBytes,

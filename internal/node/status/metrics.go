@@ -1,6 +1,4 @@
-// Package metrics serves one node's report to Prometheus. It does nothing between
-// scrapes, and no name or label comes from a user.
-package metrics
+package status
 
 import (
 	"context"
@@ -25,14 +23,15 @@ const (
 	maxScrapes   = 4
 )
 
-// Node is what is measured.
-type Node interface {
+// Measured is what is measured.
+type Measured interface {
 	Node(context.Context, *api.StatusRequest) *api.NodeReport
 	TwinAnswers(context.Context) bool
 }
 
-// Handler serves /metrics.
-func Handler(node Node, peers site.Peers, logger *slog.Logger) http.Handler {
+// Metrics serves one node's report to Prometheus, at /metrics. It does nothing between
+// scrapes, and no name or label comes from a user.
+func Metrics(node Measured, peers site.Peers, logger *slog.Logger) http.Handler {
 	self := peers.Self()
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(&collector{
@@ -47,7 +46,7 @@ func Handler(node Node, peers site.Peers, logger *slog.Logger) http.Handler {
 }
 
 type collector struct {
-	node    Node
+	node    Measured
 	peers   site.Peers
 	labels  prometheus.Labels
 	measure rate.Sometimes
