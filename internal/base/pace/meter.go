@@ -9,13 +9,15 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// IdleAfter is how long a pause in a stream of work must last to count as its end.
+const IdleAfter = 200 * time.Millisecond
+
 const (
-	// A node is busy while it serves more than quietRate requests a second, and for busyEcho after.
+	// A node is busy while it serves more than quietRate requests a second. Upkeep that
+	// nobody waits for goes on resting for busyEcho after that, in case the load comes back.
 	quietRate = 20
 	busyEcho  = 500 * time.Millisecond
-	// lull is the pause in such a load that AwaitLull takes for its end.
-	lull = 100 * time.Millisecond
-	// A step waits for one up to longestWait, times its weight.
+	// A heavy step waits up to longestWait, times its weight, for the node to be idle.
 	longestWait = 8 * time.Second
 	// On a busy node a step is followed by a rest restFactor times as long, up to longestRest.
 	restFactor  = 16
@@ -42,19 +44,19 @@ func (m *Meter) Served() {
 	}
 }
 
-// AwaitLull comes before a heavy step that someone may be waiting for, and so does not sit out
+// AwaitIdle comes before a heavy step that someone may be waiting for, and so does not sit out
 // the echo. It returns once the node is not busy, has been for long, or the step cannot wait.
-func (m *Meter) AwaitLull(ctx context.Context, weight float64, canWait func() bool) {
+func (m *Meter) AwaitIdle(ctx context.Context, weight float64, canWait func() bool) {
 	// At random, or every node's steps would start together and hold up the logs' syncs.
 	patience := time.Duration(weight * float64(longestWait/4+rand.N(longestWait*3/4)))
-	for patience > 0 && m.busy() && canWait() && Sleep(ctx, lull) {
-		patience -= lull
+	for patience > 0 && m.busy() && canWait() && Sleep(ctx, IdleAfter) {
+		patience -= IdleAfter
 	}
 }
 
 func (m *Meter) busy() bool {
 	left := time.Duration(m.until.Load()) - time.Since(m.began)
-	return left > busyEcho-lull
+	return left > busyEcho-IdleAfter
 }
 
 // Rest follows a step of upkeep that took so long. It ends as soon as the node is not busy.

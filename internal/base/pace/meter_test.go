@@ -33,7 +33,7 @@ func TestUpkeepRestsOnlyOnABusyNodeAndNeverForGood(t *testing.T) {
 	assert.LessOrEqual(t, rest(time.Millisecond, time.Second, time.Minute), time.Second+busyEcho, "a load that ends")
 }
 
-func TestANodeIsBusyOnlyUntilTheFirstLull(t *testing.T) {
+func TestANodeIsBusyOnlyUntilTheFirstPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewMeter()
 		for range quietRate {
@@ -42,12 +42,12 @@ func TestANodeIsBusyOnlyUntilTheFirstLull(t *testing.T) {
 		assert.False(t, m.busy())
 		m.Served()
 		assert.True(t, m.busy())
-		time.Sleep(lull)
+		time.Sleep(IdleAfter)
 		assert.False(t, m.busy())
 	})
 }
 
-func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
+func TestAHeavyStepWaitsForAnIdleNodeButNotForGood(t *testing.T) {
 	wait := func(weight float64, canWait bool) (waited time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
 			m := NewMeter()
@@ -60,7 +60,7 @@ func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
 			}()
 			time.Sleep(time.Second)
 			began := time.Now()
-			m.AwaitLull(t.Context(), weight, func() bool { return canWait })
+			m.AwaitIdle(t.Context(), weight, func() bool { return canWait })
 			waited = time.Since(began)
 		})
 		return waited
@@ -70,6 +70,6 @@ func TestAHeavyStepWaitsForALullButNotForGood(t *testing.T) {
 		1: wait(1, true), 4: wait(4, true),
 	} {
 		assert.GreaterOrEqual(t, waited, time.Duration(weight)*longestWait/4)
-		assert.LessOrEqual(t, waited, time.Duration(weight)*longestWait+lull)
+		assert.LessOrEqual(t, waited, time.Duration(weight)*longestWait+IdleAfter)
 	}
 }

@@ -20,8 +20,6 @@ const (
 	// A leader keeps up to lagTails times as much while a member needs it.
 	defaultTailBytes = 4 << 20
 	lagTails         = 32
-	// A flush that is due waits for a lull of one to two flushLulls, so that replicas do not all load their disks at once.
-	flushLull = 200 * time.Millisecond
 	// A run of busyBytes is followed by a rest.
 	busyBytes   = 4 << 10
 	longestRest = 100 * time.Millisecond
@@ -56,7 +54,8 @@ func (r *replica) applyLoop() {
 		if bytes >= busyBytes {
 			r.rest()
 		}
-		if store := r.disk.state; store.FlushDue() && r.applies.staysEmpty(r.life, flushLull+rand.N(flushLull)) {
+		// At random, so that the replicas do not all load their disks at once.
+		if store := r.disk.state; store.FlushDue() && r.applies.staysEmpty(r.life, pace.IdleAfter+rand.N(pace.IdleAfter)) {
 			store.Flush()
 		}
 	}

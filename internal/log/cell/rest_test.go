@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -43,7 +44,7 @@ func TestABusyFollowerAppliesInLongRunsUntilItIsAsked(t *testing.T) {
 	})
 }
 
-func TestAFlushWaitsForALullButNotForEver(t *testing.T) {
+func TestAFlushWaitsUntilIdleButNotForEver(t *testing.T) {
 	const commandsPerFlush = 10
 	scenario(t, 3, func(config *Config) { config.flushBytes = commandsPerFlush * busyBytes }, func(t *testing.T, c *cluster) {
 		leader := c.leader().cell()
@@ -51,14 +52,14 @@ func TestAFlushWaitsForALullButNotForEver(t *testing.T) {
 			before := leader.disk.state.Durable()
 			for range commands {
 				proposeLarge(t, leader)
-				time.Sleep(flushLull / 2)
+				time.Sleep(pace.IdleAfter / 2)
 			}
 			time.Sleep(pause)
 			return leader.disk.state.Durable() > before
 		}
 		require.False(t, flushesAfter(commandsPerFlush+1, 0))
-		require.True(t, flushesAfter(0, 2*flushLull))
-		require.False(t, flushesAfter(1, 2*flushLull))
+		require.True(t, flushesAfter(0, 2*pace.IdleAfter))
+		require.False(t, flushesAfter(1, 2*pace.IdleAfter))
 		require.True(t, flushesAfter(2*commandsPerFlush, 0))
 	})
 }

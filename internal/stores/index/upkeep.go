@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// Changes go to disk once none has come for quietTime, or the first is maxFlushAge old.
-	quietTime   = 500 * time.Millisecond
+	// Changes go to disk once they stop coming, or the first is maxFlushAge old.
 	maxFlushAge = 30 * time.Second
 
 	// Mending pauses between rounds, and for longer while it fails.
@@ -29,7 +28,7 @@ func (s *Service) flush() error {
 }
 
 func (s *Service) keepFlushed(ctx context.Context) {
-	for ok := true; ok; ok = s.store.dirty.Wait(ctx) && s.awaitLull(ctx) {
+	for ok := true; ok; ok = s.store.dirty.Wait(ctx) && s.awaitIdle(ctx) {
 		var err error
 		if damage := s.store.damage.Load(); damage != nil {
 			s.logger.Warn("this node's part of the index is damaged, and will be refilled", "error", *damage)
@@ -47,14 +46,14 @@ func (s *Service) keepFlushed(ctx context.Context) {
 	}
 }
 
-func (s *Service) awaitLull(ctx context.Context) bool {
+func (s *Service) awaitIdle(ctx context.Context) bool {
 	for began := time.Now(); time.Since(began) < maxFlushAge && s.store.damage.Load() == nil; {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-s.brimming:
 			return true
-		case <-time.After(quietTime):
+		case <-time.After(2 * pace.IdleAfter):
 		}
 		select {
 		case <-s.store.dirty:
@@ -90,7 +89,7 @@ func (s *Service) keepWhole(ctx context.Context) {
 		}
 		s.gaps.mended()
 		// A purge reads every entry, and a stale one only costs a claim that misses.
-		s.clients.AwaitLull(ctx, 1, func() bool { return len(s.gaps.wake) == 0 })
+		s.clients.AwaitIdle(ctx, 1, func() bool { return len(s.gaps.wake) == 0 })
 		if err := s.purge(ctx); err != nil { // tried again, but not ahead of the next refill
 			s.logger.Debug("cannot purge the index yet", "error", err)
 			s.gaps.open(noGap)

@@ -34,7 +34,7 @@ const (
 // keepMerged is the leader's job. It keeps the number of stored packs in step with the bytes that they hold.
 func (s *Service) keepMerged(ctx context.Context, _ uint64) {
 	for pace.Sleep(ctx, 2*trimPause) && s.life.Err() == nil {
-		s.clients.AwaitLull(ctx, planWeight, func() bool { return true })
+		s.clients.AwaitIdle(ctx, planWeight, func() bool { return true })
 		start := time.Now()
 		groups := s.planMerges()
 		scan := time.Since(start)
@@ -110,7 +110,7 @@ func (s *Service) mergeAll(ctx context.Context, groups [][]*packdir.Pack) error 
 	var all errgroup.Group
 	all.SetLimit(batchWorkers)
 	for _, group := range groups {
-		if s.clients.AwaitLull(ctx, 1, roomy); ctx.Err() != nil || !roomy() {
+		if s.clients.AwaitIdle(ctx, 1, roomy); ctx.Err() != nil || !roomy() {
 			break
 		}
 		all.Go(func() error { return s.merge(ctx, group) })

@@ -152,7 +152,7 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 func (s *Store) giveWay(ctx context.Context, awaited bool, weight float64) bool {
 	wanted := func() bool { return ctx.Err() == nil && (awaited || s.hurried.Load() == 0) }
 	if s.Clients != nil {
-		s.Clients.AwaitLull(ctx, weight, func() bool { return wanted() && s.Space().Free > 0 })
+		s.Clients.AwaitIdle(ctx, weight, func() bool { return wanted() && s.Space().Free > 0 })
 	}
 	return wanted()
 }
