@@ -5,7 +5,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
-	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
@@ -39,7 +38,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	}
 	commit, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied {
-		err = g.unlessBehind(ctx, u, err)
+		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
 	}
 	if err != nil {
 		return nil, g.unlessRoomComes(ctx, vault.Busy, vault.NoEffect(err))
@@ -50,22 +49,6 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	}
 	g.sessions.Remove(u.id)
 	return &api.CommitReply{Backup: backup}, nil
-}
-
-// unlessBehind lets a denial stand only if it was judged by all of the upload's checkpoints.
-// This replica may have lacked the last, and the client no longer has the grants that went into it.
-func (g *Gateway) unlessBehind(ctx context.Context, u *upload, denial error) error {
-	if err := g.Log.Barrier(ctx); err != nil {
-		return err
-	}
-	now, err := g.Twin.Upload(ctx, u.id)
-	if err != nil {
-		return err
-	}
-	if now.Checkpoints != u.Checkpoints {
-		return catalog.StaleCheckpoint(u.id)
-	}
-	return denial
 }
 
 // commitAgain answers a commit whose upload has ended, perhaps by this very commit.
@@ -97,7 +80,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	}
 	key := keys.NewKey()
 	writing := g.Keys.Write(u.id, &key)
-	rights, err := g.rightsOf(u, request.Grants, joined)
+	rights, err := g.grants.Rights(&g.Twin.Steps, u.id, request.Grants, joined)
 	if err != nil {
 		return commit, err
 	}

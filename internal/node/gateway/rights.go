@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"context"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
@@ -15,23 +18,40 @@ type Rights struct {
 	parentPinned bool // at the twin too
 }
 
-func (g *Gateway) rightsOf(u *upload, grants [][]byte, joined twin.Joined) (*Rights, error) {
-	held, stale, err := g.grants.Redeem(u.id, grants, joined.Epochs)
+// Rights joins what an upload's grants cover with what it pins.
+func (s *GrantSigner) Rights(steps *twin.Steps, id vault.BackupID, grants [][]byte, joined twin.Joined) (*Rights, error) {
+	held, stale, err := s.Redeem(id, grants, joined.Epochs)
 	if err != nil {
 		return nil, err
 	}
-	parent, checkpoint, err := g.Twin.Pinned(u.id)
+	parent, checkpoint, err := steps.Pinned(id)
 	if vault.KindOf(err) == vault.NotFound {
 		// A repeat of this commit may have ended the upload just now; asking again will tell.
 		return nil, vault.Rekind(vault.Busy, err)
 	}
-	return NewRights(held, stale, parent, checkpoint, joined), err
+	held.Merge(checkpoint)
+	return &Rights{held: held, stale: stale, parent: parent, parentPinned: joined.ParentPinned}, err
 }
 
-// NewRights joins what an upload's grants cover with what it pins. It keeps the sets, and adds to held.
-func NewRights(held, stale, parent, checkpoint refset.Set, joined twin.Joined) *Rights {
-	held.Merge(checkpoint)
-	return &Rights{held: held, stale: stale, parent: parent, parentPinned: joined.ParentPinned}
+// Checkpoint makes the granted refs roots as of a date, and lets the upload's old epochs go (R12).
+// claimAll must claim refs under those epochs.
+func (s *GrantSigner) Checkpoint(
+	ctx context.Context, steps *twin.Steps, u *catalog.Upload, grants [][]byte, epochs vault.Cycles, date int64, claimAll func(refset.Set) error,
+) error {
+	safe, stale, err := s.Redeem(u.ID(), grants, epochs)
+	if err != nil {
+		return err
+	}
+	if err := claimAll(stale); err != nil {
+		return err
+	}
+	safe.Merge(stale)
+	written, err := writtenIn(grants)
+	if err != nil {
+		return err
+	}
+	safe.Subtract(written)
+	return steps.Checkpoint(ctx, u, safe, written.EncodeWritten(steps.PartBytes, date)...)
 }
 
 func (r *Rights) allows(ref vault.Ref) bool {

@@ -73,26 +73,14 @@ func (g *Gateway) renew(ctx context.Context, from *vault.Identity, request *api.
 	return &api.RenewReply{CheckpointWanted: wanted}, vault.NoEffect(err)
 }
 
-// checkpoint makes the granted refs roots, and lets the upload's old epochs go (R12).
 func (g *Gateway) checkpoint(ctx context.Context, u *upload, grants [][]byte) error {
 	joined, err := g.join(ctx, u)
 	if err != nil {
 		return err
 	}
-	safe, stale, err := g.grants.Redeem(u.id, grants, joined.Epochs)
-	if err != nil {
-		return err
-	}
-	if err := g.claimAll(ctx, u, stale, joined.Epochs); err != nil {
-		return err
-	}
-	safe.Merge(stale)
-	written, err := writtenIn(grants)
-	if err != nil {
-		return err
-	}
-	safe.Subtract(written)
-	return g.Twin.Checkpoint(ctx, u.Upload, safe, written.EncodeWritten(catalog.PartBytes, g.Clock.Now().UnixMilli())...)
+	return g.grants.Checkpoint(ctx, &g.Twin.Steps, u.Upload, grants, joined.Epochs, g.Clock.Now().UnixMilli(), func(stale refset.Set) error {
+		return g.claimAll(ctx, u, stale, joined.Epochs)
+	})
 }
 
 // claimAll claims refs that the upload cannot do without.

@@ -126,6 +126,22 @@ func (s *Steps) Abort(ctx context.Context, id vault.BackupID) error {
 	return err
 }
 
+// UnlessBehind lets a denial stand only if it was judged by all of the upload's checkpoints.
+// This replica may have lacked the last, and the client no longer has the grants that went into it.
+func (s *Steps) UnlessBehind(ctx context.Context, u *catalog.Upload, denial error) error {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	now, err := s.Upload(ctx, u.ID())
+	if err != nil {
+		return err
+	}
+	if now.Checkpoints != u.Checkpoints {
+		return catalog.StaleCheckpoint(u.ID())
+	}
+	return denial
+}
+
 // LogCommit logs an upload's record with its encoded refset, and returns once both sites have.
 func (s *Steps) LogCommit(ctx context.Context, id vault.BackupID, commit *catalog.Commit, parts [][]byte) (*api.Backup, error) {
 	pins := view(s, func(r rsm.Reader) *catalog.Pins { return catalog.Pinned(r, id) })

@@ -8,7 +8,6 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
@@ -231,39 +230,36 @@ func (t *task) checkpoint(id vault.BackupID, grants [][]byte) error {
 	if err != nil {
 		return err
 	}
-	safe, stale, err := t.grants.Redeem(id, grants, joined.Epochs)
-	if must(0, err); len(stale) > 0 {
-		t.Counts["stale grants claimed again"]++
-	}
-	if err := t.claimAll(stale, joined.Epochs); err != nil {
-		return err
-	}
-	safe.Merge(stale)
-	if err = t.steps().Checkpoint(ctx, u, safe); err == nil {
+	err = t.grants.Checkpoint(ctx, t.steps(), u, grants, joined.Epochs, t.date(), func(stale refset.Set) error {
+		t.Counts["stale grants claimed again"] += min(len(stale), 1)
+		return t.claimAll(stale, joined.Epochs)
+	})
+	if err == nil {
 		t.Counts["checkpoints"]++
 	}
 	return err
 }
 
 func (t *task) commit(id vault.BackupID, refs refset.Set, grants [][]byte) error {
-	u, joined, err := t.joinedUpload(id)
+	err := t.commitOpen(id, refs, grants)
 	if vault.KindOf(err) == vault.NotFound {
 		return t.outcome(id)
-	} else if err != nil {
+	}
+	return err
+}
+
+func (t *task) commitOpen(id vault.BackupID, refs refset.Set, grants [][]byte) error {
+	u, joined, err := t.joinedUpload(id)
+	if err != nil {
 		return err
 	}
-	held, stale, err := t.grants.Redeem(id, grants, joined.Epochs)
-	must(0, err)
-	parent, checkpoints, err := t.steps().Pinned(id)
+	rights, err := t.grants.Rights(t.steps(), id, grants, joined)
 	if err != nil {
-		return vault.Busy
-	}
-	unheld, err := gateway.NewRights(held, stale, parent, checkpoints, joined).Unheld(refs)
-	if err != nil {
-		if t.barrier() != nil || catalog.GetUpload(t.view(), id) == nil || catalog.GetUpload(t.view(), id).Checkpoints != u.Checkpoints {
-			return catalog.StaleCheckpoint(id)
-		}
 		return err
+	}
+	unheld, err := rights.Unheld(refs)
+	if err != nil {
+		return t.steps().UnlessBehind(ctx, u, err)
 	}
 	if err := t.claimAll(unheld, joined.Epochs); err != nil {
 		return err
@@ -281,9 +277,6 @@ func (t *task) commit(id vault.BackupID, refs refset.Set, grants [][]byte) error
 	}
 	b.Created, b.Keep, b.Lock = dated.Date, catalog.NewPeriod(dated.Date, u.Keep), catalog.NewPeriod(dated.Date, u.Lock)
 	_, err = t.steps().LogCommit(ctx, id, &catalog.Commit{Backup: b, Checkpoints: u.Checkpoints}, refs.EncodeParts(t.partBytes))
-	if vault.KindOf(err) == vault.NotFound {
-		return t.outcome(id)
-	}
 	return err
 }
 
