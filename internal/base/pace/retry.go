@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// Pauses double between these: most failures pass within milliseconds, and an election within a second or two.
 	firstPause   = 5 * time.Millisecond
 	longestPause = 250 * time.Millisecond
 )

@@ -21,7 +21,8 @@ const (
 	defaultTailBytes = 4 << 20
 	lagTails         = 32
 	// A run of busyBytes is followed by a rest.
-	busyBytes   = 4 << 10
+	busyBytes = 4 << 10
+	// longestRest bounds how far behind that leaves a node on which nothing waits.
 	longestRest = 100 * time.Millisecond
 )
 

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// exchangeTimeout frees the link to a node that answers pings but not calls.
 	exchangeTimeout = 10 * time.Second
 	// maxReplyDelay bounds how long a reply waits for the disk, so that a slow one is not
 	// taken for a dead node.

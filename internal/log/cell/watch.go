@@ -11,6 +11,7 @@ import (
 // Ticks are fast only while something waits. Silence is counted in ticks, not in time, so
 // a node that gets no CPU does not blame its leader.
 const (
+	// Raft ticks every busyTick while anything waits, so that a dead leader is soon missed, and every idleTick otherwise.
 	busyTick = 100 * time.Millisecond
 	idleTick = 2 * time.Second
 	// idleSilence is how long a follower that needs nothing goes without its leader.

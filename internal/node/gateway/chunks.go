@@ -17,11 +17,13 @@ import (
 // The index names a chunk while its pack is still being flushed, so a claim that
 // misses a young pack is repeated. Giving up only costs space.
 const (
-	youngPackAge  = 30 * time.Second
+	youngPackAge = 30 * time.Second
+	// A query gives up sooner than a put, which has already lost a race to that pack.
 	queryPatience = 150 * time.Millisecond
 	leastPatience = 400 * time.Millisecond
 	mostPatience  = 5 * time.Second
-	reclaimPause  = 10 * time.Millisecond
+	// reclaimPause is the first pause between two claims. Each is twice the last.
+	reclaimPause = 10 * time.Millisecond
 	// raceRounds is how many winners a chunk's writer tries before it keeps its own copy.
 	raceRounds = 2
 )

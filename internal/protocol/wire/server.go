@@ -22,7 +22,8 @@ import (
 const (
 	maxHandshakes        = 8 << 10
 	maxClientConnections = 32 << 10
-	acceptPause          = 50 * time.Millisecond
+	// acceptPause keeps a server that is out of descriptors from spinning.
+	acceptPause = 50 * time.Millisecond
 )
 
 // Identify says who holds a certificate that TLS has verified.

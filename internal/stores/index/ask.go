@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
-
-// askTimeout ends the wait for an index that is stuck in a way that ownerTimeout does not cover.
-const askTimeout = 4 * ownerTimeout
 
 // ask overwrites each of refs for which the index has an answer.
 func ask(ctx context.Context, run func(context.Context, op, []byte) answers, o op, rows []byte, refs []vault.Ref) []vault.Ref {
@@ -36,7 +34,7 @@ const raceTime = time.Second
 // find asks this site, and the other about whatever this one cannot rule out. A
 // very new ref is checked with the primary: an upload that used a loser would keep it for good.
 func (s *Service) find(ctx context.Context, o op, rows []byte) answers {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	here, now := s.peers.Self().SiteID(), s.clock.Now()
 	got := s.send(ctx, here, o, rows)
@@ -68,7 +66,7 @@ func (s *Service) find(ctx context.Context, o op, rows []byte) answers {
 func (s *Service) settle(_ context.Context, o op, rows []byte) answers {
 	first, second := s.start(0, o, rows), s.start(1, o, rows)
 	// A caller that gives up must not look like an owner that missed something.
-	ctx, cancel := context.WithTimeout(s.life, askTimeout)
+	ctx, cancel := context.WithTimeout(s.life, site.CallTimeout)
 	defer cancel()
 	got := [vault.Sites]answers{first.wait(ctx), second.wait(ctx)}
 	size := o.rowBytes()

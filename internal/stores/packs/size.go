@@ -17,10 +17,11 @@ import (
 const (
 	// tablesAtOnce bounds the tables that one batch holds in memory.
 	tablesAtOnce = 64
+	// sizePatience bounds one batch, which may read thousands of tables.
 	sizePatience = time.Minute
 )
 
-// sizeLimits weighs requests in packs.
+// sizeLimits weighs requests in packs. The gap lets backups that share a pack share the read of its table.
 var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond, Enough: 24}
 
 var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.RoleNode, wire.Ordinary)

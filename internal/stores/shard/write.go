@@ -25,6 +25,7 @@ const (
 )
 
 var (
+	// The gap lets small shards share a sync.
 	smallLane = batch.Limits{InFlight: 2, BatchWeight: 2 << 20, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond}
 	bulkLane  = batch.Limits{InFlight: 1, BatchWeight: 8 << 20, QueueWeight: 256 << 20}
 )

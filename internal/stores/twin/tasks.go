@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// pursuitGap is how often the leader looks for changes whose drivers have died, while any is open.
 	pursuitGap = 250 * time.Millisecond
 	// A commit is left to its own driver for commitGrace, and another change for changeGrace.
 	commitGrace = time.Second
