@@ -50,7 +50,7 @@ func (c *checker) checkCases(events []*Event) {
 
 // sourceMayBeHeld says whether a hold on the backup's source can have stood during a request.
 func (l *life) sourceMayBeHeld(e *Event) bool {
-	return slices.ContainsFunc(l.sourceHolds, func(hold *Event) bool {
+	return l.backup.Held || slices.ContainsFunc(l.sourceHolds, func(hold *Event) bool {
 		return hold.Verb == verbHoldSource && hold.mayAct() && hold.Start < e.End && !slices.ContainsFunc(l.sourceHolds, func(release *Event) bool {
 			return release.Verb == verbReleaseSource && release.Answer == done && release.Start > hold.End && release.End < e.Start
 		})

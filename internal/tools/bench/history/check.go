@@ -228,7 +228,7 @@ func (c *checker) checkOrder(l *life) {
 func (l *life) blame(e *Event) string {
 	shows := l.shows
 	protected := slices.ContainsFunc(l.events, func(p *Event) bool {
-		return p.Answer == done && p.End < e.End && (p.Verb == verbHold || p.Lock > 0)
+		return p.Answer == done && p.End < e.End && (p.Verb == verbHold || p.Lock > 0 || p.Held)
 	})
 	switch {
 	case l.backup.Answer != done && l.backup.Answer != unknown:

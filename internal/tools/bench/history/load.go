@@ -81,7 +81,7 @@ func (w *worker) cache() client.Cache {
 func specialists() []func(*worker, context.Context) error {
 	return []func(*worker, context.Context) error{
 		(*worker).crowdIn, (*worker).crowdIn, (*worker).answerCase, (*worker).answerCase, (*worker).answerCase,
-		(*worker).backUpUnderPolicy, (*worker).backUpLarge, (*worker).tryRoles,
+		(*worker).backUpUnderPolicy, (*worker).backUpLarge, (*worker).tryRoles, (*worker).backUpHeld,
 	}
 }
 

@@ -189,6 +189,9 @@ func (l *life) change(e *Event) []step {
 			return advance(offered, live)(s)
 		}}
 	case verbErase, verbRedact:
+		if l.backup.Held {
+			return []step{func(*state) bool { return false }}
+		}
 		return []step{remove, advance(removing, gone)}
 	case verbLock:
 		return []step{func(s *state) bool {

@@ -72,7 +72,7 @@ func policyApplied(rows []Listed, due time.Time) error {
 // a source's first backup and its newest.
 func (c *checker) earliestExpiry(l *life) time.Duration {
 	b := l.first().backup
-	if b.Keep > 0 {
+	if b.Keep > 0 && !b.Held {
 		return b.Start + b.Keep
 	}
 	earlier, later := false, never

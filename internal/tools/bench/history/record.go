@@ -76,6 +76,8 @@ type Event struct {
 	Cases []string `json:"cases,omitzero"`
 	// Policy is how long a policy keeps every backup of the source. It also locks each day's first.
 	Policy time.Duration `json:"policy,omitzero"`
+	// Held means that a backup's source is under a hold that is never released.
+	Held bool `json:"held,omitzero"`
 	// Bytes is a backup's size. No two attempts of a source have the same, so it
 	// tells whose backup is listed when the client never learnt the ID.
 	Bytes uint64 `json:"bytes,omitzero"`

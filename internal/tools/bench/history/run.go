@@ -75,7 +75,7 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (result *
 	}
 	defer r.admin.Close()
 
-	if err = errors.Join(r.hire(ctx), r.setPolicy(ctx)); err == nil {
+	if err = errors.Join(r.hire(ctx), r.setPolicy(ctx), r.holdForGood(ctx)); err == nil {
 		err = r.load(ctx)
 	}
 	if err == nil {
