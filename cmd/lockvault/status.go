@@ -72,6 +72,9 @@ func writeStatus(w io.Writer, status *client.Status) {
 		}
 	}
 	human.Table(w, header, rows)
+	if r := status.Rehearsal; r != nil {
+		human.Printf(w, "\nLast rehearsal, of %s from %s on %s. %s.\n", human.Name(r.Plan), human.Name(r.Site), human.Time(r.Finished), r.Verdict())
+	}
 	human.Printf(w, "\n%s: %s.\n", status.Verdict.Title(), status.Verdict.Meaning())
 	for _, problem := range status.Problems {
 		human.Printf(w, "  problem: %s\n", human.Line(problem))
@@ -122,6 +125,7 @@ func siteFigures(s *client.SiteStatus) [][2]string {
 		{"Packs to repair", number(s.DegradedPacks) + " of " + number(s.Packs)},
 		{"Backups", number(s.Backups)},
 		{"Backups running", number(s.OpenUploads)},
+		{"Restores running", number(s.Restores)},
 		{"Chunks", number(s.Chunks)},
 		{"Duplicate chunks", number(s.DuplicateChunks)},
 		{"Size of chunks", human.Bytes(s.ChunkBytes)},
