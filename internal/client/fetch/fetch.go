@@ -80,6 +80,11 @@ func distinct(wants []Want) []Want {
 // Get fetches chunks, whose total size the caller bounds. It sorts wants, and divides
 // them among its calls in that order, so a pack is read once however they were mixed.
 func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
+	return r.get(ctx, wants, nil)
+}
+
+// get gives the chunks of the lasting packs memory of their own, so that each is freed by itself, and outlives Release.
+func (r *Reader) get(ctx context.Context, wants []Want, lasting map[vault.PackID]bool) (*Batch, error) {
 	wants = distinct(wants)
 	b := r.newBatch(make([]vault.Ref, len(wants)))
 	var parts []*Batch
@@ -92,7 +97,16 @@ func (r *Reader) Get(ctx context.Context, wants []Want) (*Batch, error) {
 		}
 		part := &Batch{refs: b.refs[start:end], sealed: b.sealed[start:end], from: b.from[start:end]}
 		parts = append(parts, part)
-		calls.Go(func() error { return r.readStriped(callCtx, part, size) })
+		calls.Go(func() error {
+			err := r.readStriped(callCtx, part, size)
+			if err == nil && slices.ContainsFunc(part.refs, func(ref vault.Ref) bool { return lasting[ref.Pack] }) {
+				for i, sealed := range part.sealed {
+					part.sealed[i] = slices.Clone(sealed)
+				}
+				part.Release()
+			}
+			return err
+		})
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err

@@ -8,17 +8,16 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// earlyBytes bounds the plain size of the chunks that wait in memory for a later step.
-const earlyBytes = 80 << 20
-
 // Plan orders a restore's reads by pack, while its chunks are used in the order of its files.
 // An aged backup takes a few chunks from each of many nights' packs at every step. So the first
 // step that needs a pack also fetches what later steps need of it, and hands that on.
 // One goroutine adds and fixes the steps.
 type Plan struct {
 	reader *Reader
+	steps  int
 	uses   map[vault.PackID][]use // that no step has taken on, in order
-	early  int64
+	// early is the plain size of the chunks that wait in memory for a later step.
+	early, mostEarly int64
 }
 
 // use is one step's need of a chunk.
@@ -30,6 +29,7 @@ type use struct {
 // Step is the chunks that are used together.
 type Step struct {
 	reader *Reader
+	number int
 	packs  []vault.PackID
 
 	wants  []Want // what it fetches
@@ -53,12 +53,15 @@ type copied struct {
 	second bool
 }
 
-// NewPlan returns a plan with no steps.
-func (r *Reader) NewPlan() *Plan { return &Plan{reader: r, uses: map[vault.PackID][]use{}} }
+// NewPlan returns a plan with no steps, which keeps at most so many bytes for later ones.
+func (r *Reader) NewPlan(mostEarly int64) *Plan {
+	return &Plan{reader: r, uses: map[vault.PackID][]use{}, mostEarly: mostEarly}
+}
 
 // Add appends a step, whose total size the caller bounds.
 func (p *Plan) Add(wants []Want) *Step {
-	s := &Step{reader: p.reader}
+	p.steps++
+	s := &Step{reader: p.reader, number: p.steps}
 	for _, want := range distinct(wants) {
 		pack := want.Ref.Pack
 		if len(s.packs) == 0 || s.packs[len(s.packs)-1] != pack {
@@ -77,7 +80,9 @@ func (p *Plan) Fix(s *Step) {
 		if len(uses) == 0 || uses[0].step != s {
 			continue // an earlier step brings all that it needs of this one
 		}
-		for ; len(uses) > 0 && (uses[0].step == s || p.early+int64(uses[0].Size) <= earlyBytes); uses = uses[1:] {
+		// A pack that only runs on into the next step is still in the nodes' memory then, and not worth a copy.
+		spread := uses[len(uses)-1].step.number > s.number+1
+		for ; len(uses) > 0 && (uses[0].step == s || spread && p.early+int64(uses[0].Size) <= p.mostEarly); uses = uses[1:] {
 			u := uses[0]
 			if s.wants = append(s.wants, u.Want); u.step != s {
 				p.early, u.step.early, s.handOn = p.early+int64(u.Size), u.step.early+int64(u.Size), append(s.handOn, u)
@@ -120,13 +125,17 @@ func (s *Step) Get(ctx context.Context) (*Batch, error) {
 
 func (s *Step) fetch(ctx context.Context) error {
 	s.fetching.Do(func() {
-		if s.fetched, s.err = s.reader.Get(ctx, s.wants); s.err != nil {
+		lasting := map[vault.PackID]bool{}
+		for _, u := range s.handOn {
+			lasting[u.Ref.Pack] = true
+		}
+		if s.fetched, s.err = s.reader.get(ctx, s.wants, lasting); s.err != nil {
 			return
 		}
 		for _, u := range s.handOn {
 			b := s.fetched
 			at, _ := slices.BinarySearchFunc(b.refs, u.Ref, vault.Ref.Compare)
-			c := copied{u.Ref, slices.Clone(b.sealed[at]), b.from[at], b.second[at]}
+			c := copied{u.Ref, b.sealed[at], b.from[at], b.second[at]}
 			u.step.mu.Lock()
 			u.step.given = append(u.step.given, c)
 			u.step.mu.Unlock()

@@ -8,6 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
+const earlyBytes = 80 << 20
+
 // agedSteps is a file whose every step takes one chunk from each night's pack.
 func agedSteps(plan *Plan, steps, nights int, size uint32) (all []*Step) {
 	for step := range steps {
@@ -21,7 +23,7 @@ func agedSteps(plan *Plan, steps, nights int, size uint32) (all []*Step) {
 }
 
 func TestEachPackIsFetchedByOneStep(t *testing.T) {
-	plan := new(Reader).NewPlan()
+	plan := new(Reader).NewPlan(earlyBytes)
 	steps := agedSteps(plan, 16, 30, 64<<10)
 	for _, s := range steps {
 		plan.Fix(s)
@@ -35,7 +37,7 @@ func TestEachPackIsFetchedByOneStep(t *testing.T) {
 }
 
 func TestChunksThatComeEarlyStayWithinTheirBound(t *testing.T) {
-	plan, fetched := new(Reader).NewPlan(), map[vault.Ref]int{}
+	plan, fetched := new(Reader).NewPlan(earlyBytes), map[vault.Ref]int{}
 	for _, s := range agedSteps(plan, 100, 30, 256<<10) {
 		plan.Fix(s)
 		require.LessOrEqual(t, plan.early, int64(earlyBytes))

@@ -17,6 +17,8 @@ const (
 	GroupBatches = 8
 	// aheadRecords is how many parts and chunks are listed before their turn, for the plan to see.
 	aheadRecords = 32 << 10
+	// heldBytes is the plain size of the workers' batches and of the chunks that have come early, together.
+	heldBytes = 128 << 20
 )
 
 // A batch is one worker's job. It ends at any of these.
@@ -79,7 +81,7 @@ type Batcher[T any] struct {
 
 // NewBatcher returns a batcher that gives each batch to handle, which may keep it.
 func NewBatcher[T any](s *Snapshot, handle func(*Batch[T]) error) *Batcher[T] {
-	return &Batcher[T]{snapshot: s, handle: handle, plan: s.chunks.NewPlan(), limit: int64(min(batchBytes, s.chunks.Throttle.Step()))}
+	return &Batcher[T]{snapshot: s, handle: handle, plan: s.chunks.NewPlan(heldBytes - int64(Workers())*batchBytes), limit: int64(min(batchBytes, s.chunks.Throttle.Step()))}
 }
 
 // Extents yields a content's chunks and holes in order, or stops with an error.

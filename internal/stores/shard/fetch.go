@@ -28,7 +28,9 @@ const (
 type criticalKey struct{}
 
 // Critical marks a Fetch's context, so that its reads go ahead of others at each disk.
-func Critical(ctx context.Context) context.Context { return context.WithValue(ctx, criticalKey{}, true) }
+func Critical(ctx context.Context) context.Context {
+	return context.WithValue(ctx, criticalKey{}, true)
+}
 
 // Depth says how much a Fetch reads.
 type Depth uint8
