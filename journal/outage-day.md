@@ -11,7 +11,7 @@ since a server that is back at work no longer equals its backup. A journal on th
 of the plan loses nothing. It goes when all is back, and after three days: otherwise next year's outage would be told that it is done.
 Our first try at running a finished plan again printed 200 failures for folders that were not empty. A folder that holds all of its backup now counts as back.
 
-**A pattern** first went to the earliest step that matched. Then `'*'` above `db-*` would have taken the databases' `critical` away in silence, so critical steps choose first.
+**A pattern** could simply go to the earliest step that matches. Then `'*'` above `db-*` would take the databases' `critical` away in silence, so critical steps choose first.
 
 ## Rolling back
 **Reuse** was a step in each worker, before its fetch, and only for a resume. That does not go with [planning by pack](restore-by-pack.md), which must know what is

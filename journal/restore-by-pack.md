@@ -37,8 +37,8 @@ The four images on a loop device, after night 31, one run each:
 | Whole shards alone | 3,216 | 1,489 | 9,596 |
 | Both | 3,134 | 1,555 | 2,495 |
 
-So the plan seemed to save only processor time: the page cache hid the repeats. On capped disks it did not. There a gateway often turned to parity, and each
-repeat of a pack could go to other disks.
+So the plan seemed to save only processor time: the page cache hid the repeats. On capped disks it did not. Probably a gateway there often turns to parity, so that each
+repeat of a pack can go to other disks.
 
 ## On separate machines
 Sixteen two-core virtual machines and two eight-core clients, whose traffic runs through tunnels that use those cores. One site was down, and the shards were dropped

@@ -69,13 +69,16 @@ func (p *pruner) pruneFolder(l *level) error {
 	if l.parent != nil && p.selection.Contains(l.parent.entry.Path) && l.found.startsVolume(l.parent.found) && p.Changed != nil {
 		p.Changed(Spared, l.entry.Path)
 	}
+	if !p.inReach(l) {
+		return nil
+	}
 	names, err := l.folder.names()
 	names = slices.DeleteFunc(names, func(name string) bool {
 		saved := l.saved[name]
 		delete(l.saved, name)
 		return saved
 	})
-	if err == nil && len(names) == 0 || !p.inReach(l) {
+	if err == nil && len(names) == 0 {
 		return nil
 	}
 	if err != nil {

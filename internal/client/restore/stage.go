@@ -43,6 +43,7 @@ type node struct {
 
 	present *handle // the destination's folder at this path
 	found   status  // of present
+	apart   bool    // it is still to get a staging of its own
 	// What the survey found of a file, in the destination and in the staging.
 	reusable, staged match
 
@@ -169,6 +170,9 @@ func (s *stager) add(e *tree.Entry, batcher *snapshot.Batcher[*node]) error {
 			return err
 		}
 	}
+	if err := s.stageApart(s.folder); err != nil {
+		return err
+	}
 	n := newNode(e, s.folder, name)
 	if n.reusable, n.staged = s.present.of(e.Path), s.staged.of(e.Path); n.reusable.kept != 0 {
 		return s.keep(n)
@@ -181,7 +185,8 @@ func (s *stager) add(e *tree.Entry, batcher *snapshot.Batcher[*node]) error {
 	if s.folder = n; s.merging || slices.Contains(s.ofVolume, e.Path) {
 		s.remember(e)
 	}
-	return s.findPresent(n)
+	s.findPresent(n)
+	return nil
 }
 
 // keep passes over a file that is right as it stands in the destination.

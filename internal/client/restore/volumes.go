@@ -22,25 +22,32 @@ func (s *stager) newVolume(top *node, staging handle) {
 	top.volume.links = newNode(impliedFolder(s.prefix), top, s.prefix)
 }
 
-// findPresent opens the destination's folder at n's path, if there is one, and gives
-// n a staging of its own if that is on another file system.
-func (s *stager) findPresent(n *node) error {
+// findPresent opens the destination's folder at n's path, if there is one.
+func (s *stager) findPresent(n *node) {
 	in := n.parent.present
 	if in == nil {
-		return nil
+		return
 	}
 	found, err := in.stat(n.name)
 	if err != nil || !found.isDir() {
+		return
+	}
+	if present, err := in.openFolder(n.name); err == nil { // otherwise the merge will unlock it, or say why it cannot
+		n.present, n.found = &present, found
+		n.apart = found.startsVolume(n.parent.found) || s.apart[n.entry.Path]
+	}
+}
+
+// stageApart gives a folder a staging of its own, if it needs one. That waits for its first
+// entry, so nothing is written to a mount for which the backup has none, such as /proc.
+func (s *stager) stageApart(n *node) error {
+	if !n.apart {
 		return nil
 	}
-	present, err := in.openFolder(n.name)
-	if err != nil {
-		return nil // the merge will unlock it, or say why it cannot
-	}
-	n.present, n.found = &present, found
-	if !found.startsVolume(n.parent.found) && !s.apart[n.entry.Path] || s.make(n.parent) != nil {
+	if n.apart = false; s.make(n.parent) != nil {
 		return nil
 	}
+	present := *n.present
 	staging, earlier, err := claimStaging(present, s.name)
 	if err == nil && earlier && !s.resuming {
 		_ = staging.close()
