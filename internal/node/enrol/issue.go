@@ -102,7 +102,8 @@ func (s *Service) issue(ctx context.Context, from *vault.Identity, request *api.
 		records[i], reply.Certificates = record, append(reply.Certificates, certificate)
 	}
 	// Records that only the first site took would be listed, though the caller hears that nothing was made.
-	if _, err := s.lookUp(ctx, sites[len(sites)-1], records[0].Serial); err != nil {
+	nothing := &api.ListCredentialsRequest{After: "z"} // past every serial, so that no record is read
+	if _, err := findRecords.Call(ctx, s.config.Peers.Cell(sites[len(sites)-1], registryCell), nothing); err != nil {
 		return nil, fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[sites[len(sites)-1]].Name, err)
 	}
 	if err := s.log(ctx, sites, records...); err != nil {
