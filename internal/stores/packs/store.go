@@ -22,6 +22,9 @@ const (
 	// cellRest is how long a cell that failed gets no packs from other cells.
 	cellRest = 30 * time.Second
 
+	// A cell is much emptier than one that has less free space by one part in muchEmptier.
+	muchEmptier = 8
+
 	idBytes = len(vault.ChunkID{})
 )
 
@@ -33,7 +36,8 @@ type cellNews struct {
 	failed time.Time
 }
 
-// chooseCell picks the emptier of two cells at random for a large pack, or else this node's own.
+// chooseCell picks a cell at random for a large pack, or a second if that is much emptier, or else this node's
+// own. News of free space is old, so a small difference would send all packs one way for long.
 func (s *Service) chooseCell() vault.CellID {
 	best, most, cells := s.self.CellID(), int64(-1), s.config.Peers.Map().Cells
 	for range min(2, len(cells)-1) {
@@ -44,8 +48,10 @@ func (s *Service) chooseCell() vault.CellID {
 		case !cells[cell].TakesPacks() || time.Since(news.failed) < cellRest:
 		case wire.Down(s.config.Peers.Cell(0, cell)) || wire.Down(s.config.Peers.Cell(1, cell)):
 		case !known || news.free == 0:
-			return cell
-		case news.free > most:
+			if most < 0 {
+				return cell
+			}
+		case news.free-news.free/muchEmptier > most:
 			best, most = cell, news.free
 		}
 	}

@@ -37,14 +37,14 @@ func NewCell(peers site.Peers) *Cell {
 	return &Cell{peers: peers, free: map[vault.NodeID]int64{}, dataGiven: map[vault.NodeID]int64{}}
 }
 
-// Free estimates the bytes that the cell's disks can still take.
+// Free estimates the bytes that the cell's disks can still take, from those that have told.
 func (c *Cell) Free() (free int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, one := range c.free {
 		free += min(one, 1<<56)
 	}
-	return free
+	return free / int64(max(len(c.free), 1)) * int64(len(c.peers.Members()))
 }
 
 func (c *Cell) freeOn(node *site.Node) int64 {
