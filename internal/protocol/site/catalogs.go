@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -48,16 +47,37 @@ func (m *Map) catalogsNeeded() int {
 // FoundCells gives a new map, which lists its nodes already, that many cells.
 func (m *Map) FoundCells(count int) {
 	m.Cells = make([]*Cell, count)
-	catalogs := m.catalogsNeeded()
 	for id := range m.Cells {
-		m.Cells[id] = &Cell{Joining: id >= catalogs, HoldsPacks: id >= catalogs}
+		m.Cells[id] = &Cell{Joining: true, HoldsPacks: true}
+	}
+	for range min(m.catalogsNeeded(), count) {
+		m.Cells[m.nextCatalog()] = &Cell{}
 	}
 }
 
 // NeedsAsCatalog reports whether the cluster has outgrown its catalog cells, and this one is next in line.
 func (m *Map) NeedsAsCatalog(id vault.CellID) bool {
-	next := slices.IndexFunc(m.Cells, func(c *Cell) bool { return c.Joining && c.HoldsPacks })
-	return next == int(id) && len(m.OpenCells()) < m.catalogsNeeded()
+	return m.Cells[id].Joining && len(m.OpenCells()) < m.catalogsNeeded() && m.nextCatalog() == int(id)
+}
+
+// nextCatalog returns the first of the cells that share hosts least with the catalog cells, or -1.
+func (m *Map) nextCatalog() (best int) {
+	busy, shared := map[string]int{}, make([]int, len(m.Cells))
+	for _, n := range m.Nodes {
+		if !m.Cells[n.Cell].Joining {
+			busy[n.Host()]++
+		}
+	}
+	for _, n := range m.Nodes {
+		shared[n.Cell] += busy[n.Host()]
+	}
+	best = -1
+	for id, cell := range m.Cells {
+		if cell.Joining && cell.HoldsPacks && (best < 0 || shared[id] < shared[best]) {
+			best = id
+		}
+	}
+	return best
 }
 
 // OpenCatalog makes a cell a catalog cell, for good.

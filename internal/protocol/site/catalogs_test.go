@@ -14,7 +14,7 @@ func founded(cells, hosts int) *Map {
 	m := &Map{}
 	for at := range uint32(vault.Sites) {
 		for i := range cells * 8 {
-			m.Nodes = append(m.Nodes, &Node{Site: at, Cell: uint32(i % cells), Address: fmt.Sprintf("h%d-%d:%d", at, i%hosts, i)})
+			m.Nodes = append(m.Nodes, &Node{Site: at, Cell: uint32(i % cells), Address: fmt.Sprintf("h%d-%d:%d", at, i*hosts/(cells*8), i)})
 		}
 	}
 	m.FoundCells(cells)
@@ -34,12 +34,25 @@ func TestCatalogCellsFollowTheClustersSize(t *testing.T) {
 	}
 	m := founded(6, 16)
 	m.Nodes = founded(6, 32).Nodes
-	for _, id := range []vault.CellID{2, 3} {
-		require.False(t, m.NeedsAsCatalog(id+1))
-		require.True(t, m.NeedsAsCatalog(id))
-		m.OpenCatalog(id)
+	for range 3 {
+		for id := range vault.CellID(6) {
+			if m.NeedsAsCatalog(id) {
+				m.OpenCatalog(id)
+			}
+		}
 	}
-	require.False(t, m.NeedsAsCatalog(4))
+	require.Len(t, m.OpenCells(), 4)
+}
+
+func TestCatalogCellsShareNoHostIfTheyNeedNot(t *testing.T) {
+	m, hosts := founded(62, 20), map[string]bool{}
+	for _, cell := range m.OpenCells() {
+		for _, n := range m.Members(0, cell) {
+			hosts[n.Host()] = true
+		}
+	}
+	require.Contains(t, m.OpenCells(), vault.CellID(0))
+	require.Len(t, hosts, 16)
 }
 
 func TestASourceCanBeFoundWhereverItStarted(t *testing.T) {
