@@ -61,6 +61,7 @@ type Service struct {
 	sending, receiving *semaphore.Weighted
 	pulling            *semaphore.Weighted
 	cells              sync.Map // vault.CellID: cellNews
+	packsPlaced        atomic.Uint64
 	gate               gate
 	notices            rate.Sometimes
 	clients            *pace.Meter

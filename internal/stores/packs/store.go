@@ -12,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -36,12 +37,13 @@ type cellNews struct {
 	failed time.Time
 }
 
-// chooseCell picks a cell at random for a large pack, or a second if that is much emptier, or else this node's
+// chooseCell takes the cells in turn for large packs, or a random one if that is much emptier, or else this node's
 // own. News of free space is old, so a small difference would send all packs one way for long.
 func (s *Service) chooseCell() vault.CellID {
 	best, most, cells := s.self.CellID(), int64(-1), s.config.Peers.Map().Cells
-	for range min(2, len(cells)-1) {
-		cell := vault.CellID(rand.N(len(cells)))
+	// Each node starts elsewhere.
+	turn := (site.Rendezvous(0, uint64(s.self.Id))>>1 + s.packsPlaced.Add(1)) % uint64(len(cells))
+	for _, cell := range []vault.CellID{vault.CellID(turn), vault.CellID(rand.N(len(cells)))}[:min(2, len(cells)-1)] {
 		found, _ := s.cells.Load(cell)
 		news, known := found.(cellNews)
 		switch {
