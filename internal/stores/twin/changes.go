@@ -110,7 +110,7 @@ func (r request) step(ctx context.Context) (*api.ChangeReply, error) {
 	case catalog.StepIntend:
 		return nil, r.intend(ctx, progress)
 	case catalog.StepDecide:
-		_, err := r.decide(ctx, r.id, progress.Sequence, false)
+		_, err := r.Decide(ctx, r.id, progress.Sequence, false)
 		return nil, err
 	case catalog.StepWait:
 		return nil, r.refuseOnceImpatient(ctx, r.Intent.CloneVT(),

@@ -68,7 +68,7 @@ func (s *Service) RollForward(ctx context.Context, id vault.BackupID) error {
 		case <-ctx.Done():
 			return vault.Errorf(vault.Unknown, "gave up waiting: %w", context.Cause(ctx))
 		case shared := <-s.rolling.DoChan(string(id[:]), func() (any, error) {
-			return s.decide(context.WithoutCancel(ctx), id, catalog.FirstSequence, false)
+			return s.Decide(context.WithoutCancel(ctx), id, catalog.FirstSequence, false)
 		}):
 			return shared.Err
 		}

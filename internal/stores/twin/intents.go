@@ -55,7 +55,7 @@ func (s *Service) Drive(ctx context.Context, id vault.BackupID, in *catalog.Inte
 			in.Sequence = progress.Sequence
 			_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Intend{Intend: in}})
 		case progress.Step == catalog.StepDecide:
-			refusal, err = s.decide(ctx, id, progress.Sequence, false)
+			refusal, err = s.Decide(ctx, id, progress.Sequence, false)
 		case progress.Step == catalog.StepFinish:
 			err = s.finish(ctx, id)
 		case progress.Step == catalog.StepWait:

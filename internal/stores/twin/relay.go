@@ -83,21 +83,21 @@ func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, e
 }
 
 // relayIntent returns the twin's decision, if the intent is outstanding.
-func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (value []byte, outstanding bool, err error) {
+func (s *Steps) relayIntent(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (value []byte, outstanding bool, err error) {
 	if sequence == catalog.FirstSequence {
 		if patched := view(s, func(r rsm.Reader) *catalog.Command { return catalog.ToDecidePatched(r, id) }); patched != nil {
-			if value, err := s.relay(ctx, s.decisions, patched); vault.KindOf(err) != vault.Stale {
+			if value, err := s.RelayAndSettle(ctx, patched); vault.KindOf(err) != vault.Stale {
 				return value, true, err
 			}
 		}
 	}
 	commands := view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
-	value, err = s.relay(ctx, s.decisions, commands...)
+	value, err = s.RelayAndSettle(ctx, commands...)
 	return value, len(commands) > 0, err
 }
 
-// decide takes an intent to the twin and logs the outcome. It returns the twin's refusal, if any.
-func (s *Service) decide(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (*catalog.Refusal, error) {
+// Decide takes an intent to the twin and logs the outcome. It returns the twin's refusal, if any.
+func (s *Steps) Decide(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (*catalog.Refusal, error) {
 	value, outstanding, err := s.relayIntent(ctx, id, sequence, cancel)
 	if err != nil || !outstanding {
 		return nil, err
@@ -110,7 +110,7 @@ func (s *Service) decide(ctx context.Context, id vault.BackupID, sequence uint64
 		return decision.Refusal, nil
 	}
 	// The twin has decided a later intent, so this node is behind its own cell.
-	if err := s.config.Log.Barrier(ctx); err != nil {
+	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	if len(view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })) > 0 {

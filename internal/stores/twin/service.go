@@ -89,6 +89,9 @@ func New(config Config) (*Service, error) {
 	s.Relay = func(ctx context.Context, commands ...*catalog.Command) ([]byte, error) {
 		return s.relay(ctx, s.relays, commands...)
 	}
+	s.RelayAndSettle = func(ctx context.Context, commands ...*catalog.Command) ([]byte, error) {
+		return s.relay(ctx, s.decisions, commands...)
+	}
 	s.relays = batch.New(relayLimits, s.relayBatch)
 	s.decisions = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)

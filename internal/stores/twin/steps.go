@@ -18,6 +18,8 @@ type Steps struct {
 	Site vault.Site
 	// Relay logs commands at the twin, in order, and returns the last one's result.
 	Relay func(context.Context, ...*catalog.Command) ([]byte, error)
+	// RelayAndSettle also logs that result here, as the twin's decision.
+	RelayAndSettle func(context.Context, ...*catalog.Command) ([]byte, error)
 	// Conclude is Service.RollForward.
 	Conclude  func(context.Context, vault.BackupID) error
 	Nonce     func() uint64

@@ -82,7 +82,7 @@ func (l *leader) pursueIntents(ctx context.Context) (time.Duration, error) {
 		if o.Intent.Decided {
 			return l.finish(ctx, o.ID)
 		}
-		_, err := l.decide(ctx, o.ID, o.Intent.Sequence, true)
+		_, err := l.Decide(ctx, o.ID, o.Intent.Sequence, true)
 		return err
 	})
 }

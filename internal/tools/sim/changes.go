@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -37,20 +38,24 @@ func (t *task) stamp(in *catalog.Intent) error {
 	return err
 }
 
-// decide takes an intent to the twin and logs the outcome.
 func (t *task) decide(id vault.BackupID, sequence uint64, cancel bool) error {
-	commands := catalog.ToDecide(t.view(), id, sequence, cancel)
+	_, err := t.steps().Decide(ctx, id, sequence, cancel)
+	return err
+}
+
+func (t *task) relayAndSettle(_ context.Context, commands ...*catalog.Command) (result []byte, err error) {
 	if len(commands) == 0 {
-		return nil
+		return nil, nil
 	}
-	result, err := t.relay(commands...)
-	if err != nil && t.Bug == HomeDecidesAlone && catalog.GetIntent(t.view(), id).GetAction() >= catalog.Action_ERASE {
-		result, err = (&catalog.Decision{Sequence: sequence}).MarshalVT()
+	last := commands[len(commands)-1]
+	result, err = t.relay(commands...)
+	if in := last.GetDecide().Intent; err != nil && t.Bug == HomeDecidesAlone && (in.Action == catalog.Action_ERASE || in.Action == catalog.Action_EXPIRE) {
+		result, err = (&catalog.Decision{Sequence: in.Sequence}).MarshalVT()
 	}
 	if err == nil {
-		_, err = t.propose(must(catalog.Settle(commands[len(commands)-1], result)))
+		_, err = t.propose(must(catalog.Settle(last, result)))
 	}
-	return err
+	return result, err
 }
 
 // serveChange drives a client's request at its home, and returns its refusal, if any.
