@@ -8,16 +8,16 @@ import (
 	"path/filepath"
 )
 
-// Replace writes content to a file that was just made beside path, under the name aside, and then
+// Replace writes content to a file that was just made beside path, under the name temporary, and then
 // gives it path's name. After a power cut path has its old content or the new, and the new once
 // Replace has returned. It closes the file.
-func Replace[F File](disk Disk[F], file F, aside, path string, content []byte) error {
+func Replace[F File](disk Disk[F], file F, temporary, path string, content []byte) error {
 	_, err := file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = disk.Rename(aside, path)
+		err = disk.Rename(temporary, path)
 	}
 	if err != nil {
-		_ = disk.Remove(aside)
+		_ = disk.Remove(temporary)
 		return err
 	}
 	return Sync(disk, filepath.Dir(path))

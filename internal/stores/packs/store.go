@@ -19,7 +19,8 @@ import (
 const (
 	// storePatience is how long a site that refuses a pack, or is out of reach, is asked again.
 	storePatience = 1500 * time.Millisecond
-	flushTimeout  = time.Minute
+	// flushTimeout bounds the storing of a pack at both sites, over a slow link and with every retry.
+	flushTimeout = time.Minute
 	// cellRest is how long a cell that failed gets no packs from other cells.
 	cellRest = 30 * time.Second
 

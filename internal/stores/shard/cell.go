@@ -15,8 +15,6 @@ import (
 const (
 	// writeHedge is the least wait for a put before a spare node gets the shard too.
 	writeHedge = 300 * time.Millisecond
-	// callTimeout bounds a call to a node that answers probes but whose disk hangs.
-	callTimeout = 20 * time.Second
 )
 
 // Cell writes and reads the shards of this node's cell.
@@ -84,7 +82,7 @@ func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, c
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	c.dataFirst(w.spares[:len(shards)], len(shards[0]))
 	w.outcomes = make(chan putOutcome, len(w.spares))

@@ -102,24 +102,24 @@ type answer struct {
 }
 
 type fetch struct {
-	cell    *Cell
-	depth   Depth
-	need    int
-	answers chan answer
-	queued  map[vault.NodeID][]question
-	waiting map[vault.NodeID]int
-	doubt   map[vault.NodeID]bool
+	cell      *Cell
+	depth     Depth
+	need      int
+	answers   chan answer
+	queued    map[vault.NodeID][]question
+	waiting   map[vault.NodeID]int
+	suspected map[vault.NodeID]bool
 }
 
 // fetchStored is Fetch for wants that name the packs that the nodes know.
 func (c *Cell) fetchStored(ctx context.Context, wants []*Want, depth Depth) error {
-	calls, cancel := context.WithTimeout(ctx, callTimeout)
+	calls, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	over := make(chan struct{})
 	defer close(over)
 	f := &fetch{
 		cell: c, depth: depth, need: vault.DataShards, answers: make(chan answer, vault.TotalShards),
-		queued: map[vault.NodeID][]question{}, waiting: map[vault.NodeID]int{}, doubt: map[vault.NodeID]bool{},
+		queued: map[vault.NodeID][]question{}, waiting: map[vault.NodeID]int{}, suspected: map[vault.NodeID]bool{},
 	}
 	if depth == Everything {
 		f.need = vault.TotalShards
@@ -131,7 +131,7 @@ func (c *Cell) fetchStored(ctx context.Context, wants []*Want, depth Depth) erro
 			open++
 		}
 	}
-	start, hedge := time.Now(), time.NewTimer(callTimeout)
+	start, hedge := time.Now(), time.NewTimer(site.CallTimeout)
 	defer hedge.Stop()
 	for open > 0 {
 		f.send(calls, over)
@@ -158,13 +158,13 @@ func (f *fetch) settled(w *Want) bool { return w.whole >= f.need || w.waiting ==
 
 // ask queues questions until the pack may come to have count whole shards.
 func (f *fetch) ask(w *Want, count int) {
-	for _, evenDoubted := range [...]bool{false, true} {
+	for _, evenSuspects := range [...]bool{false, true} {
 		for index, id := range w.Nodes[:min(len(w.Nodes), vault.TotalShards)] {
 			node := vault.NodeID(id)
 			if w.whole+w.waiting >= count {
 				return
 			}
-			if !w.asked[index] && (evenDoubted || !f.doubts(node)) {
+			if !w.asked[index] && (evenSuspects || !f.suspects(node)) {
 				w.asked[index] = true
 				w.waiting++
 				f.queued[node] = append(f.queued[node], question{w, index})
@@ -173,17 +173,17 @@ func (f *fetch) ask(w *Want, count int) {
 	}
 }
 
-func (f *fetch) doubts(node vault.NodeID) bool {
-	doubt, known := f.doubt[node]
+func (f *fetch) suspects(node vault.NodeID) bool {
+	suspect, known := f.suspected[node]
 	if !known {
-		doubt = !f.cell.peers.Alive(node) || site.Sluggish(f.cell.peers, node)
-		f.doubt[node] = doubt
+		suspect = !f.cell.peers.Alive(node) || site.Sluggish(f.cell.peers, node)
+		f.suspected[node] = suspect
 	}
-	return doubt
+	return suspect
 }
 
 func (f *fetch) suspect(node vault.NodeID) {
-	f.doubt[node] = true
+	f.suspected[node] = true
 	f.cell.peers.Health().Note(node, site.Lagging)
 }
 

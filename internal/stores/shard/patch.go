@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -14,7 +15,7 @@ var patchMethod = wire.NewMethod[PutRequest, PutReply]("shard.patch", vault.Role
 
 // Patch has each of a pack's nodes put its patch's pieces in place of those that it holds.
 func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [vault.TotalShards][]byte, begun uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	var all errgroup.Group
 	for index, node := range nodes[:min(len(nodes), len(patches))] {

@@ -16,7 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-func TestTheScrubStandsAsideForReadsAndStillEnds(t *testing.T) {
+func TestTheScrubGivesWayToReadsAndStillEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shards = 8
 		s := open(t, vfs.NewMem(), testDir)

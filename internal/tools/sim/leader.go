@@ -14,11 +14,11 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
-// This file restates the order of steps in twin's chores and in package cleanup.
+// This file restates the order of steps in twin's and retention's tasks and in package cleanup.
 
 const (
 	maxIntents = 64
-	// Chores run at random gaps of up to these. The calm needs no haste.
+	// Jobs run at random gaps of up to these. The calm needs no haste.
 	stormGap = time.Second
 	calmGap  = 4 * time.Second
 )
@@ -41,22 +41,22 @@ type tenure struct {
 func (w *world) lead(n *node) {
 	l := &tenure{term: n.cell.term, since: w.now, measured: w.stopwatch(n), leases: map[vault.BackupID]time.Duration{}}
 	n.tenure = l
-	// A chore that fails runs again, and reads where things stand.
-	chores := []func(*task){
+	// A job that fails runs again, and reads where things stand.
+	jobs := []func(*task){
 		func(t *task) { t.tick(l) }, (*task).timeOutUploads, (*task).pursueIntents, (*task).expire, (*task).trim,
 		func(t *task) { t.endOrphans(l) }, func(t *task) { _ = t.examineShards() },
 	}
 	if n.cell.id == 0 {
-		chores = append(chores, func(t *task) { _ = t.runCycle() })
+		jobs = append(jobs, func(t *task) { _ = t.runCycle() })
 	}
 	if w.chance(0.3) && w.stages[n.cell.site] != closed {
 		w.spawn(n, func(t *task) { _ = t.compare() })
 	}
-	for _, chore := range chores {
+	for _, job := range jobs {
 		w.spawn(n, func(t *task) {
 			for n.tenure == l {
 				if t.stages[n.cell.site] != closed {
-					chore(t)
+					job(t)
 				}
 				if t.now < stormFor {
 					t.sleep(t.upTo(stormGap))
