@@ -154,3 +154,6 @@ func (s *Store) verifyFile(name string) error {
 	}
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
+
+// Surveying reports whether the store is still being read in the background.
+func (s *Store) Surveying() bool { return s.surveying.Load() }
