@@ -15,7 +15,8 @@ const (
 )
 
 // filter is a Bloom filter of the keys on disk, so that looking up a new key costs no
-// disk read. It only gains keys, from the holder of the disk lock. Every key passes a nil filter.
+// disk read. It only gains keys. One goroutine adds while any may ask.
+// Every key passes a nil filter.
 type filter struct {
 	layout *layout
 	tables byPrefix[tableRange]

@@ -139,7 +139,6 @@ func (s *Store) ingest(l *layer, at Point, b *base) (err error) {
 			for _, p := range pairs {
 				if p.value != nil {
 					b.filter.add(p.key)
-					s.nextFilter.add(p.key)
 				}
 			}
 			for _, p := range pairs {

@@ -56,7 +56,7 @@ func (st *Stage) Install(at Point) error {
 		s.fail(s.report(err))
 		return s.Err()
 	}
-	s.logBytes, s.commits, s.nextFilter = 0, 0, nil
+	s.logBytes, s.commits = 0, 0
 	s.rebase(st.space, st.filter, nil, func(v *Version) { v.Point, v.recent, v.asOf = at, s.newLayer(), 0 })
 	s.durable.Store(at.Index)
 	s.unlockDisk()

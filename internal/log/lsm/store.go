@@ -75,9 +75,8 @@ type Store struct {
 	halted    pace.Bell
 	surveying atomic.Bool
 
-	disk       chan struct{} // held while the state on disk moves on. It guards the next two
-	frozen     *Version      // the start of a flush that has not succeeded yet
-	nextFilter *filter       // the one that a survey is filling
+	disk   chan struct{} // held while the state on disk moves on. It guards frozen
+	frozen *Version      // the start of a flush that has not succeeded yet
 
 	// The writer's own.
 	logBytes, commits int

@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,8 +21,6 @@ const (
 	smallBytes = 32 << 20
 	// suspectFile is there from an error until a start has found the whole store sound.
 	suspectFile = "SUSPECT"
-	// surveyKeys are read at a time, since an iterator keeps compacted files on the disk.
-	surveyKeys = 1 << 14
 )
 
 func (s *Store) firstSurvey() error {
@@ -60,15 +57,9 @@ func (s *Store) startSurvey() {
 	})
 }
 
+// survey reads the files one by one, past Pebble's cache, until it has seen all that flushes and
+// compactions have made meanwhile. A scan would skip deleted keys, where rot would wait for a compaction.
 func (s *Store) survey() error {
-	if err := s.refilter(); err != nil {
-		return err
-	}
-	return s.verify()
-}
-
-// refilter replaces the filter. A key that the scan misses came with a flush, which adds it too.
-func (s *Store) refilter() error {
 	levels, err := s.db.SSTables(pebble.WithProperties())
 	if err != nil {
 		return err
@@ -77,70 +68,55 @@ func (s *Store) refilter() error {
 	for _, table := range slices.Concat(levels...) {
 		keys += int(table.Properties.NumEntries - table.Properties.NumDeletions)
 	}
-	fresh := newFilter(s.layout, keys)
-	if !s.lockDisk() {
-		return s.whyEnded()
-	}
-	space := s.current.Load().base.space
-	s.nextFilter = fresh
-	s.unlockDisk()
-
-	var found [][]byte
-	var all []byte // their bytes
-	for from := []byte{}; from != nil; {
-		found, all = found[:0], all[:0]
-		if err := scanDisk(s.db, space, from, nil, func(key, _ []byte) bool {
-			all = append(all, key...)
-			found = append(found, all[len(all)-len(key):])
-			return len(found) < surveyKeys
-		}); err != nil {
+	fresh, results := newFilter(s.layout, keys), map[string]error{}
+	for {
+		names, err := s.unreadOrInstall(fresh, results)
+		if err != nil || len(names) == 0 {
 			return err
 		}
-		if from = nil; len(found) == surveyKeys {
-			from = slices.Concat(found[surveyKeys-1], []byte{0})
+		for _, name := range names {
+			if s.life.Err() != nil {
+				return s.whyEnded()
+			}
+			if err := s.readFile(name, fresh); err != nil {
+				// One that is gone has been compacted, unless it is listed again.
+				if results[name] = fmt.Errorf("check %s: %w", name, err); !errors.Is(err, fs.ErrNotExist) {
+					return results[name]
+				}
+			} else {
+				results[name] = nil
+			}
 		}
-		if !s.lockDisk() {
-			return s.whyEnded()
-		}
-		for _, key := range found {
-			fresh.add(key)
-		}
-		s.unlockDisk()
 	}
+}
 
+// unreadOrInstall returns the files that have no result yet. If there are none, it puts the filter to use.
+func (s *Store) unreadOrInstall(fresh *filter, results map[string]error) (names []string, _ error) {
 	if !s.lockDisk() {
-		return s.whyEnded()
+		return nil, s.whyEnded()
 	}
 	defer s.unlockDisk()
-	if s.nextFilter == fresh { // or else a Stage has replaced the state
-		s.nextFilter = nil
-		s.rebase(space, fresh, s.current.Load().base.kept, func(*Version) {})
-	}
-	return nil
-}
-
-// verify checks every block of every table file. A scan is not enough: it skips deleted
-// keys, where rot would wait for a compaction to find it.
-func (s *Store) verify() error {
 	levels, err := s.db.SSTables()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, table := range slices.Concat(levels...) {
-		if s.life.Err() != nil {
-			return s.whyEnded()
-		}
 		name := fmt.Sprintf("%s.sst", table.BackingSSTNum)
-		// Pebble found every file when it opened, so one that is gone has been compacted.
-		if err := s.verifyFile(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("check %s: %w", name, err)
+		if err, read := results[name]; err != nil {
+			return nil, err
+		} else if !read {
+			names = append(names, name)
 		}
 	}
-	return nil
+	if b := s.current.Load().base; len(names) == 0 {
+		s.rebase(b.space, fresh, b.kept, func(*Version) {})
+	}
+	return names, nil
 }
 
-func (s *Store) verifyFile(name string) error {
-	file, err := s.config.FS.Open(s.config.FS.PathJoin(s.config.Dir, name))
+// readFile checks every block of a file, and adds its keys to a filter.
+func (s *Store) readFile(name string, keys *filter) (err error) {
+	file, err := s.config.FS.Open(s.config.FS.PathJoin(s.config.Dir, name), vfs.SequentialReadsOption)
 	if err != nil {
 		return err
 	}
@@ -148,11 +124,24 @@ func (s *Store) verifyFile(name string) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	reader, err := sstable.NewReader(context.Background(), readable, s.options.MakeReaderOptions())
+	reader, err := sstable.NewReader(s.life, readable, s.options.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	if err := reader.ValidateBlockChecksums(); err != nil {
+		return err
+	}
+	it, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	for pair := it.First(); pair != nil; pair = it.Next() {
+		if key := pair.K.UserKey; pair.Kind() != pebble.InternalKeyKindDelete && string(key) != s.config.Format.PointKey {
+			keys.add(key[1:])
+		}
+	}
+	return errors.Join(it.Error(), it.Close())
 }
 
 // Surveying reports whether the store is still being read in the background.

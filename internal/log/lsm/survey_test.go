@@ -45,18 +45,18 @@ func fill(t *testing.T, fs vfs.FS, keys int) {
 }
 
 func awaitSurvey(s *Store) {
-	for s.surveying.Load() {
+	for s.Surveying() {
 		runtime.Gosched()
 	}
 }
 
-// heldBack stops a survey's scan at its tenth read, until resume is called.
+// heldBack stops a survey at its tenth read, until resume is called.
 func heldBack(fs vfs.FS) (_ vfs.FS, reached <-chan struct{}, resume func()) {
 	var reads atomic.Int64
 	stopped, resumed := make(chan struct{}), make(chan struct{})
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		stack := make([]byte, 16<<10)
-		if op.Kind == errorfs.OpFileReadAt && strings.Contains(string(stack[:runtime.Stack(stack, false)]), "lsm.scanDisk") && reads.Add(1) == 10 {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(string(stack[:runtime.Stack(stack, false)]), "(*Store).readFile") && reads.Add(1) == 10 {
 			close(stopped)
 			<-resumed
 		}
@@ -65,19 +65,20 @@ func heldBack(fs vfs.FS) (_ vfs.FS, reached <-chan struct{}, resume func()) {
 }
 
 func TestALargeStoreServesWhileItIsSurveyedAndItsFilterMissesNoKey(t *testing.T) {
-	const keys = surveyKeys + 100
+	const keys = 20_000
 	mem := vfs.NewMem()
 	fill(t, mem, keys)
 	fs, reached, resume := heldBack(mem)
 	store, err := Open(large(fs))
 	require.NoError(t, err)
 	<-reached
-	save(t, store, func(w rsm.Writer) { // behind the scan and ahead of it
+	save(t, store, func(w rsm.Writer) {
 		require.Equal(t, numbered(keys-1), w.Get(numbered(2*(keys-1))))
 		w.Set(numbered(1), numbered(1))
 		w.Set([]byte("another table"), numbered(1))
 		w.Delete(numbered(0))
 	})
+	require.NoError(t, store.Compact()) // so that the survey must go on to other files
 	resume()
 	awaitSurvey(store)
 
@@ -97,7 +98,7 @@ func TestALargeStoreServesWhileItIsSurveyedAndItsFilterMissesNoKey(t *testing.T)
 	require.NoError(t, store.Close())
 }
 
-func TestASurveyDoesNotGiveItsFilterToAStateThatCameMeanwhile(t *testing.T) {
+func TestASurveyMissesNoKeyOfAStateThatCameMeanwhile(t *testing.T) {
 	mem := vfs.NewMem()
 	fill(t, mem, 20_000)
 	fs, reached, resume := heldBack(mem)
