@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	keysPerWord      = 4 // about one absent key in 150 then passes a full level
+	keysPerWord      = 5 // about one absent key in 90 then passes a full level
 	firstFilterWords = 1 << 8
 	// A level is eight times the last up to largeFilterWords, and later a quarter of all the others.
 	largeFilterWords = 1 << 20
@@ -32,9 +32,9 @@ type tableRange struct {
 	use     use
 }
 
-// newFilter has room for so many keys in its first level.
+// newFilter has room for so many keys, and an eighth more, in its first level.
 func newFilter(l *layout, keys int) *filter {
-	words := max(keys/keysPerWord+1, firstFilterWords)
+	words := max((keys+keys/8)/keysPerWord+1, firstFilterWords)
 	f := &filter{layout: l, room: words * keysPerWord}
 	f.levels.Store(&[][]uint64{make([]uint64, words)})
 	return f

@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	oldEntries = flag.Int("entries", 48_000_000, "how many entries BenchmarkBeyondMemory starts with, and a quarter as many packs")
+	oldEntries = flag.Int("entries", 62_000_000, "how many entries BenchmarkBeyondMemory starts with, and a quarter as many packs")
 	oldStores  = flag.String("stores", "", "a folder in which it keeps them for the next run")
 )
 
