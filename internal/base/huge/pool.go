@@ -27,8 +27,25 @@ func firstHolding(size int) int {
 	return at
 }
 
-// Take returns size bytes that hold anything. Their capacity is at most a quarter more.
+// Buffers of up to smallBytes are taken too often to share one lock, and have a sync.Pool for each power of two.
+const (
+	smallPower = 16
+	smallBytes = 1 << smallPower
+)
+
+var smallSpares [smallPower + 1]sync.Pool
+
+// Take returns size bytes that hold anything. Unless they are few, their capacity is at most a quarter more.
 func Take(size int) *Buffer {
+	if size <= smallBytes {
+		power := bits.Len(uint(max(size, 1) - 1))
+		b, ok := smallSpares[power].Get().(*Buffer)
+		if !ok {
+			b = &Buffer{make([]byte, 1<<power)}
+		}
+		b.Bytes = b.Bytes[:size]
+		return b
+	}
 	if b := takeSpare(size); b != nil {
 		b.Bytes = b.Bytes[:size]
 		return b
@@ -51,6 +68,10 @@ func takeSpare(size int) *Buffer {
 
 // Release ends the life of the bytes.
 func (b *Buffer) Release() {
+	if cap(b.Bytes) <= smallBytes {
+		smallSpares[bits.Len(uint(cap(b.Bytes)-1))].Put(b)
+		return
+	}
 	s := spare{cap(b.Bytes), weak.Make(b)}
 	spares.Lock()
 	defer spares.Unlock()
