@@ -1,14 +1,13 @@
 // Package batch joins concurrent requests into one, for group commit.
 //
-// A batch starts as soon as a slot is free and holds whatever queued up
-// meanwhile, so a lone request does not wait and a crowd shares the cost.
+// A batch starts as soon as its limits allow, and holds whatever queued up meanwhile.
+// So a lone request does not wait, a crowd shares the cost, and no timer is involved.
 package batch
 
 import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -18,32 +17,21 @@ type Limits struct {
 	InFlight    int // batches that run at once
 	BatchWeight int // a batch takes no further request past this
 	QueueWeight int // requests past this are refused as Busy
-	// Gap is the least time from the start of a batch that is shared or still running to the
-	// start of the next, unless that one is full. It trades latency under load for fewer, larger batches.
-	Gap time.Duration
-	// Enough requests need not wait for the gap: they already share a batch's cost widely. Zero means no such number.
+	// Enough is how many requests a batch that is not full needs to start beside another.
+	// One with fewer waits until none is running.
 	Enough int
 }
 
-const (
-	// calmYields is how many yields in a row must bring a batch no request before it leaves.
-	calmYields = 2
-)
-
 // Batcher runs requests in batches. It has no goroutine while idle.
 type Batcher[In, Out any] struct {
-	limits    Limits
-	run       func([]In) ([]Out, error)
-	oneThread bool
+	limits Limits
+	run    func([]In) ([]Out, error)
 
-	mu        sync.Mutex
-	queue     []*group[In, Out]
-	leaving   *group[In, Out] // has a slot, but still takes requests
-	queued    int             // weight in queue
-	running   int
-	lastStart time.Time
-	shared    bool // the last batch held several requests
-	waking    bool // a timer will call start
+	mu      sync.Mutex
+	queue   []*group[In, Out]
+	leaving *group[In, Out] // has a slot, but still takes requests
+	queued  int             // weight in queue
+	running int
 }
 
 type group[In, Out any] struct {
@@ -57,7 +45,7 @@ type group[In, Out any] struct {
 // New returns a Batcher. run answers every request, in order, or fails them all.
 // It must bound its own time, since no single caller's context can cancel it.
 func New[In, Out any](limits Limits, run func([]In) ([]Out, error)) *Batcher[In, Out] {
-	return &Batcher[In, Out]{limits: limits, run: run, oneThread: runtime.GOMAXPROCS(0) == 1}
+	return &Batcher[In, Out]{limits: limits, run: run}
 }
 
 // Ticket is a queued request's claim on its answer.
@@ -82,7 +70,6 @@ func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 	}
 	if g := b.leaving; g != nil && len(b.queue) == 0 && g.weight+weight <= b.limits.BatchWeight {
 		g.ins, g.weight = append(g.ins, in), g.weight+weight
-		b.shared = true
 		return Ticket[In, Out]{group: g, at: len(g.ins) - 1}
 	}
 	if n := len(b.queue); n == 0 || b.queue[n-1].weight+weight > b.limits.BatchWeight {
@@ -120,50 +107,22 @@ func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 func (b *Batcher[In, Out]) start() {
 	for len(b.queue) > 0 && b.running < b.limits.InFlight {
 		g := b.queue[0]
-		full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight || b.limits.Enough > 0 && len(g.ins) >= b.limits.Enough
-		if b.limits.Gap == 0 && b.limits.Enough > 0 && b.running > 0 && !full {
-			return
-		}
-		if wait := b.limits.Gap - time.Since(b.lastStart); wait > 0 && (b.running > 0 || b.shared) && !full {
-			b.wakeAfter(wait)
+		if full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight; b.running > 0 && !full && len(g.ins) < b.limits.Enough {
 			return
 		}
 		b.queue[0] = nil
 		b.queue = b.queue[1:]
 		b.queued -= g.weight
 		b.running++
-		b.lastStart, b.shared = time.Now(), len(g.ins) > 1
 		b.leaving = g
 		go b.finish(g)
 	}
-}
-
-func (b *Batcher[In, Out]) wakeAfter(wait time.Duration) {
-	if b.waking {
-		return
-	}
-	b.waking = true
-	time.AfterFunc(wait, func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.waking = false
-		b.start()
-	})
 }
 
 func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 	// Callers that one answer woke all at once get to join, instead of the first leaving alone.
 	runtime.Gosched()
 	b.mu.Lock()
-	// With one thread they join one by one, and the scheduler comes back here every so often.
-	for had, calm := 0, 0; b.oneThread && calm < calmYields; calm++ {
-		if len(g.ins) > had {
-			had, calm = len(g.ins), 0
-		}
-		b.mu.Unlock()
-		runtime.Gosched()
-		b.mu.Lock()
-	}
 	if b.leaving == g {
 		b.leaving = nil
 	}

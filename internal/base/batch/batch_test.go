@@ -1,6 +1,7 @@
 package batch_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,4 +40,25 @@ func TestAShortAnswerFailsTheBatch(t *testing.T) {
 	b := batch.New(batch.Limits{InFlight: 1}, func([]int) ([]int, error) { return nil, nil })
 	_, err := b.Do(t.Context(), 1, 1)
 	require.ErrorIs(t, err, vault.Unknown)
+}
+
+func TestABatchWaitsForTheOneAheadUnlessItHasEnough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		b := batch.New(batch.Limits{InFlight: 4, BatchWeight: 100, QueueWeight: 100, Enough: 3}, func(ins []int) ([]time.Duration, error) {
+			started := slices.Repeat([]time.Duration{time.Since(began)}, len(ins))
+			time.Sleep(time.Second)
+			return started, nil
+		})
+		var tickets []batch.Ticket[int, time.Duration]
+		for i := range 6 {
+			tickets = append(tickets, b.Add(i, 1))
+			synctest.Wait()
+		}
+		for i, want := range []time.Duration{0, 0, 0, 0, time.Second, time.Second} {
+			started, err := tickets[i].Wait(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, want, started, "request %d", i)
+		}
+	})
 }

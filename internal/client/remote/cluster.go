@@ -74,12 +74,12 @@ func (c *Cluster) rank(sites []vault.Site) []vault.Site {
 }
 
 // lineUp returns a cell's nodes at one site, the most promising first, and otherwise in turn from a start.
-func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmong func(nodes int) int) []*site.Node {
+func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmong func([]*site.Node) int) []*site.Node {
 	nodes := m.Members(s, cell)
 	if len(nodes) == 0 {
 		return nil
 	}
-	start := startAmong(len(nodes))
+	start := startAmong(nodes)
 	nodes = slices.Concat(nodes[start:], nodes[:start])
 	c.mu.Lock()
 	defer c.mu.Unlock()

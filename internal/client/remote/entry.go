@@ -1,10 +1,17 @@
 package remote
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
 
-// entryNodes is how many of a cell's nodes take its small backups. The fewer share them, the larger
-// every batch is. They follow the first node, which tends to lead.
-const entryNodes = 4
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// A few of a cell's nodes take its small backups: the fewer share them, the larger every group is. They follow
+// the first node, which tends to lead. More on one host would bring no more cores, but two halve what a failure delays.
+const (
+	entryNodes          = 4
+	entryNodesOnOneHost = 2
+)
 
 const largePurpose = "large source v1 "
 
@@ -21,11 +28,15 @@ func (r Route) Gathered() Route {
 }
 
 // start returns where in a cell's list of nodes the route begins.
-func (r Route) start(nodes int) int {
-	if r.lane == 0 && r.entry && nodes > 1 {
-		return 1 + r.cluster.spread%min(entryNodes, nodes-1)
+func (r Route) start(nodes []*site.Node) int {
+	if r.lane > 0 || !r.entry || len(nodes) == 1 {
+		return (r.cluster.spread + r.lane) % len(nodes)
 	}
-	return (r.cluster.spread + r.lane) % nodes
+	count := min(entryNodes, len(nodes)-1)
+	if nodes[1].Host() == nodes[count].Host() {
+		count = min(count, entryNodesOnOneHost)
+	}
+	return 1 + r.cluster.spread%count
 }
 
 func (c *Cluster) cacheKey(purpose, of string) [32]byte {

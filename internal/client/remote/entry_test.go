@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,7 @@ func TestSmallBackupsMeetAtTheEntryNodes(t *testing.T) {
 	m, kept := mapAt(1, 0), cache.Folder{Path: t.TempDir(), Bytes: cache.DefaultBytes}
 	m.Nodes = nil
 	for id := range uint32(8) {
-		m.Nodes = append(m.Nodes, &site.Node{Id: id + 1})
+		m.Nodes = append(m.Nodes, &site.Node{Id: id + 1, Address: fmt.Sprintf("host-%d:1", id)})
 	}
 	c, err := New(nil, m, kept, "east")
 	require.NoError(t, err)
@@ -33,6 +34,10 @@ func TestSmallBackupsMeetAtTheEntryNodes(t *testing.T) {
 	require.Len(t, starts(0), len(m.Nodes))
 	c.NoteSize("a", false)
 	require.Len(t, starts(0), entryNodes)
+	for _, n := range m.Nodes {
+		n.Address = fmt.Sprint("host:", n.Id)
+	}
+	require.Len(t, starts(0), entryNodesOnOneHost)
 
 	c.spread = 0
 	c.shunNode(m.Nodes[1])

@@ -21,10 +21,6 @@ const (
 	// An outbox drops what is past these. Raft and the proposers send it again.
 	maxOutboxMessages = 4096
 	maxOutboxBytes    = 10 << 20
-	// A node counts as waiting for askerLife after it proposes or reads. While no more than
-	// fewAskers wait, a commit is worth a call to each.
-	askerLife = 4 * roundGap
-	fewAskers = 3
 )
 
 // link is the way to one other node. One call is in flight on it, which keeps appends in
@@ -36,7 +32,6 @@ type link struct {
 	bytes   int
 	calling bool
 	held    pace.Bell // set while a call from the node waits for its reply
-	asked   time.Time // when it last sent a proposal or a read
 
 	raftID      uint64    // the last one heard from it
 	silentSince time.Time // when a heartbeat first went unanswered
@@ -125,32 +120,14 @@ func (r *replica) take(l *link) *Envelope {
 	return out
 }
 
-// flushLinks starts a call wherever there is something to say. News of a commit waits
-// for a round that is about to start, and then shares its call, unless it is for one of only
-// a few nodes that wait for it.
+// flushLinks starts a call wherever there is something to say.
 func (r *replica) flushLinks() {
-	askers := 0
 	for _, l := range r.links {
-		if l.asking() {
-			askers++
-		}
-	}
-	for _, l := range r.links {
-		switch {
-		case l.outbox == nil || l.calling || l.held != nil:
-		case r.roundTimerSet && !l.urgent() && (askers > fewAskers || !l.asking()):
-		default:
+		if l.outbox != nil && !l.calling && l.held == nil {
 			l.calling = true
 			go r.call(l, r.take(l))
 		}
 	}
-}
-
-func (l *link) asking() bool { return time.Since(l.asked) < askerLife }
-
-func (l *link) urgent() bool {
-	messages := l.outbox.Messages
-	return len(messages) != 1 || messages[0].kind() != raftpb.MsgApp || len(messages[0].Entries) > 0
 }
 
 func (r *replica) call(l *link, out *Envelope) {

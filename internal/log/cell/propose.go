@@ -28,8 +28,8 @@ const (
 )
 
 var (
-	commandLimits = batch.Limits{InFlight: 8, BatchWeight: 512 << 10, QueueWeight: 32 << 20, Gap: roundGap, Enough: 12}
-	barrierLimits = batch.Limits{InFlight: 2, BatchWeight: 1 << 20, QueueWeight: 1 << 20, Gap: roundGap}
+	commandLimits = batch.Limits{InFlight: 8, BatchWeight: 512 << 10, QueueWeight: 32 << 20}
+	barrierLimits = batch.Limits{InFlight: 2, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
 )
 
 type command struct {

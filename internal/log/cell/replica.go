@@ -81,7 +81,6 @@ func newReplica(c *Cell, floor *Position) (*replica, error) {
 		proposer: proposer{proposals: map[uint64]*proposal{}, reads: map[uint64]*read{}},
 	}
 	r.tickTimer = time.AfterFunc(idleTick, func() { r.do(r.tick) })
-	r.roundTimer = time.AfterFunc(idleTick, func() { r.do(func() { r.roundTimerSet = false }) })
 	r.nextID.Store(rand.Uint64())
 	r.lowerFloor(floor)
 	return r, nil
@@ -119,7 +118,6 @@ func (r *replica) end() {
 	defer r.lock.Unlock()
 	r.stopped = true
 	r.tickTimer.Stop()
-	r.roundTimer.Stop()
 	r.leader.Store(&leadership{term: r.term})
 	r.setReign(0)
 }
@@ -161,7 +159,7 @@ func (r *replica) leaderChanged() {
 	r.leader.Store(&leadership{nodeOf(r.lead), r.term})
 	r.needed.Ring()
 	r.setReign(0)
-	r.resetPacer()
+	r.pacer = pacer{}
 	r.steward = steward{}
 	if r.lead != 0 {
 		r.config.Logger.Info("the cell has a leader", "leader", nodeOf(r.lead), "term", r.term)
@@ -188,15 +186,11 @@ func (r *replica) receive(envelope *Envelope) {
 			r.lost.Ring()
 			continue
 		}
-		if m.kind() == raftpb.MsgReadIndex {
-			l.asked = time.Now()
-		}
 		if r.screen(envelope.From, m) {
 			r.step(m.toRaft(envelope.From))
 		}
 	}
 	for _, p := range envelope.Proposals {
-		l.asked = time.Now()
 		r.enqueue(p)
 	}
 	if envelope.LeaderMissed {

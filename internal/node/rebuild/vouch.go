@@ -17,7 +17,7 @@ const (
 )
 
 // A look at a silent twin lasts a second, so several overlap.
-var lookLimits = batch.Limits{InFlight: 8, BatchWeight: 1 << 20, QueueWeight: 1 << 20, Gap: 100 * time.Millisecond}
+var lookLimits = batch.Limits{InFlight: 8, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
 
 // Vouch returns once this node has all that the twin's nodes within reach knew when it was called.
 // alone means that the cell has yet to compare itself with its twin, and so may still lack something.

@@ -72,10 +72,18 @@ func (c *outbound) run(ctx context.Context) {
 		return
 	}
 	c.remote.heard()
-	if c.queuedBytes() >= bulkBytes || c.writeQueue() {
+	if !c.awaitsFirstCall() && (c.queuedBytes() >= bulkBytes || c.writeQueue()) {
 		go c.drain()
 	}
 	c.fail(c.receive())
+}
+
+// awaitsFirstCall leaves the end of the handshake for the call of whoever has queued for the connection. That spares each end a system call and a waking.
+func (c *outbound) awaitsFirstCall() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.writing = len(c.queue) > 0 || !c.queuing.Load()
+	return !c.writing
 }
 
 func (c *outbound) queuedBytes() int {

@@ -30,14 +30,11 @@ import (
 // callTimeout bounds one batch, however its peers behave.
 const callTimeout = 10 * time.Second
 
-// Writes and reads start early and run beside other steps, so their gaps cost a backup no time.
 var (
-	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 50 * time.Millisecond, Enough: 64}
-	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 15 * time.Millisecond, Enough: 24}
-	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Gap: 25 * time.Millisecond}
+	writeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16}
+	readLimits    = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Enough: 200}
+	destroyLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 16, Enough: 200}
 	diskLimits    = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18}
-	// Wipes dirty scattered pages, and new shards wait for their syncs.
-	wipeLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 14, QueueWeight: 1 << 18, Gap: 25 * time.Millisecond}
 )
 
 // Config is what a Service needs.
@@ -94,7 +91,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{Config: config, slots: slots, clients: cmp.Or(config.Clients, pace.NewMeter()), noticed: newIDSet(), lacking: newIDSet(), examineAll: pace.NewBell()}
 	s.diskWrites = batch.New(diskLimits, s.storeSlots)
-	s.diskWipes = batch.New(wipeLimits, s.wipeSlots)
+	s.diskWipes = batch.New(diskLimits, s.wipeSlots)
 	s.writes = batch.New(writeLimits, bounded(s.wrapAtBothSites))
 	s.rewrites = batch.New(writeLimits, bounded(s.wrapHere))
 	s.reads = batch.New(readLimits, bounded(s.collect))

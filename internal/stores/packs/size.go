@@ -22,7 +22,7 @@ const (
 )
 
 // sizeLimits weighs requests in packs. The gap lets backups that share a pack share the read of its table.
-var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond, Enough: 24}
+var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20}
 
 var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.RoleNode, wire.Ordinary)
 

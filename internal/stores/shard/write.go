@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,7 +25,7 @@ const (
 
 var (
 	// The gap lets small shards share a sync.
-	smallLane = batch.Limits{InFlight: 2, BatchWeight: 2 << 20, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond}
+	smallLane = batch.Limits{InFlight: 2, BatchWeight: 2 << 20, QueueWeight: 64 << 20}
 	bulkLane  = batch.Limits{InFlight: 1, BatchWeight: 8 << 20, QueueWeight: 256 << 20}
 )
 

@@ -28,7 +28,7 @@ const (
 	maxDenials   = 1000 // in one window
 )
 
-var trailLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 << 20, Gap: 20 * time.Millisecond}
+var trailLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 << 20}
 
 // Audit adds a change to this site's audit trail, and copies it to the other site unless that is away.
 func (s *Service) Audit(ctx context.Context, event *catalog.Event) error {

@@ -3,7 +3,6 @@ package twin
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -12,8 +11,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// relayLimits weighs commands in bytes. The gap spreads the batches in flight over the link's round trip.
-var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20, Gap: 10 * time.Millisecond, Enough: 24}
+// relayLimits weighs commands in bytes. Enough batches overlap to fill the link's round trip.
+var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20}
 
 // relay logs commands at the twin, in order, and returns the last one's result.
 // Sent through s.decisions, that one's result is also settled here.

@@ -17,7 +17,7 @@ import (
 // touchesPerTimeout is how often, in one upload timeout, a busy upload is logged as heard from.
 const touchesPerTimeout = 4
 
-var behindLimits = batch.Limits{InFlight: 4, BatchWeight: 8192, QueueWeight: 1 << 20, Gap: 10 * time.Millisecond}
+var behindLimits = batch.Limits{InFlight: 4, BatchWeight: 8192, QueueWeight: 1 << 20}
 
 // Admit checks what a client asks of a new backup, and returns the ID that it is to have. It logs nothing.
 func (s *Service) Admit(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (id vault.BackupID, _ error) {

@@ -10,7 +10,7 @@ import (
 
 // timerSlack is how late a node's timers may fire, as in the systemd unit. Whenever a Go process
 // wakes, the runtime's monitor thread takes dozens of naps of 20 µs, and slack makes fewer of those.
-const timerSlack = 300 * time.Microsecond
+const timerSlack = 2 * time.Millisecond
 
 // startNode starts a node with slack timers.
 func startNode(command *exec.Cmd) error {
