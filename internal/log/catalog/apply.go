@@ -10,8 +10,11 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// formatVersion is the first byte of a command, and of the cell's counters.
-const formatVersion = 1
+// formatVersion is the first byte of a command, and of the cell's counters. Version 1 has the same
+// layout, but a release that writes it would pass over groups and more.
+const formatVersion = 2
+
+func knownFormat(raw []byte) bool { return len(raw) > 0 && raw[0] >= 1 && raw[0] <= formatVersion }
 
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
 // is the ID of a backup of which a secret may have closed. One of twenty-four is
@@ -70,7 +73,7 @@ type machine struct {
 
 // Apply implements rsm.Apply.
 func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
-	if len(raw) == 0 || raw[0] != formatVersion {
+	if !knownFormat(raw) {
 		return nil, vault.Errorf(vault.Invalid, "the catalog command's format is not known to this release")
 	}
 	var command Command

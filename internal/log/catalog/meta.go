@@ -34,7 +34,7 @@ func readMeta(r rsm.Reader) (m meta) {
 	if raw == nil {
 		return m
 	}
-	if raw[0] != formatVersion {
+	if !knownFormat(raw) {
 		panic(fmt.Sprintf("the catalog has format %d, which needs a newer release of Lockvault", raw[0]))
 	}
 	for i, field := range m.fields() {

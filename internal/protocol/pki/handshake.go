@@ -11,6 +11,9 @@ import (
 // postQuantum keeps recorded traffic, which holds backups' keys, from a quantum computer.
 const postQuantum = tls.SecP256r1MLKEM768
 
+// nodeProtocol names what nodes say to each other and log. One of an earlier release would apply the same log differently.
+const nodeProtocol = "lockvault/2"
+
 var (
 	fullExchanges    = []tls.CurveID{postQuantum}
 	resumedExchanges = []tls.CurveID{tls.CurveP256}
@@ -37,10 +40,13 @@ func (t *Trust) ClientTLSAt(own *Credential, date int64) *tls.Config {
 
 func (t *Trust) serverTLS(date func() int64) *tls.Config {
 	config := baseTLS(acceptedExchanges)
-	config.ClientAuth = tls.RequireAnyClientCert
+	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, []string{nodeProtocol}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verify(state.PeerCertificates, x509.VerifyOptions{Roots: t.anyone, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 			return err
+		}
+		if peer, err := Identify(state.PeerCertificates[0]); err == nil && peer.Has(vault.RoleNode) && state.NegotiatedProtocol != nodeProtocol {
+			return errOldNode
 		}
 		// A client's own expiry is judged on each call, where it can be told why.
 		return checkEnd(state.PeerCertificates, date())
@@ -52,10 +58,14 @@ func (t *Trust) serverTLS(date func() int64) *tls.Config {
 func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Config {
 	config := baseTLS(fullExchanges)
 	config.ServerName, config.InsecureSkipVerify = nodeHost, true // VerifyConnection takes its place
+	config.NextProtos = []string{nodeProtocol}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		chain := state.PeerCertificates
 		if err := verify(chain, x509.VerifyOptions{Roots: t.nodes, DNSName: nodeHost}); err != nil {
 			return err
+		}
+		if state.NegotiatedProtocol != nodeProtocol {
+			return errOldNode
 		}
 		if isWorking(chain) {
 			hear(chain[0].NotAfter.Unix())
@@ -64,6 +74,8 @@ func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Conf
 	}
 	return config
 }
+
+var errOldNode = vault.Errorf(vault.Unavailable, "the node runs a release before 0.4.0: upgrade all nodes together, and before the clients")
 
 func baseTLS(exchanges []tls.CurveID) *tls.Config {
 	return &tls.Config{

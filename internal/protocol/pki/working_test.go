@@ -167,3 +167,18 @@ func TestNodesAgreeOnAPostQuantumKeyAndStillTakeP256(t *testing.T) {
 	dialler.CurvePreferences = resumedExchanges
 	require.Equal(t, tls.CurveP256, exchange(dialler))
 }
+
+func TestNodesOfAnEarlierReleaseAreRefusedBothWays(t *testing.T) {
+	c := newCluster(t, 1)
+	server, dialler := c.node(t, 0).ServerTLS(), c.node(t, 0).ClientTLS()
+	oldServer, oldDialler := server.Clone(), dialler.Clone()
+	oldServer.NextProtos, oldServer.VerifyConnection = nil, nil
+	oldDialler.NextProtos, oldDialler.VerifyConnection = nil, nil
+
+	_, err := handshake(oldServer, oldDialler)
+	require.NoError(t, err)
+	_, err = handshake(server, oldDialler)
+	require.ErrorContains(t, err, "upgrade all nodes together")
+	_, err = handshake(oldServer, dialler)
+	require.ErrorContains(t, err, "upgrade all nodes together")
+}
