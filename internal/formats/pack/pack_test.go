@@ -176,7 +176,7 @@ func BenchmarkCoding(b *testing.B) {
 		}
 		degraded := Shards{2: whole[2], 3: whole[3], 4: whole[4], 5: whole[5]}
 		for job, run := range map[string]func(){
-			"split":    func() { buffer.Reset(); Split(buffer, testPack, firstSlots(len(chunks)), chunks) },
+			"split":    func() { buffer.Release(); Split(buffer, testPack, firstSlots(len(chunks)), chunks) },
 			"join":     func() { whole.Join(func(uint16, Chunk) {}) },
 			"degraded": func() { degraded.Join(func(uint16, Chunk) {}) },
 		} {
@@ -193,7 +193,7 @@ func BenchmarkCoding(b *testing.B) {
 
 func TestUsedBufferLeavesNoTraceInShards(t *testing.T) {
 	chunks, want := split(1, 2, 3, 4, 5, 1001)
-	dirty := &Buffer{block: new(bytes.Repeat([]byte{0xee}, 1<<16))}
+	dirty := &Buffer{spare: bytes.Repeat([]byte{0xee}, 1<<16)}
 	require.Equal(t, want, Split(dirty, testPack, firstSlots(len(chunks)), chunks))
 	got, _, err := Select(dirty, section(want[5]), firstSlots(len(chunks)), false)
 	require.NoError(t, err)

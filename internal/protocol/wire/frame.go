@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/huge"
@@ -64,57 +63,38 @@ func parseHeader(raw *[headerBytes]byte) (header, error) {
 	return h, nil
 }
 
-// frame is an encoded frame in a pooled buffer.
+// frame is an encoded frame, which owns its buffer.
 type frame struct {
-	bytes []byte
-	bulk  *huge.Buffer // holds bytes, if they are many
-	lent  []byte       // follows bytes, and is the caller's
-	gone  func()       // if set, runs once the frame is written or dropped
+	*huge.Buffer
+	lent []byte // follows Bytes, and is the caller's
+	gone func() // if set, runs once the frame is written or dropped
 }
 
-const smallestFrame = 512
+// emptyFrames saves an allocation for each message. They hold no bytes.
+var emptyFrames = sync.Pool{New: func() any { return new(frame) }}
 
-// framePools holds a pool for each power of two up to bulkBytes.
-var framePools [20]sync.Pool
-
-func allocate(size int) *frame {
-	if size > bulkBytes {
-		bulk := huge.Take(size)
-		return &frame{bytes: bulk.Bytes, bulk: bulk}
-	}
-	power := bits.Len(uint(max(size, smallestFrame) - 1))
-	f, ok := framePools[power].Get().(*frame)
-	if !ok {
-		f = &frame{bytes: make([]byte, 1<<power)}
-	}
-	f.bytes = f.bytes[:size]
-	return f
-}
-
-func (f *frame) size() int { return len(f.bytes) + len(f.lent) }
+func (f *frame) size() int { return len(f.Bytes) + len(f.lent) }
 
 func (f *frame) release() {
-	if f.lent = nil; f.gone != nil {
+	if f.gone != nil {
 		f.gone()
-		f.gone = nil
 	}
-	if f.bulk != nil {
-		f.bulk.Release()
-	} else {
-		framePools[bits.Len(uint(cap(f.bytes)-1))].Put(f)
-	}
+	f.Release()
+	*f = frame{}
+	emptyFrames.Put(f)
 }
 
-func (f *frame) setCall(call uint32) { binary.BigEndian.PutUint32(f.bytes[4:], call) }
-func (f *frame) setSize(size int)    { binary.BigEndian.PutUint32(f.bytes[8:], uint32(size)) }
+func (f *frame) setCall(call uint32) { binary.BigEndian.PutUint32(f.Bytes[4:], call) }
+func (f *frame) setSize(size int)    { binary.BigEndian.PutUint32(f.Bytes[8:], uint32(size)) }
 
 // newFrame writes the header and the method's name, and leaves room for the body.
 func newFrame(h header, method string) *frame {
-	f := allocate(headerBytes + len(method) + h.size)
-	f.bytes[0], f.bytes[1], f.bytes[2], f.bytes[3] = protocolVersion, byte(h.typ), h.detail, 0
+	f := emptyFrames.Get().(*frame)
+	f.Buffer = huge.Take(headerBytes + len(method) + h.size)
+	f.Bytes[0], f.Bytes[1], f.Bytes[2], f.Bytes[3] = protocolVersion, byte(h.typ), h.detail, 0
 	f.setCall(h.call)
 	f.setSize(h.size)
-	copy(f.bytes[headerBytes:], method)
+	copy(f.Bytes[headerBytes:], method)
 	return f
 }
 
@@ -124,7 +104,7 @@ func messageFrame(typ frameType, call uint32, method string, message Message) (*
 		return nil, err
 	}
 	f := newFrame(header{typ, uint8(len(method)), call, size}, method)
-	if err := marshal(message, f.bytes[headerBytes+len(method):]); err != nil {
+	if err := marshal(message, f.Bytes[headerBytes+len(method):]); err != nil {
 		f.release()
 		return nil, err
 	}
@@ -149,7 +129,7 @@ func errorFrame(typ frameType, call uint32, err error) *frame {
 	text := err.Error()
 	text = text[:min(len(text), maxErrorBytes)]
 	f := newFrame(header{typ, uint8(vault.KindOf(err)), call, len(text)}, "")
-	copy(f.bytes[headerBytes:], text)
+	copy(f.Bytes[headerBytes:], text)
 	return f
 }
 

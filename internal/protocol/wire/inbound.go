@@ -209,7 +209,7 @@ func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h he
 		f = errorFrame(frameError, h.call, err)
 	}
 	// A reply counts until it has left, so a caller that does not read meets Busy.
-	size := len(f.bytes)
+	size := len(f.Bytes)
 	c.charge(shared, 0, size-charged)
 	f.gone = func() { c.charge(shared, -1, -size) }
 	c.mu.Lock()

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/lockvault/lockvault/internal/base/huge"
 )
 
 // Lender is a request with a large bytes field, which is written from where it lies
@@ -29,7 +31,7 @@ func callFrame(method string, request Message) (f *frame, settle func(context.Co
 		return nil, nil, err
 	}
 	f = newFrame(header{frameCall, uint8(len(method)), 0, size + len(label)}, method)
-	body := f.bytes[headerBytes+len(method):]
+	body := f.Bytes[headerBytes+len(method):]
 	if err := marshal(rest, body[:size]); err != nil {
 		f.release()
 		return nil, nil, err
@@ -53,15 +55,15 @@ const borrowBytes = 4 << 10
 // body is a received message's memory.
 type body struct {
 	bytes  []byte
-	pooled *frame // nil unless its reader only borrows it
+	pooled *huge.Buffer // nil unless its reader only borrows it
 }
 
 func newBody(size int, borrowed bool) body {
 	if !borrowed {
 		return body{bytes: make([]byte, size)}
 	}
-	f := allocate(size)
-	return body{f.bytes[:size:size], f}
+	pooled := huge.Take(size)
+	return body{pooled.Bytes[:size:size], pooled}
 }
 
 func (r *Route) newBody(size int) body {

@@ -1,6 +1,10 @@
 package wire
 
-import "context"
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/huge"
+)
 
 // loanBytes is the size from which a reply's memory is worth using again.
 const loanBytes = 32 << 10
@@ -15,12 +19,12 @@ func spend(reply Message) {
 }
 
 // Loan is the memory that a reply was received into. One that is never returned is only garbage.
-type Loan struct{ frame *frame }
+type Loan struct{ pooled *huge.Buffer }
 
 // Return ends the life of the reply's byte fields. It may be called once.
 func (l Loan) Return() {
-	if l.frame != nil {
-		l.frame.release()
+	if l.pooled != nil {
+		l.pooled.Release()
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/base/huge"
 )
 
 const (
@@ -26,13 +28,13 @@ type socket struct {
 
 	// TLS also writes from the reader (alerts, key updates). Those bytes leave with the next flush.
 	mu       sync.Mutex
-	gathered *frame
+	gathered *huge.Buffer
 	burst    int
 
 	// The reader's.
 	handshaking bool // the reader is the writer too, and must flush before it waits
 	expected    int  // bytes known to be on their way
-	ahead       *frame
+	ahead       *huge.Buffer
 	unread      []byte
 }
 
@@ -41,19 +43,19 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gathered == nil {
-		s.gathered = allocate(max(len(p), s.burst))
-		s.gathered.bytes = s.gathered.bytes[:0]
+		s.gathered = huge.Take(max(len(p), s.burst))
+		s.gathered.Bytes = s.gathered.Bytes[:0]
 	}
-	if size := len(s.gathered.bytes) + len(p); size > cap(s.gathered.bytes) {
+	if size := len(s.gathered.Bytes) + len(p); size > cap(s.gathered.Bytes) {
 		if size > 4*gatherBytes {
 			return 0, io.ErrShortBuffer
 		}
-		larger := allocate(size)
-		larger.bytes = append(larger.bytes[:0], s.gathered.bytes...)
-		s.gathered.release()
+		larger := huge.Take(size)
+		larger.Bytes = append(larger.Bytes[:0], s.gathered.Bytes...)
+		s.gathered.Release()
 		s.gathered = larger
 	}
-	s.gathered.bytes = append(s.gathered.bytes, p...)
+	s.gathered.Bytes = append(s.gathered.Bytes, p...)
 	return len(p), nil
 }
 
@@ -72,12 +74,12 @@ func (s *socket) flush() error {
 	if gathered == nil {
 		return nil
 	}
-	defer gathered.release()
+	defer gathered.Release()
 	if err := s.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return err
 	}
 	s.flushing.start()
-	n, err := s.Conn.Write(gathered.bytes)
+	n, err := s.Conn.Write(gathered.Bytes)
 	s.flushing.stop()
 	if s.sent != nil {
 		s.sent.Add(uint64(n))
@@ -93,17 +95,17 @@ func (s *socket) Read(p []byte) (int, error) {
 		if s.expected <= 2*len(p) {
 			return s.read(p)
 		}
-		ahead := allocate(min(s.expected+s.expected/32, gatherBytes))
-		n, err := s.read(ahead.bytes)
+		ahead := huge.Take(min(s.expected+s.expected/32, gatherBytes))
+		n, err := s.read(ahead.Bytes)
 		if n == 0 {
-			ahead.release()
+			ahead.Release()
 			return 0, err
 		}
-		s.ahead, s.unread = ahead, ahead.bytes[:n]
+		s.ahead, s.unread = ahead, ahead.Bytes[:n]
 	}
 	n := copy(p, s.unread)
 	if s.unread = s.unread[n:]; len(s.unread) == 0 {
-		s.ahead.release()
+		s.ahead.Release()
 		s.ahead, s.unread = nil, nil
 	}
 	return n, nil

@@ -127,7 +127,7 @@ func (s *stream) write(frames []*frame, size int) error {
 	s.socket.expectWrite(min(size, gatherBytes))
 	room := gatherBytes
 	for _, f := range frames {
-		for rest, then := f.bytes, f.lent; len(rest) > 0; {
+		for rest, then := f.Bytes, f.lent; len(rest) > 0; {
 			n, err := s.tls.Write(rest[:min(len(rest), room)])
 			if rest, room = rest[n:], room-n; len(rest) == 0 {
 				rest, then = then, nil

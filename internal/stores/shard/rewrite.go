@@ -30,7 +30,7 @@ func (s *Store) copyOut(p *plan, keep Cuts, write func([]put) error) error {
 	buffer := pack.NewBuffer()
 	defer buffer.Release()
 	slices.SortFunc(p.shards, func(a, b put) int { return cmp.Compare(a.from.offset, b.from.offset) })
-	for rest := p.shards; len(rest) > 0; buffer.Reset() {
+	for rest := p.shards; len(rest) > 0; buffer.Release() {
 		start, count := rest[0].from.offset, 1
 		for count < len(rest) && rest[count].from.offset+rest[count].from.length-start <= groupBytes {
 			count++
