@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/base/buf"
 )
 
 const (
@@ -33,7 +35,7 @@ func AdviseHeap() {
 func markHeap(count uint64) {
 	steps := make([][]byte, count)
 	for i := range steps {
-		steps[i] = Make(stepBytes)
+		steps[i] = buf.Make(stepBytes)
 	}
 	clear(steps)
 	debug.FreeOSMemory() // the marks stay

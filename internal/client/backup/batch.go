@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -36,10 +36,10 @@ type batch struct {
 	// weight is about what it takes in memory until it is recorded, its buffer aside.
 	weight int
 
-	buffer *huge.Buffer // nil until something is read
-	size   int          // of the buffer
-	start  int          // of the files' bytes in the buffer, after room for the carry
-	held   int          // of the reading budget
+	buffer *buf.Buffer // nil until something is read
+	size   int         // of the buffer
+	start  int         // of the files' bytes in the buffer, after room for the carry
+	held   int         // of the reading budget
 	pieces []piece
 	cut    sync.WaitGroup // done once pieces is complete
 
@@ -50,7 +50,7 @@ type batch struct {
 // bytes takes the buffer only as it is filled, when the one that was freed last is still in the processor's cache.
 func (b *batch) bytes() []byte {
 	if b.buffer == nil {
-		b.buffer = huge.Take(b.size)
+		b.buffer = buf.Take(b.size)
 	}
 	return b.buffer.Bytes
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -62,7 +62,7 @@ func (p *packer) ask(g *group) {
 	if len(lacking) == 0 {
 		return
 	}
-	scratch := huge.Take(p.run.cutter.Max() + chunk.Overhead)
+	scratch := buf.Take(p.run.cutter.Max() + chunk.Overhead)
 	for i, w := range lacking {
 		sealed := p.run.Codec.Seal(scratch.Bytes[:0], &w.Key, w.bytes)
 		if lacking[i].bytes = append(w.bytes[:0], sealed...); p.cached {
@@ -83,7 +83,7 @@ func (p *packer) put(g *group) {
 
 // group is the chunks of one call, copied into one buffer.
 type group struct {
-	buffer *huge.Buffer
+	buffer *buf.Buffer
 	used   int
 	wants  []want
 }
@@ -109,7 +109,7 @@ func (g *gatherer) add(wants []want) {
 			g.dispatch()
 		}
 		if g.open == nil {
-			g.open = &group{buffer: huge.Take(max(g.size, need))}
+			g.open = &group{buffer: buf.Take(max(g.size, need))}
 			g.budget.add(len(g.open.buffer.Bytes))
 		}
 		room := g.open.buffer.Bytes[g.open.used:][:0:need]

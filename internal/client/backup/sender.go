@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -78,7 +78,7 @@ func (s *sender) lane() int {
 
 // release is the one rule for buffers: whoever took one from huge gives it back, unless
 // the run has failed, since a call or a read that was given up may still use it.
-func (r *run) release(b *huge.Buffer) {
+func (r *run) release(b *buf.Buffer) {
 	if b != nil && r.ctx.Err() == nil {
 		b.Release()
 	}
@@ -96,8 +96,8 @@ func (s *sender) sendNow(wants []want) {
 }
 
 // seal replaces the chunks' bytes by their sealed ones, which lie end to end in a new buffer.
-func (r *run) seal(wants []want) (buffer *huge.Buffer, sealed []byte) {
-	buffer = huge.Take(totalBytes(wants) + len(wants)*chunk.Overhead)
+func (r *run) seal(wants []want) (buffer *buf.Buffer, sealed []byte) {
+	buffer = buf.Take(totalBytes(wants) + len(wants)*chunk.Overhead)
 	sealed = buffer.Bytes[:0]
 	for i, w := range wants {
 		start := len(sealed)

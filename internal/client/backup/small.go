@@ -3,7 +3,7 @@ package backup
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -22,7 +22,7 @@ var errNotSmall = vault.Errorf(vault.Stale, "the backup needs an upload of its o
 type draft struct {
 	request api.SaveRequest
 	wants   []want
-	buffer  *huge.Buffer // holds them, sealed
+	buffer  *buf.Buffer // holds them, sealed
 }
 
 // needUpload fails a small attempt.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -146,7 +146,7 @@ func newDirectBuffers() chan []byte {
 }
 
 func aligned(size int) []byte {
-	bytes := huge.Make(size + blockBytes)
+	bytes := buf.Make(size + blockBytes)
 	return bytes[-reflect.ValueOf(bytes).Pointer()%blockBytes:][:size]
 }
 

@@ -1,11 +1,11 @@
 package pack
 
-import "github.com/lockvault/lockvault/internal/base/huge"
+import "github.com/lockvault/lockvault/internal/base/buf"
 
 // Buffer owns the pooled memory of one job's shards and chunks, so that it can be released at once.
 // It holds none until the first Take. A nil Buffer allocates.
 type Buffer struct {
-	taken []*huge.Buffer
+	taken []*buf.Buffer
 	spare []byte // what is left of the last
 }
 
@@ -26,7 +26,7 @@ func (b *Buffer) Take(size int) (bytes []byte) {
 		return make([]byte, size)
 	}
 	if size > len(b.spare) {
-		next := huge.Take(size)
+		next := buf.Take(size)
 		b.taken, b.spare = append(b.taken, next), next.Bytes[:cap(next.Bytes)]
 	}
 	bytes, b.spare = b.spare[:size:size], b.spare[size:]

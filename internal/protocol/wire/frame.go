@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -65,7 +65,7 @@ func parseHeader(raw *[headerBytes]byte) (header, error) {
 
 // frame is an encoded frame, which owns its buffer.
 type frame struct {
-	*huge.Buffer
+	*buf.Buffer
 	lent []byte // follows Bytes, and is the caller's
 	gone func() // if set, runs once the frame is written or dropped
 }
@@ -90,7 +90,7 @@ func (f *frame) setSize(size int)    { binary.BigEndian.PutUint32(f.Bytes[8:], u
 // newFrame writes the header and the method's name, and leaves room for the body.
 func newFrame(h header, method string) *frame {
 	f := emptyFrames.Get().(*frame)
-	f.Buffer = huge.Take(headerBytes + len(method) + h.size)
+	f.Buffer = buf.Take(headerBytes + len(method) + h.size)
 	f.Bytes[0], f.Bytes[1], f.Bytes[2], f.Bytes[3] = protocolVersion, byte(h.typ), h.detail, 0
 	f.setCall(h.call)
 	f.setSize(h.size)

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 )
 
 // Lender is a request with a large bytes field, which is written from where it lies
@@ -55,14 +55,14 @@ const borrowBytes = 4 << 10
 // body is a received message's memory.
 type body struct {
 	bytes  []byte
-	pooled *huge.Buffer // nil unless its reader only borrows it
+	pooled *buf.Buffer // nil unless its reader only borrows it
 }
 
 func newBody(size int, borrowed bool) body {
 	if !borrowed {
 		return body{bytes: make([]byte, size)}
 	}
-	pooled := huge.Take(size)
+	pooled := buf.Take(size)
 	return body{pooled.Bytes[:size:size], pooled}
 }
 

@@ -3,7 +3,7 @@ package wire
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 )
 
 // loanBytes is the size from which a reply's memory is worth using again.
@@ -19,7 +19,7 @@ func spend(reply Message) {
 }
 
 // Loan is the memory that a reply was received into. One that is never returned is only garbage.
-type Loan struct{ pooled *huge.Buffer }
+type Loan struct{ pooled *buf.Buffer }
 
 // Return ends the life of the reply's byte fields. It may be called once.
 func (l Loan) Return() {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/huge"
+	"github.com/lockvault/lockvault/internal/base/buf"
 )
 
 const (
@@ -28,13 +28,13 @@ type socket struct {
 
 	// TLS also writes from the reader (alerts, key updates). Those bytes leave with the next flush.
 	mu       sync.Mutex
-	gathered *huge.Buffer
+	gathered *buf.Buffer
 	burst    int
 
 	// The reader's.
 	handshaking bool // the reader is the writer too, and must flush before it waits
 	expected    int  // bytes known to be on their way
-	ahead       *huge.Buffer
+	ahead       *buf.Buffer
 	unread      []byte
 }
 
@@ -43,14 +43,14 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gathered == nil {
-		s.gathered = huge.Take(max(len(p), s.burst))
+		s.gathered = buf.Take(max(len(p), s.burst))
 		s.gathered.Bytes = s.gathered.Bytes[:0]
 	}
 	if size := len(s.gathered.Bytes) + len(p); size > cap(s.gathered.Bytes) {
 		if size > 4*gatherBytes {
 			return 0, io.ErrShortBuffer
 		}
-		larger := huge.Take(size)
+		larger := buf.Take(size)
 		larger.Bytes = append(larger.Bytes[:0], s.gathered.Bytes...)
 		s.gathered.Release()
 		s.gathered = larger
@@ -95,7 +95,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		if s.expected <= 2*len(p) {
 			return s.read(p)
 		}
-		ahead := huge.Take(min(s.expected+s.expected/32, gatherBytes))
+		ahead := buf.Take(min(s.expected+s.expected/32, gatherBytes))
 		n, err := s.read(ahead.Bytes)
 		if n == 0 {
 			ahead.Release()

@@ -21,7 +21,7 @@ const (
 	sizePatience = time.Minute
 )
 
-// sizeLimits weighs requests in packs. The gap lets backups that share a pack share the read of its table.
+// sizeLimits weighs requests in packs.
 var sizeLimits = batch.Limits{InFlight: 4, BatchWeight: 1024, QueueWeight: 1 << 20}
 
 var sizeMethod = wire.NewMethod[SizeRequest, SizeReply]("packs.size", vault.RoleNode, wire.Ordinary)

@@ -24,7 +24,6 @@ const (
 )
 
 var (
-	// The gap lets small shards share a sync.
 	smallLane = batch.Limits{InFlight: 2, BatchWeight: 2 << 20, QueueWeight: 64 << 20}
 	bulkLane  = batch.Limits{InFlight: 1, BatchWeight: 8 << 20, QueueWeight: 256 << 20}
 )

@@ -1,5 +1,4 @@
-// Package huge makes and keeps buffers of hundreds of kilobytes and more.
-package huge
+package buf
 
 // pageBytes is the size of a huge page on the usual machines.
 const pageBytes = 2 << 20

@@ -1,4 +1,8 @@
-package huge
+// Package buf is the pool of memory for data on its way through a client or a node.
+//
+// It has one rule: whoever takes a buffer owns it, until they release it or hand it on. Nothing may touch
+// its bytes after the release, so an owner who cannot be sure of that leaves it to the collector.
+package buf
 
 import (
 	"math/bits"
@@ -29,7 +33,7 @@ func firstHolding(size int) int {
 
 // Buffers of up to smallBytes are taken too often to share one lock, and have a sync.Pool for each power of two.
 const (
-	smallPower = 16
+	smallPower = 18 // the transport's socket buffers fit
 	smallBytes = 1 << smallPower
 )
 

@@ -1,0 +1,2 @@
+// Package huge gets huge pages for a node's heap.
+package huge
