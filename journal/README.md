@@ -1,0 +1,93 @@
+# The journal
+
+Each file records a decision: the problem, the options tried with their figures, and the wrong guesses. A file is not rewritten when
+the design moves on, so it may describe code that has gone. The last column says so. [The manual](../README.md#manual) describes the present.
+
+## Backups
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. | |
+| [The upload protocol](upload-protocol.md) | Begin, Query, Put and Commit, with signed grants. Large backups still use it. | For small backups, by [groups](group-commit.md) |
+| [The nightly window](nightly-window.md) | Three releases of tuning one upload for each backup. It missed 5 s. | Mostly, by [groups](group-commit.md) |
+| [A fleet of small commands](fleet.md) | Starting at one node helped; the batches' waits were not the cost. | Its fronts, by [groups](group-commit.md) |
+| [Starting the command](process-start.md) | A process costs a little less. The aim of half was missed. | |
+| [Chunk size](chunk-size.md) | 64 KiB on average, with zstd's fastest level. | |
+| [The tree](tree-format.md) | One sorted stream of entries, and no chunk for each folder. | |
+| [The backup pipeline](backup-pipeline.md) | Memory bounds the bytes under way, and so the speed. | Its one buffer from read to put, by [the real night](real-night.md) |
+| [A night of large machines](real-night.md) | Puts wait at the gateway, and packs follow the new bytes. | |
+| [Committing by the change](commit-by-change.md) | Each ref's uses are counted, so a commit reads only the nodes that differ. | |
+| [Resuming a backup](resuming.md) | Cleanup spares what an interrupted upload wrote, for 7 days. | |
+| [Reading the source](reading-the-source.md) | A backup notices memory maps, missing mounts, moved folders and secrets. | |
+| [Lost and duplicate chunks](lost-and-duplicate-chunks.md) | Each cell logs a list of the refs that a backup must not inherit. | |
+| [One large file](large-file-limits.md) | The disk and the processors each rule out the aim for a first backup. | Its rewriting of segments, by [compaction](compaction.md) |
+
+## Restores
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [Staging](restore-staging.md) | Files are built inside the destination, and a resume hashes them. There is no journal. | How it overwrites, by [outage day](outage-day.md) |
+| [Restore speed](restore-speed.md) | One writer at a time in each file. | For large files, by [direct writes](large-file-limits.md#the-restore-missed-narrowly) |
+| [The restore storm](restore-storm.md) | No restore asks the index, and critical ones hold the others back. | Its way of reading, by [restoring by pack](restore-by-pack.md) |
+| [Restoring by pack](restore-by-pack.md) | The client plans by pack, and disks read whole shards. The aged aim was missed. | |
+| [Outage day](outage-day.md) | The client runs a recovery plan, and rolls back in place. | |
+
+## Locks, erasure and retention
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [Changes at two sites](two-site-changes.md) | Intent, decision and outcome. Refusals and tombstones are logged, and kept. | |
+| [Countdowns](countdowns.md) | A lock counts the cell's logged ticks, so it never ends early. | |
+| [Key slots](key-slots.md) | Key shards lie in one file of slots that are overwritten in place. | |
+| [Redaction](redaction.md) | The servers swap the copy for the original in one change, and close cases. | |
+| [Retention policies](retention-policies.md) | A period keeps its first complete backup, and not its last. | |
+| [Audit events](audit-events.md) | The twin keeps each change's event with its verdict. | |
+| [Quotas](quotas.md) | A cheap upper bound, and a measurement only when that would refuse. | |
+
+## Storage and cleanup
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [Cleanup beside backups](cleanup.md) | Condemn in one cycle and reclaim in the next, with rescue through the log. No clock plays a part. | |
+| [Coding packs](pack-coding.md) | Each chunk has its own parity, so a node compacts alone. | That small packs stay, by [compaction](compaction.md) |
+| [The shard store](shard-store.md) | Shards are appended to segments, and synced in groups. | That segments are only rewritten, by [compaction](compaction.md) |
+| [Compaction and merging](compaction.md) | Erased bytes are zeroed in place, expired ones wait, and small packs are merged. | |
+| [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md); its own store, by [the cell's](replica-state.md) |
+| [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | |
+
+## Failures and scale
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [Old and empty disks](old-disks.md) | Every start assumes an old disk. Cells have seven voters, and nodes keep high-water marks. | |
+| [Catching up from the twin](rebuild.md) | A cell that was wholly down compares itself with its twin before it answers. | |
+| [Choosing a node](client-failover.md) | The client races connections after a delay, and never calls. | |
+| [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
+| [Slow nodes](slow-nodes.md) | Cellmates probe a suspect against each other, and half must agree. | |
+| [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
+| [A thousand nodes](thousand-nodes.md) | Convoys and a lazy log for large clusters. The night missed its aim. | Wholly, by [catalog cells](catalog-cells.md) |
+| [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
+| [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | |
+
+## Connections and operation
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [The transport](transport.md) | Frames of our own over TLS. gRPC cost too much CPU. | |
+| [Certificates](credentials.md) | The cluster's own date judges expiry, so no clock stops a restore. | Its ticket key, by [resumed sessions](resumption.md) |
+| [Resumed sessions](resumption.md) | Ticket keys are random, one site's own, and only in memory. | |
+| [Monitoring](monitoring.md) | The report is made from listings, so a commit pays nothing for it. | |
+| [The package](package.md) | What installing it and running its units found. | |
+| [Development clusters](dev-clusters.md) | Locked files name the nodes, and faults come by a file and a signal. | |
+
+## Code, checks and figures
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [One of each mechanism](mechanisms.md) | One batcher, load meter, retry policy and buffer pool. The aim for timers was met only in part. | |
+| [Runtime tricks](runtime-tricks.md) | Each was taken out in turn, and stays only if it pays. | |
+| [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |
+| [Simulation](simulation.md) | Both sites' protocols run from a seed, and a model checks cleanup. | |
+| [Reviews](review.md) | What models that had written none of the code found in it. | |
+| [Timing every command](command-times.md) | Which commands grew with the store, and what was done. | |
+| [The figures of 0.3.0](figures-0.3.0.md) | That release's measurements, with their aims, seeds and misses. | By [today's figures](../docs/figures.md) |
