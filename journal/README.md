@@ -61,7 +61,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | --- | --- | --- |
 | [Old and empty disks](old-disks.md) | Every start assumes an old disk. Cells have seven voters, and nodes keep high-water marks. | |
 | [Catching up from the twin](rebuild.md) | A cell that was wholly down compares itself with its twin before it answers. | |
-| [Choosing a node](client-failover.md) | The client races connections after a delay, and never calls. | |
+| [Choosing a node](client-failover.md) | The client races connections after a delay, and never sends one call to two nodes at once. | |
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
 | [Slow nodes](slow-nodes.md) | Cellmates probe a suspect against each other, and half must agree. | |
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
@@ -73,8 +73,8 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
-| [The transport](transport.md) | Frames of our own over TLS. gRPC cost too much CPU. | |
-| [Certificates](credentials.md) | The cluster's own date judges expiry, so no clock stops a restore. | Its ticket key, by [resumed sessions](resumption.md) |
+| [The transport](transport.md) | Frames of our own over TLS. gRPC cost too much CPU. | Its session tickets, by [resumed sessions](resumption.md) |
+| [Certificates](credentials.md) | The cluster's own date judges expiry, so no clock stops a restore. | |
 | [Resumed sessions](resumption.md) | Ticket keys are random, one site's own, and only in memory. | |
 | [Monitoring](monitoring.md) | The report is made from listings, so a commit pays nothing for it. | |
 | [The package](package.md) | What installing it and running its units found. | |

@@ -77,7 +77,7 @@ not built: about a second of one core is under 1% of the nightly window's 160 co
 
 A real store of small backups once cost 400 to 770 ns a slot, and the generated one 7.5. The suspicion was that logs in memory flatter. But marking reads (backup, pack) pairs, not slots,
 and the real store had 0.9 of those for each slot against 0.012. The generator got a second shape, copied from the real store, and a leader now logs its cycle's time, which before had to be guessed from `gc --wait`.
-With the same shape [the two agree](../docs/cleanup.md#figures) within a factor of 1.2 to 2.3. A profile of that shape is flat: 220 ns of CPU a slot, spread over reading, the map and the OR. It was left as it is.
+With the same shape [the two agree](figures-0.3.0.md#cleanup) within a factor of 1.2 to 2.3. A profile of that shape is flat: 220 ns of CPU a slot, spread over reading, the map and the OR. It was left as it is.
 
 ## Each rule taken out once
 

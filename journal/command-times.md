@@ -2,7 +2,7 @@
 
 Each command was run through the command line on a 16-node cluster, at two sizes: 2,000 and 20,000 small backups,
 with a source of 30,000 or 300,000 files in folders of 100. The machine was shared, at loads of 70 to 100, so only
-large differences count. [The figures](../docs/figures.md#other-commands) have the table. Nothing grew faster than its
+large differences count. [The figures](figures-0.3.0.md#other-commands) have the table. Nothing grew faster than its
 input. Four things were slow for what they do.
 
 | Work | Cause | Change | Before, s | After, s |

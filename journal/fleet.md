@@ -54,7 +54,7 @@ undone for a large job.
 
 ## The result
 
-The first backup meets its aim, and the restore does not: [the figures](../docs/figures.md#against-other-tools) have both. On a third quiet
+The first backup meets its aim, and the restore does not: [the figures](figures-0.3.0.md#against-other-tools) have both. On a third quiet
 machine, four runs in turn with 0.2.0 gave 370 to 430 ms against 490 to 520 for the first backup, and 330 to 410 against 350 to 420 for the restore.
 
 The figures' restore, 0.53 s on a faster machine, is unexplained, and 0.2.0 was not timed beside it. One suspect: ext4 without a journal steps over

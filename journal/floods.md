@@ -46,4 +46,4 @@ of 7.8 s and a slowest of 23 s. So the tail is shorter, but **on starved cores i
 - Heartbeats do not slow down. On four cores they were ten calls for each backup.
 - A command that is not a backup still gives up after 4 to 7 s of silence from every node, flood or not.
 
-The [manual](../docs/figures.md#ten-times-the-load) has the figures.
+The [manual](figures-0.3.0.md#ten-times-the-load) has the figures.

@@ -112,7 +112,7 @@ piece for each stretch of contiguous memory. On the first machine above, the sam
 More workers at first only fed the collector: nearly every reply was allocated afresh, with 20 collections in a restore, where
 there are now 4. Buffers from the common stock then turned out to be in huge pages less than half of the time, since their
 neighbours had been touched first. So the last row was kept with its write buffers cut from one slab of 45 MiB.
-[The figures](../docs/figures.md#against-other-tools) have the result.
+[The figures](figures-0.3.0.md#against-other-tools) have the result.
 
 What remains is the disk's 0.5 s, and as much in processor time. They overlap only as far as the client's 300 MB let it fetch ahead:
 with the writes left out, a restore took 0.6 s with 20 workers and 0.5 s with 48.
