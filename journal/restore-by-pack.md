@@ -60,6 +60,9 @@ The aged storm is bound by requests: 14,200 shards over eight disks is 8.9 s, or
 Here two slow machines had been passed over during the first night, and held a third as much of it as the others. The busiest disk then took 2,190 reads and 110 writes.
 One run without the plan gave 950, which we nearly believed: the scrub had filled the page cache while we waited.
 
+A second set of machines, with the code as it was kept, held their shards more evenly. Fresh storms gave 1,388, 1,412 and 1,575, and aged ones 773, 836, 836, 819 and 827.
+In one at 836 every disk took 1,850 to 1,930 reads. The index was never asked, and a critical restore took 1.6 s. With both sites' disks capped, each night of all 32 images took 2.4 s.
+
 ## Memory
 Early chunks were first copied out of their replies, which stayed until their own step was done. An aged image then took up to 340 MB. Now a reply that holds
 early chunks is copied and given back at once, a pack that merely runs on into the next step is read twice, and workers and early chunks share one bound: 263 to 290 MB.
