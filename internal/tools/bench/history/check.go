@@ -55,7 +55,7 @@ type checker struct {
 
 // Check judges a record.
 func Check(events []*Event) *Result {
-	events = slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
+	events = slices.SortedStableFunc(slices.Values(withoutLostTries(events)), func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
 	c := &checker{byAttempt: map[attempt]*life{}, bySource: map[string][]*life{}, byID: map[client.BackupID]*life{}, redactions: map[*life]*Event{}}
 	c.losses = losses(events)
 	for _, e := range events {
@@ -69,6 +69,7 @@ func Check(events []*Event) *Result {
 	for _, e := range events {
 		c.identify(e)
 	}
+	c.identifyForgettable(events)
 	c.linkCopies()
 	for _, e := range events {
 		c.file(e)

@@ -56,6 +56,8 @@ func script(t *testing.T, text string) (events []*Event) {
 				e.Bytes, e.ID = 4, vault.NewBackupID(0, 0, 1, 4)
 			case "others":
 				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 3), Bytes: 3}, Listed{ID: vault.NewBackupID(0, 0, 1, 4), Bytes: 4})
+			case "first-try":
+				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 9), Bytes: 1, Unconfirmed: value == ""})
 			case "held":
 				e.Held = true
 			case "policy":
@@ -110,6 +112,8 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 		"0-1 backup done; 2-3 hold-source done; 4-5 erase locked; 6-7 release-source done; 8-9 erase done",
 		"0-1 backup done policy=4 second; 2-3 backup done policy=4; 4-5 backup done policy=4 third; 7-8 list done others",
 		"0-1 backup done policy=4; 2-3 erase locked",
+		"0-9 backup done; 1-2 list done first-try; 3-20 fault done wipe; 10-11 list done committed",
+		"0-1 backup done; 2-9 redact done; 3-8 fault done wipe twin; 4-5 list done twin copy; 7-10 erase done of-copy; 11-12 list done",
 		"0-1 backup done keep=1 held; 2-3 erase locked; 4-5 erase unknown; 8-9 list done committed",
 	} {
 		require.Empty(t, Check(script(t, text)).Violations, text)
@@ -180,6 +184,12 @@ func TestTheCheckCatchesFaultsInRedactionsCasesAndPolicies(t *testing.T) {
 		{"0-1 close-case done; 2-3 show-case done open", trueAnswers, "open again"},
 		{"0-1 close-case unavailable; 2-3 show-case done closed", trueAnswers, "refused"},
 		{"0-1 backup done keep=1 held; 8-9 list done", locksHold, "nothing explains"},
+		{"0-9 backup done; 1-2 list done first-try", savedTwice, "only ID"},
+		{"0-9 backup done; 1-2 list done first-try=1; 3-20 fault done wipe", savedTwice, "only ID"},
+		{"0-9 backup done; 1-2 list done first-try twin; 3-20 fault done wipe", savedTwice, "only ID"},
+		{"0-9 backup done; 1-2 list done first-try; 3-20 fault done wipe twin", savedTwice, "only ID"},
+		{"0-9 backup done; 3-20 fault done wipe; 10-11 list done first-try", savedTwice, "only ID"},
+		{"0-1 backup done; 2-9 redact done; 3-8 fault done wipe twin; 4-5 list done twin copy; 11-12 list done", swapIsWhole, "neither"},
 		{"0-1 backup done held; 2-3 erase done", locksHold, "nothing explains"},
 		{"0-1 backup done held; 2-3 erase unknown; 8-9 list done", locksHold, "nothing explains"},
 		{"0-1 hold-source done; 2-3 backup done; 4-5 redact done", locksHold, "hold on its source"},
