@@ -1,0 +1,65 @@
+# Compaction that follows the dead bytes, and merging
+
+This replaces two choices in [the shard store](shard-store.md): that segments are only ever rewritten, and that small packs stay as they are.
+
+## The problem
+
+One night's scattered change leaves a few dead chunks in every segment. The deadline then had each node rewrite its whole disk: 2,998 MiB of 3,045
+to free 38, as often as every 42 hours. And at constant stored bytes, packs grew fourfold in 90 nights.
+
+## Rewriting, punching and zeroing
+
+96 files of 16 MiB, 64 at once, each synced, on ext4 on a shared machine. Holes are 15,000 bytes, or 12,288 when aligned. Two runs:
+
+| | Seconds | Processor seconds |
+| --- | --- | --- |
+| Copy what lives and remove the file | 0.78, 0.99 | 9.1, 7.8 |
+| Punch 10 holes in each | 0.09, 0.17 | 0.46, 0.46 |
+| Zero 10 | 0.05, 0.04 | 0.20, 0.13 |
+| Punch 80 | 1.30, 2.06 | 3.4, 4.0 |
+| Punch 80, aligned to pages | 0.60, 0.77 | 1.4, 1.4 |
+| Zero 80 | 0.43, 0.41 | 1.2, 2.0 |
+
+Punching was the first plan, since it gives the space back. At the density that a night leaves it is slower than copying, it needs one file system call that
+not every system has, and a piece under a page frees nothing. So bytes are zeroed, and space comes back only by rewriting, at a third dead.
+Zeroing and copying cost the same at about 170 holes a file, which is where `gc --wait` changes from one to the other.
+
+A table holds each chunk's ID, so it has to be wiped too, and it has one checksum. All six nodes wipe a pack at about the same time, and one power cut could tear
+all six tables. Hence the journal: one more file and two more syncs for 16 segments.
+
+| Option for the table | Why not |
+| --- | --- |
+| Leave it | The ID lets a holder of the cluster's secret confirm that a known file was stored. |
+| Choose filler that keeps the checksum | The filler is a fingerprint of what it replaced, and an entry can still straddle two sectors. |
+| Append a new table to the segment | Every later read of that shard takes another seek. |
+
+## Which bytes are due
+
+Wiping all dead bytes by the deadline would have needed no bookkeeping, and meets the target in bytes. By arithmetic it fails on disks that seek: 35 holes in a segment,
+each with two partial pages to read and write, are 140 requests, or 0.7 s at 200 a second. Copying the segment takes 0.2 s. Expiry happens every night and erasure seldom, so they had to be told apart.
+
+The first idea was to mark what erased backups reach, and let the rest wait. That leaves for years the second copy of an erased chunk that lost a race, and all that an older
+release erased. So the rule is the other way round. A slot may wait only if no erased backup reached it *and* an expired one accounts for its death. Whatever is unknown is due: old packs, packs copied from
+the twin, and those of a cell that lost the end of its log. Judging at condemnation was wrong, since a cycle condemns most packs that are being written. It is judged at reclaiming, so a removed
+backup's refset now stays for three cycles.
+
+One gap remains. If a cell's catalog is destroyed within a cycle of an erasure, other cells never hear of it. The erased backup's own chunks are still due. Those that it shared
+with backups that later expire may wait.
+
+## Merging
+
+Refs never change, so a merged pack's members keep their records, and lose their shards. That was the reason for not building it before: the directory does not shrink. But a record is about 60 bytes on disk,
+where a pack's shards cost 600 bytes of memory, six lines in segments and four reads.
+
+| Option | Why not |
+| --- | --- |
+| Move small packs to the same nodes, side by side | Nothing else would have to change, but it saves neither memory nor requests. |
+| Merge at both sites alike | It needs a decision across the link. Instead, repair asks the twin by the members' refs. |
+| Translate refs in each reader | There are six. Translating in the one fetch that they share also lets members share a read. |
+
+Merging by age alone would mix a night's sources, and a restore would read as often as before. So packs are ordered by the source whose newest backup reaches them.
+
+Packs under 1 MiB are merged. At 2 MiB, a pack that is just under would cost a copy and a third of a segment's rewrite, to halve one count.
+
+## Measured
+
