@@ -113,3 +113,33 @@ refused as late before R11's check is reached. Only a cycle of several entries n
 RENEW_IN_ONE_STEP has no edit of its own. Here a renewal is one step by design: the client has no claim in flight
 during it, and a grant that it leaves out all the same is older than the new epoch, so it is claimed again. That is
 the check which NO_FINAL_CLAIM takes out.
+
+## Marks beyond memory
+
+A leader kept a map of every pack that its roots reach, and a second of every pack that it sweeps. The sizing page put that at up to 270 GB.
+
+Marking is now an external sort. A tracer's set becomes a sorted run at 65,536 packs, sixteen runs are merged into one, and pages past the first 16 MiB go to disk under a checksum. The sweep takes
+131,072 packs at a time, and fetches only the pages that overlap them. A page that the disk refuses stays in memory, since it is cleanup that empties a full disk.
+
+| Option | Why not |
+| --- | --- |
+| Trace all refsets again for each range | No disk is needed, but the time grows with the square of the store. |
+| A scratch Pebble store with a merge operator | Each erasure throws a generation's marks away, which there is a range deletion and a compaction, and a small cluster would pay for a third database. |
+| Merge the runs as they are served | The sweeper joins them anyway, so the pages go as they are. |
+
+`bench cycle --cells 1 --dir DIR` keeps the records in a node's own store. These ran on a machine with a load of 100 to 200, so the times say little, and the page cache was not limited.
+
+| Slots | Packs | Records on disk | `GOMEMLIMIT` | Peak memory, cold and warm | Seconds |
+| --- | --- | --- | --- | --- | --- |
+| 0.6 billion | 1.2 million | 227 MiB | None | 317 and 315 MiB | 10 and 5 |
+| 6 billion | 11.7 million | 2.3 GiB | 200 MiB | 403 and 476 MiB | 344 and 196 |
+| 12 billion | 23.4 million | 4.5 GiB | 400 MiB | 494 and 571 MiB | 338 and 388 |
+
+A heap profile at two million packs gave cleanup 40 MB of 240. The rest is the store's own buffers, which are bounded, and its filter, which takes a few bytes a key. Both limits were below the peak, which kept the collector busy. So twenty times the packs take under twice the memory, and the largest run has eight times as many records as memory, against an aim of ten.
+
+Three things still follow the store: that filter, which a node builds at each start by reading all its records; the list of its own shards that a node's compaction makes; and the set of all refs that `check` verifies.
+
+## Check reads each node once
+
+`check` walked every backup's whole tree: 20 GiB of reads for a store of 155 MiB. It now remembers what each subtree reaches, and takes a source's backups in turn. For 2 and for 20 nights of a tree with a million pointers it reads 119 and 129 MiB at both sites together.
+A cache of the nodes themselves would have been a hundred times larger, and would still have parsed every tree. The commit's survey by differences would have served too, but it reads each changed node twice, and `check` is there to catch that code's mistakes.

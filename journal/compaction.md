@@ -63,3 +63,32 @@ Packs under 1 MiB are merged. At 2 MiB, a pack that is just under would cost a c
 
 ## Measured
 
+| What | Before | After |
+| --- | --- | --- |
+| One night of a 300 MiB file expires, then one is erased, 1% of chunks each; routine cleanup | The whole store is rewritten | 0.01 MiB of growth in files to reclaim 10 and 11 MiB. Zeroing writes at most what was reclaimed, and tables |
+| A store that 2c308be wrote, four sources, 4 and 40 nights: packs before and after the upgrade | 95 and 726 | 50 and 74, for 137 and 250 MiB |
+| `bench night --real --scale 0.3`, 30 nights, on an idle 32-core machine | | 2.6 GiB written, merges included, for about 1.75 GiB reclaimed. 1,986 packs for 5.6 GiB |
+| The same at `--scale 0.06` | | 3.1 GiB written for about 0.45 GiB reclaimed. 494 packs for 1.1 GiB |
+
+The aim was four bytes written for each byte freed. Against the bytes reclaimed, with parity at both sites, the larger run is at 1.5. Against the space that came back
+it is at 10, since only 265 MiB did: after 30 nights a tenth of the store is dead, and hardly a segment a third. Nearly all of the writing is merges, each of which copies a small pack once and frees nothing. So the ratio
+follows the share of new bytes that arrive in small packs, which is all of them in the smaller run. A budget that ties merges to freed bytes would hold the ratio, but a store that only grows would then never merge. The full size was not run.
+
+## Reclaiming beside other tools
+
+Erasing the first backup of a 2 GiB image with 3% of its pages changed, then `gc --wait`, with a last `sync`. Alternating runs on an idle 32-core machine:
+
+| | Seconds |
+| --- | --- |
+| Rewrite every segment with a dead byte (2c308be) | 1.33, 1.67, 1.47 |
+| Rewrite those that are a sixteenth dead, and zero the rest | 0.72, 0.81, 0.74 |
+
+Kopia took 0.70 to 0.80 s in earlier runs, and could not be run beside these. So this is about level with it, and misses the aim of half its time. In a run of half the size, a third of the segments were rewritten and three
+quarters of the dead space came back. Zeroing alone would give none back, and by the first table would still take 0.4 s for 80 holes in each of half as many files. Punching is slower than either.
+
+## In the nightly window
+
+`bench night` on an idle 32-core machine, seeds 91 and 92: night 5 took 6.94 and 6.14 s with erasures and cleanup, and 5.32 and 5.24 s without. That is 30% and 17%, against an aim of 10%. The slowest backups took 734 and 570 ms, so nothing stalled.
+
+In a profile at four tenths of the size, on an overloaded machine, all of cleanup was 4.3% of the nodes' processor time: 0.9 for wiping, 0.6 each for rewriting, marking and planning merges. The first two and the last had run out of patience,
+since that window was long. They now wait longer than a window lasts. With chunks of 1 KiB a wipe also dirtied a quarter of a file's pages one by one, so `gc --wait` copies those files instead.

@@ -36,6 +36,8 @@ matters more, so a busy node syncs small shards at most every 10 ms.
 
 ## Taking dead bytes off the disk
 
+A few dead bytes are now [wiped in place](compaction.md).
+
 Pieces of dead chunks are scattered, so changing files in place looked far cheaper than copying what
 lives. It is not. 2 GiB in 128 files, 64 at once, each synced:
 
@@ -222,6 +224,8 @@ pack may be on its way there, so the node asks again at doubling intervals.
 | Trust the twin's record alone | A replaced site records as reclaimed what it could not copy, which would hide a real loss. It now tells its twin first, and that mark stays. |
 
 ## Small packs stay as they are
+
+They are now [merged](compaction.md#merging).
 
 `bench storm` after 30 nights, on a shared machine at a load of about 60. Two runs at each size; the disks were read after the second.
 
