@@ -23,7 +23,7 @@ could drop or wipe a slot alone, as compaction and erasure now do. That layout w
 
 ## Two changes
 1. **The disk is asked for a whole shard** unless a single slot is wanted. Before, it was only when a third was wanted, and only if a request named several shards.
-2. **The client plans by pack.** It lists 32,768 chunks ahead. The first step of 16 MiB that needs a pack fetches all that later steps need of it, and they wait in memory.
+2. **The client plans by pack.** It lists 6,000 chunks ahead at first, and up to 32,768. The first step of 16 MiB that needs a pack fetches all that later steps need of it, and they wait in memory.
 
 The obvious plan, writing each pack's chunks to their places as they come, was not tried. It would scatter small writes over the
 destination's disk, rule out direct writes, and do nothing for `cat` and `--tar`. Only the packs that are half used at one moment need

@@ -16,7 +16,8 @@ const (
 	// GroupBatches is how many batches are fetched together, as one step of a fetch.Plan.
 	GroupBatches = 8
 	// aheadRecords is how many parts and chunks are listed before their turn, for the plan to see.
-	aheadRecords = 32 << 10
+	// That starts at firstRecords, so that many small files need not all be listed before one is written.
+	firstRecords, aheadRecords = 6 << 10, 32 << 10
 	// heldBytes is the plain size of the workers' batches and of the chunks that have come early, together.
 	heldBytes = 128 << 20
 )
@@ -72,6 +73,7 @@ type Batcher[T any] struct {
 	plan    *fetch.Plan
 	ahead   []*group[T]
 	records int // in those
+	handed  int // records before them
 
 	ended  []*Batch[T]
 	parts  []Part[T]
@@ -135,10 +137,11 @@ func (b *Batcher[T]) endBatch(last bool) error {
 	if len(b.ended) == GroupBatches || len(b.ended) > 0 && (last || throttled) {
 		b.endGroup()
 	}
-	for len(b.ahead) > 0 && (last || throttled || b.records > aheadRecords) {
+	for len(b.ahead) > 0 && (last || throttled || b.records > min(firstRecords+b.handed/2, aheadRecords)) {
 		g := b.ahead[0]
 		batches := g.batches
 		b.ahead[0], b.ahead, b.records, g.batches = nil, b.ahead[1:], b.records-g.records, nil
+		b.handed += g.records
 		b.plan.Fix(g.step)
 		for _, batch := range batches {
 			if err := b.handle(batch); err != nil {
