@@ -29,7 +29,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Staging](restore-staging.md) | Files are built inside the destination, and a resume hashes them. There is no journal. | How it overwrites, by [outage day](outage-day.md) |
 | [Restore speed](restore-speed.md) | One writer at a time in each file. | For large files, by [direct writes](large-file-limits.md#the-restore-missed-narrowly) |
 | [The restore storm](restore-storm.md) | No restore asks the index, and critical ones hold the others back. | Its way of reading, by [restoring by pack](restore-by-pack.md) |
-| [Restoring by pack](restore-by-pack.md) | The client plans by pack, and disks read whole shards. The aged aim was missed. | |
+| [Restoring by pack](restore-by-pack.md) | The client plans by pack, and disks read whole shards. | |
 | [Outage day](outage-day.md) | The client runs a recovery plan, and rolls back in place. | |
 
 ## Locks, erasure and retention
@@ -52,8 +52,9 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Coding packs](pack-coding.md) | Each chunk has its own parity, so a node compacts alone. | That small packs stay, by [compaction](compaction.md) |
 | [The shard store](shard-store.md) | Shards are appended to segments, and synced in groups. | That segments are only rewritten, by [compaction](compaction.md) |
 | [Compaction and merging](compaction.md) | Erased bytes are zeroed in place, expired ones wait, and small packs are merged. | |
-| [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md); its own store, by [the cell's](replica-state.md) |
-| [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | |
+| [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md); its storage, by [one store](one-store.md) |
+| [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | Its reading at start, by [one store](one-store.md) |
+| [One store](one-store.md) | The cell's layers hold the index too, and a large store is checked after it opens. | |
 
 ## Failures and scale
 
