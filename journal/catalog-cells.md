@@ -1,0 +1,92 @@
+# One mode at every size, and few catalog cells
+
+This replaces the machinery of [a thousand nodes](thousand-nodes.md), the hubs and routers of [the index](index.md), and the count of fronts in
+[separate machines](separate-machines.md).
+
+## The problem
+
+At 2c308be a cluster of more than eight cells ran other code than a smaller one: convoys on a beat, a lazy and thrifty log, and two more stages
+for index rows. No whole-node test reached it. Forced on in a small cluster, it gave an old answer after a rollback (R16), since a follower could lag by 0.8 s.
+And it did not work: 1,000 processes took 35 s over a night that 16 did in 7.
+
+The cause was arithmetic. 2,048 backups at once over 100 cells are 20 each, and a durable batch costs the same syncs however few it holds. Waiting
+for company only traded time for them. So all of that went (5157eb9, 9348ba9), and few cells take the backups (e33258b).
+
+## How many, and which
+
+| Rule | Why not |
+|---|---|
+| By cells alone | Eight cells on 128 small machines want all eight. Fifty on one machine want one or two. No rising function gives both. |
+| By load, with a controller | The last controller talked itself down. And a change in mid-night moves index partitions, which makes duplicates. |
+| By the number of sources | Sources stay where they start, so the first cells would end a third fuller than the last. |
+| **By hosts** | Kept. It is known when the cluster is made, and changes only when an operator adds hardware. |
+
+Only the last was built; the others lost on paper. The least is two and not one, so that a development cluster still tests several catalogs.
+
+The first version took cells 0 and 1. `init` deals neighbouring cells to the same hosts, so 11 of a site's 20 hosts had no gateway. Now each next cell is the
+one that shares fewest hosts (084863f). Large backups of compressible data went from 2.0 to 2.5 million chunks a second. The night did not gain, since it waits on latency.
+
+A cell that holds only packs is marked `joining` in the map, with a second flag that says it takes packs. The released client thus sends it no backup and
+leaves it out of listings, with no code kept for that client.
+
+### Few against all
+
+1,000 nodes on 40 eight-core machines, in 62 cells a site, 20 ms apart, with eight generators and 2,048 at once; one run each, at about 084863f. Every listing and restore matched.
+The machines' traffic goes through software tunnels, and their speeds differ by up to a factor of two.
+
+| Catalog cells | First night, s | Last night with cleanup, s | Its p50 and p99, ms | Its nodes' CPU a backup, ms |
+|---|---|---|---|---|
+| 2, the default | 9.2 | 4.9 | 174, 400 | 5.3 |
+| 8 | 8.5 | 5.8 | 202, 760 | 11.5 |
+| All 62, a fifth of the backups | 9.8 | 2.3 | 340, 720 | 31 |
+
+At that rate all 62 would take about 11 s over a whole night. Each group calls every node that holds part of the index, so both the number of groups and the cost of each grow with the cells.
+
+## A source stays where it is
+
+Before, a source moved when a cell was added, and lost its parent, its guards and the count of its quota. Handing those over would need a pin across cells (R3).
+Instead the map records the order in which catalog cells opened. That gives each source a short list of the cells that it can have started in, and the client lists each in turn.
+The list has one entry, and costs no call, unless the source would now start in an added cell. The price is that an added cell relieves the others of no source that they have.
+
+Large sources were to be sent to a cell among all. That was not built. Their packs go to every cell anyway, and the catalog cells' nodes, which verify them, are on
+nearly every host of a site of up to 64. Past that, the link between the sites is the limit long before 64 gateways are.
+
+## The index has one hop
+
+A group has hundreds of rows, so there is nothing left for a hub to gather: with eight catalog cells, a hub would see a call every few milliseconds and answer it in one or two.
+Rows go straight to their owners, with no gap. That is 24 calls a group for each catalog cell of eight nodes. A popular chunk is asked for once for each backup of a group, in one call.
+
+## Filling cells evenly
+
+| Choice of a pack's cell | Fullest of 62 cells, over the mean |
+|---|---|
+| The emptier of two at random | 1.91 |
+| At random, unless another is an eighth emptier (48ebd44) | 1.29 to 1.46 |
+| In turn, with the same exception (f1424ae, kept) | BALANCE |
+
+The first went by news of free space that was minutes old, and that counted only the nodes which the writer had happened to call.
+
+## What cells without a catalog cost
+
+Calls were counted by method in a trial build, and idle nodes were profiled.
+
+- **Probes for slow nodes** were 1.3 calls a backup on 200 nodes, and each round has four syncs. On a saturated disk every write lags, and each lag started a round. The old code
+  rationed them only past eight cells. The first cure rested after any round that found nothing. That let a lossy link go unnoticed, and its test failed. Now a node rests only if the controls were late too.
+- **Marks.** Each cell asked every cell for marks, though 48 of 50 had none: 10,000 calls for two cycles, on nearly as many new connections. Cell 0 now asks those once, and passes on their word.
+- **Compaction** waits for clients to pause, but a cell that gets a few packs a second never looks busy. Cell 0 now compacts first.
+- **The index's check of new refs** took a barrier in every cell for every owner. It now takes one only where a pack is missing.
+- **The benchmark's own poll** of `status`, ten times a second, called every node. It now starts as the night ends.
+- **Idle,** 200 nodes take 0.29 cores, mostly to wake for heartbeats and pings. That is 1.4 for 1,000, or about 0.1 ms for each backup of a night. It was left.
+
+Two things that looked like scale were not. Nodes that spun at 700% were issuing credentials: each issue read all the others (8e0bb8f). And one set of three machines once
+spent 15 s in user code after large backups had been written. That did not recur in nine runs on others, and is not explained.
+
+## Threads
+
+Only the development launcher limited a node's threads. With 32 each, 1,000 processes took 77 s over the first night, against 35 to 51 s with one, so the rule now lives in the node, where
+installed hosts with many disks get it too. Batch scheduling went from the launcher, since the package never had it.
+
+## A killed leader
+
+A follower whose calls were refused waited two ticks before it told the voters, who then waited three. It now tells them at once, and all give up after two. In simulated time a proposal
+stalls for 0.30 s, where the manual had half a second. A paused leader still costs 1.1 s.
