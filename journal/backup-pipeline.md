@@ -1,5 +1,7 @@
 # The backup pipeline and its memory
 
+Gathering new chunks into full puts has since replaced the batch as the unit of sending, and the shared buffers below: see [the real night](real-night.md).
+
 ## The problem
 
 One engine has to serve two very different jobs. A small backup must cost a few hundred microseconds, because a

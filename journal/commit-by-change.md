@@ -49,4 +49,17 @@ One small file changed, in copies of 100 MiB cut into 1 KiB chunks. 16 nodes on 
 | 1 million | 0.83 | 0.17 | 51 | 0.23 |
 | 10 million | 3.79 | 0.18 | 517 | 0.20 |
 
-FLOOR
+With no copies, 60 and 600 MiB cost the nodes the same CPU within the noise, 103 and 145 KiB of reads, and 33 and 68 KiB on the link,
+most of it the new nodes of the tree.
+
+## What still follows the size
+
+The gateway decodes, copies and encodes the whole refset, and each replica stores it whole. `go test ./internal/formats/refset -bench Commit`:
+
+| Packs, as for | Gateway, ms | Each replica's patching, ms | Logged, bytes |
+| --- | --- | --- | --- |
+| 15,000: 60 GB | 16 | 0.1 | 41 |
+| 150,000: 600 GB | 197 | 1.0 | 113 |
+
+So between those two sizes a tiny change still costs the nodes several times as much. It is about a twentieth of the whole walk.
+Removing it would take a survey that edits the encoded parts in place.

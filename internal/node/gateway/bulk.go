@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"runtime"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,6 +16,8 @@ const (
 	// bulkRunning keeps a cell's puts within its disks' queues. Past those, a pack that one
 	// disk refuses has been written to eleven others in vain, and the retries feed the overload.
 	bulkRunning = 32 << 20
+	// A put under way keeps about a core busy, and more only stand in front of small calls.
+	bulkPerThread = 4 << 20
 	// bulkHeld, which includes those that wait, leaves half of the clients' memory to small calls.
 	bulkHeld = 512 << 20
 )
@@ -23,7 +26,8 @@ const (
 type bulkQueue struct{ held, running *semaphore.Weighted }
 
 func newBulkQueue() *bulkQueue {
-	return &bulkQueue{semaphore.NewWeighted(bulkHeld), semaphore.NewWeighted(bulkRunning)}
+	running := min(max(runtime.GOMAXPROCS(0)*bulkPerThread, api.MaxBatchBytes), bulkRunning)
+	return &bulkQueue{semaphore.NewWeighted(bulkHeld), semaphore.NewWeighted(int64(running))}
 }
 
 func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {

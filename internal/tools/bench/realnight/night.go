@@ -53,7 +53,7 @@ type Figures struct {
 	Night   int     `json:"night"`
 	Backups int     `json:"backups"`
 	Window  float64 `json:"window_seconds"`
-	// These count what happened inside the window. Packs are one site's.
+	// These count what happened inside the window. Packs are one site's, less any that were merged meanwhile.
 	NodeCPU      float64 `json:"node_cpu_seconds"`
 	ClientCPU    float64 `json:"client_cpu_seconds"`
 	LogicalBytes uint64  `json:"logical_bytes"`
