@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/node/tickets"
@@ -69,3 +70,52 @@ func TestASitesSessionsOutliveItsNodesButNotTheWholeSite(t *testing.T) {
 		require.Equal(t, len(east), resuming(east))
 	})
 }
+
+// A ticket outlives the revocation, so it is each call that must be refused.
+func TestARevokedCredentialIsRefusedOnAResumedSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		defer c.close()
+		admin := c.client("")
+		require.NoError(t, admin.WaitHealthy(t.Context(), patience))
+		issued, err := admin.Issue(t.Context(), []client.Grant{{Name: "leaver", Roles: client.RoleRestore}})
+		require.NoError(t, err)
+		user := issued[0]
+		sessions := user.Trust.NewSessions(user.Credential, 0, cache.Folder{Path: t.TempDir(), Bytes: cache.DefaultBytes},
+			func(id vault.NodeID) (vault.Site, bool) { return user.Map.Node(id).SiteID(), true })
+		dial := func(m *machine, sessions wire.Sessions) wire.Caller {
+			pool := wire.NewPool(wire.PoolConfig{Network: &c.network, Sessions: sessions, Identify: pki.Identify})
+			t.Cleanup(pool.Close)
+			return pool.At(m.config.Self().Address, m.config.ID)
+		}
+		list := func(node wire.Caller) error {
+			_, err := api.List.Call(t.Context(), node, &api.ListRequest{Limit: 1})
+			return err
+		}
+		for s := range siteNames {
+			m := c.site(s)[0]
+			require.NoError(t, list(dial(m, sessions)))
+		}
+		var open []wire.Caller
+		for _, m := range c.machines {
+			node := dial(m, onlyResumed{sessions})
+			require.NoError(t, list(node))
+			open = append(open, node)
+		}
+
+		_, err = admin.Revoke(t.Context(), "leaver")
+		require.NoError(t, err)
+		for i, m := range c.machines {
+			for _, node := range []wire.Caller{open[i], dial(m, onlyResumed{sessions})} {
+				err := list(node)
+				require.ErrorIs(t, err, vault.Denied)
+				require.ErrorContains(t, err, "revoked")
+			}
+		}
+	})
+}
+
+// onlyResumed never falls back on a full handshake.
+type onlyResumed struct{ *pki.Sessions }
+
+func (s onlyResumed) Begin(node vault.NodeID) *tls.Config { return s.Resume(node) }
