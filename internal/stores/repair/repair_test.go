@@ -86,6 +86,7 @@ func TestAChunkThatTheTwinHasIsNotLostWithTheRestOfItsPack(t *testing.T) {
 		s := c.Store(0, 50, 1000)
 		used, struck := s.Part(1, 50), c.Holders(packstest.West, s)[:3]
 		c.Reclaim(used.Refs...)
+		synctest.Wait() // a node's first audit would rightly clear the mark, which is untrue until the disks are wiped
 		_, err := (&packdir.Command{MarkLost: &packdir.MarkLost{Pack: s.Refs[0].Pack[:]}}).Propose(t.Context(), c.Nodes[packstest.West].Peer.Log)
 		require.NoError(t, err)
 		c.Wipe(struck...)
