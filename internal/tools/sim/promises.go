@@ -34,7 +34,9 @@ type story struct {
 	refusals               []string
 	erasureAsked, erased   bool
 
-	made  bool // some site has listed it
+	made bool // some site has listed it
+	// began holds each site's stage when the ID was made.
+	began [vault.Sites]stage
 	sites [vault.Sites]sighting
 }
 
@@ -65,7 +67,7 @@ type sighting struct {
 }
 
 func (w *world) newStory(p plan) *story {
-	s := &story{id: vault.NewBackupID(p.cell.id, p.cell.site, 1, w.unique()), source: p.source, expires: p.keep > 0}
+	s := &story{id: vault.NewBackupID(p.cell.id, p.cell.site, 1, w.unique()), source: p.source, expires: p.keep > 0, began: w.stages}
 	w.stories, w.byID[s.id] = append(w.stories, s), s
 	return s
 }
@@ -141,6 +143,11 @@ func (w *world) hasKey(at vault.Site, b *catalog.Backup) bool {
 	return i >= 0 && !slices.Contains(secrets[i+1:], secrets[i])
 }
 
+// mustHold excuses a site that is copying from its twin only for the backups that began before it served again.
+func (w *world) mustHold(s *story, at vault.Site) bool {
+	return w.stages[at] == whole || s.began[at] == lacking
+}
+
 func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
 	seen := s.sites[at]
 	switch {
@@ -152,7 +159,7 @@ func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
 		w.fail(LocksHold, "site %d shortened the lock of %v", at, s.id)
 	case s.missed:
 		w.fail(ErasedIsGone, "site %d lists %v, which began before a review that did not see it", at, s.id)
-	case w.stages[at] == whole && !w.hasKey(at, b):
+	case w.mustHold(s, at) && !w.hasKey(at, b):
 		w.fail(SavedTwice, "site %d cannot read the key of %v", at, s.id)
 	}
 	refs := must(catalog.Union(b.EncodedRefs(w.state(at, s.id.Cell()))))
@@ -161,7 +168,7 @@ func (w *world) checkListed(s *story, at vault.Site, b *catalog.Backup) {
 	}
 	w.checkKept(s, at, refs)
 	for want, ref := range s.tree {
-		if got, ok := w.chunks[at][ref]; w.stages[at] == whole && (!ok || got.content != want) {
+		if got, ok := w.chunks[at][ref]; w.mustHold(s, at) && (!ok || got.content != want) {
 			w.fail(SavedTwice, "%v does not restore at site %d", s.id, at)
 		}
 	}

@@ -103,7 +103,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	const most = 400
+	const most = 200
 	for name, planted := range map[string]struct {
 		Config
 		breaks Promise
