@@ -32,6 +32,10 @@ The first version made all 16 nodes read each new backup's record, to see whethe
 317 CPU-seconds in the baseline's profile. The commit's event now carries the secret that stays open, so a node that
 holds nothing else reads nothing.
 
+That also hid a shard that was lost between its writing and its commit, as when a whole site goes back to old disks. One extra scrub, 30 s after a start,
+was meant to find those. A commit that came later left the site without the key for up to an hour, while `status` showed it healthy.
+The event now names the holders too, so each sees at the commit that it lacks its shard, and that scrub is gone.
+
 The scrub read each slot singly and decoded every backup, which cost 2.5 CPU-seconds where it fell inside a night. It now reads the file in order, and only each
 record's wrap.
 

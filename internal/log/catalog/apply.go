@@ -6,6 +6,9 @@
 package catalog
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -17,8 +20,8 @@ const formatVersion = 2
 func knownFormat(raw []byte) bool { return len(raw) > 0 && raw[0] >= 1 && raw[0] <= formatVersion }
 
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
-// is the ID of a backup of which a secret may have closed. One of twenty-four is
-// a new backup's ID and, big-endian, the one secret of it that stays open at this site: its others have closed.
+// is the ID of a backup of which a secret may have closed. A longer one is a new backup's ID
+// and, big-endian, the one secret of it that stays open at this site, and the nodes that should hold its shards.
 var (
 	workEvent  = []byte{'w'}
 	timerEvent = []byte{'t'}
@@ -29,10 +32,20 @@ func WakesLeader(event []byte) bool { return len(event) <= 1 }
 
 // NewBackupIn returns the ID of the backup that an event announces, if it does.
 func NewBackupIn(event []byte) (id vault.BackupID, ok bool) {
-	if len(event) != idSize+8 {
+	if len(event) < idSize+8 {
 		return id, false
 	}
 	return vault.BackupID(event), true
+}
+
+// NamesHolder reports whether a new backup's event says that a node should hold a shard of its key.
+func NamesHolder(event []byte, node uint32) bool {
+	for holder := range slices.Chunk(event[idSize+8:], 4) {
+		if binary.BigEndian.Uint32(holder) == node {
+			return true
+		}
+	}
+	return false
 }
 
 // StartsTimer reports whether an event means that a short countdown has begun, or that an expiry is near.

@@ -168,7 +168,11 @@ func (m *machine) file(id vault.BackupID, b *Backup, refs [][]byte) {
 	}
 	m.meta.order = max(m.meta.order, b.Order)
 	m.meta.backups++
-	m.at.Emit(key(m.bytesOf(id)).u64(b.Wraps[m.at.Site].GetSecret()))
+	event := key(m.bytesOf(id)).u64(b.Wraps[m.at.Site].GetSecret())
+	for _, node := range b.Wraps[m.at.Site].GetNodes() {
+		event = event.u32(node)
+	}
+	m.at.Emit(event)
 }
 
 // shared returns the part of a new backup that is the same at both sites.

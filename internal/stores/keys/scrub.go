@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// firstScrub finds shards that this node lost between their writing and their backup's commit.
-	firstScrub = 30 * time.Second
 	scrubEvery = time.Hour
 	// A scrub gives way to backups after each scrubStep of them, which count as leastStepTime.
 	scrubStep = 1 << 14
@@ -31,7 +29,7 @@ func (s *Service) Reconcile(ctx context.Context) error {
 
 // keepScrubbed does Reconcile's work now and then, without holding up any write.
 func (s *Service) keepScrubbed(ctx context.Context) {
-	for pause := firstScrub; pace.Sleep(ctx, pause); pause = scrubEvery {
+	for pace.Sleep(ctx, scrubEvery) {
 		held, whole := s.slots.inspect()
 		if s.noticed.add(s.mismatches(held, func() { s.clients.Rest(ctx, leastStepTime) })...); !whole {
 			s.examineAll.Ring()

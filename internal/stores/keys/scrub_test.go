@@ -11,14 +11,14 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
 
-// Nobody reads the key and no node is down, so only the scrub can find these.
+// Nobody reads the key and no node is down, so only the scrub can find this.
 
 func TestTheScrubFindsAKeyShardThatHasRotted(t *testing.T) {
 	for name, spoil := range map[string][]byte{"rotted": []byte("rot"), "zeroed": make([]byte, keys.SlotSize)} {
 		t.Run(name, func(t *testing.T) {
 			withUpload(t, func(w *world) {
 				w.commit()
-				time.Sleep(time.Minute) // past the first scrub
+				time.Sleep(time.Minute)
 				file, err := w.disks[w.holders()[0]].OpenReadWrite("/keys/slots", vfs.WriteCategoryUnspecified)
 				require.NoError(w, err)
 				_, err = file.WriteAt(spoil, int64(keys.SlotSize-len(spoil)))
@@ -30,25 +30,35 @@ func TestTheScrubFindsAKeyShardThatHasRotted(t *testing.T) {
 	}
 }
 
-func TestTheScrubFindsAKeyShardThatWasLostBeforeItsCommit(t *testing.T) {
-	withUpload(t, func(w *world) {
-		wraps := w.write()
-		at := wraps[0].Nodes[0] - 1
-		file, err := w.disks[at].OpenReadWrite("/keys/slots", vfs.WriteCategoryUnspecified)
-		require.NoError(w, err)
-		_, err = file.WriteAt(make([]byte, keys.SlotSize), 0)
-		require.NoError(w, err)
-		require.NoError(w, file.Sync())
-		require.NoError(w, w.services[at].Reconcile(w.Context())) // as at a start, when there is no backup to miss it
-		w.commitWith(wraps)
-		w.requireMendedWithin(time.Minute)
-	})
+// A site on old disks may have forgotten them all, and still hold the upload open.
+func TestR16_KeyShardsThatWereLostBeforeTheirCommitAreRewrittenAtOnce(t *testing.T) {
+	for _, lost := range []int{1, vault.TotalShards} {
+		withUpload(t, func(w *world) {
+			wraps := w.write()
+			for _, node := range wraps[0].Nodes[:lost] {
+				file, err := w.disks[node-1].OpenReadWrite("/keys/slots", vfs.WriteCategoryUnspecified)
+				require.NoError(w, err)
+				_, err = file.WriteAt(make([]byte, keys.SlotSize), 0)
+				require.NoError(w, err)
+				require.NoError(w, file.Sync())
+				require.NoError(w, w.services[node-1].Reconcile(w.Context())) // as at a start, when there is no backup to miss it
+			}
+			time.Sleep(time.Minute)
+			require.Len(w, w.durableSlots(), vault.TotalShards-lost)
+			w.commitWith(wraps)
+			w.requireWholeAfter(10 * time.Second)
+		})
+	}
 }
 
 // requireMendedWithin checks that one shard is missing now, and none after the wait.
 func (w *world) requireMendedWithin(wait time.Duration) {
 	time.Sleep(10 * time.Second)
 	require.Len(w, w.durableSlots(), vault.TotalShards-1)
+	w.requireWholeAfter(wait)
+}
+
+func (w *world) requireWholeAfter(wait time.Duration) {
 	time.Sleep(wait)
 	slots := w.durableSlots()
 	require.Len(w, slots, vault.TotalShards)

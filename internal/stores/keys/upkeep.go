@@ -57,7 +57,9 @@ func (s *idSet) take() []vault.BackupID {
 // notice takes a catalog event: the ID of a backup whose slots may no longer match the log.
 func (s *Service) notice(event []byte) {
 	if _, isNew := catalog.NewBackupIn(event); isNew {
-		if kept, _ := parseName(event); s.excuse(kept) {
+		// A shard that was lost before its commit had no backup to be missed by.
+		kept, _ := parseName(event)
+		if lost := catalog.NamesHolder(event, s.Peers.Self().Id) && !s.slots.holds(kept); !lost && s.excuse(kept) {
 			return
 		}
 		event = event[:idSize]
