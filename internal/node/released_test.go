@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -48,6 +50,70 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 			require.Equal(t, []string{"locked"}, holders)
 		})
 	})
+	// Its small packs have been merged, and the erased backup's slots wiped. Part of its state is in tables, and the rest in the log.
+	t.Run("release 0.4.0", func(t *testing.T) {
+		sources := []string{"locked", "member-4", "member-8", "member-2", "member-6", "member-3", "member-7", "member-5", "member-1",
+			"held", "plain", "redacted", "wide", "wide"}
+		openStore(t, "store-0.4.0.tar.gz", "ff2d73c36b74cbf752e3eecb45030000", sources, func(c *client.Client) {
+			groups := map[vault.PackID]bool{}
+			for _, member := range sources[1:9] {
+				groups[packOfOwnFile(t, c, member)] = true
+			}
+			require.Less(t, len(groups), 8, "some of the members were committed in one group")
+			requireRedacted(t, c, "d03aa8a7a3c7916a9fe3eecb45030000", "DSR-1")
+			status, err := c.Status(t.Context())
+			require.NoError(t, err)
+			require.NotNil(t, status.Rehearsal)
+			backUpOnACountedParent(t, c)
+			checks, err := c.Check(t.Context(), true)
+			require.NoError(t, err)
+			require.Equal(t, []client.SiteCheck{{Site: checks[0].Site, Backups: uint64(len(sources))}}, checks)
+		})
+	})
+}
+
+func requireRedacted(t *testing.T, c *client.Client, originalID, reference string) {
+	original, err := vault.ParseBackupID(originalID)
+	require.NoError(t, err)
+	require.ErrorIs(t, c.Read(t.Context(), original, client.ReadOptions{}, nil), client.NotFound)
+	_, err = c.Receipt(t.Context(), original)
+	require.NoError(t, err)
+	closed, err := c.Case(t.Context(), reference)
+	require.NoError(t, err)
+	require.Equal(t, "closed", closed.State())
+}
+
+// backUpOnACountedParent adds a backup to the source whose refset counts its uses, reads it and erases it again.
+func backUpOnACountedParent(t *testing.T, c *client.Client) {
+	want, dir := storedFiles("wide"), t.TempDir()
+	want["own"] = "changed"
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "copies"), 0o700))
+	for path, content := range want {
+		if content != "" {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, path), []byte(content), 0o600))
+		}
+	}
+	saved, err := c.Backup(t.Context(), client.Paths(dir), client.BackupOptions{Source: "wide"})
+	require.NoError(t, err)
+	require.Equal(t, want, contentsOf(t, c, saved.ID))
+	_, err = c.Erase(t.Context(), saved.ID)
+	require.NoError(t, err)
+}
+
+// storedFiles returns what a source's backups hold in every archive. Folders are empty strings.
+func storedFiles(source string) map[string]string {
+	var shared strings.Builder
+	for line := 1; line <= 3000; line++ {
+		fmt.Fprintln(&shared, line)
+	}
+	files := map[string]string{"": "", "own": "only in " + source + "\n", "shared": shared.String()}
+	if source == "wide" {
+		files["copies"] = ""
+		for i := 1; i <= 4000; i++ {
+			files[fmt.Sprint("copies/", i)] = "copy\n"
+		}
+	}
+	return files
 }
 
 // openStore checks at each site the backups that every archive has, and then what else it holds.
@@ -75,10 +141,6 @@ func openStore(t *testing.T, archive, erasedID string, oldestFirst []string, mor
 	require.NoError(t, err)
 	erased, err := vault.ParseBackupID(erasedID)
 	require.NoError(t, err)
-	var shared strings.Builder
-	for line := 1; line <= 3000; line++ {
-		fmt.Fprintln(&shared, line)
-	}
 
 	for _, site := range []string{"east", "west"} {
 		c, err := client.New(credential, client.Options{Site: site, Cache: client.NoCache{}, Network: network})
@@ -89,9 +151,8 @@ func openStore(t *testing.T, archive, erasedID string, oldestFirst []string, mor
 		for listed, err := range c.List(ctx, "") {
 			require.NoError(t, err)
 			sources = append(sources, listed.Source)
-			want := map[string]string{"": "", "own": "only in " + listed.Source + "\n", "shared": shared.String()}
-			require.Equal(t, want, contentsOf(t, c, listed.ID))
-			if listed.Source != "plain" {
+			require.Equal(t, storedFiles(listed.Source), contentsOf(t, c, listed.ID))
+			if !slices.Contains([]string{"plain", "redacted", "wide"}, listed.Source) {
 				_, err := c.Erase(ctx, listed.ID)
 				require.ErrorIs(t, err, client.Locked)
 			}
