@@ -15,7 +15,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Chunk size](chunk-size.md) | 64 KiB on average, with zstd's fastest level. | |
 | [The tree](tree-format.md) | One sorted stream of entries, and no chunk for each folder. | |
 | [The backup pipeline](backup-pipeline.md) | Memory bounds the bytes under way, and so the speed. | Its one buffer from read to put, by [the real night](real-night.md) |
-| [A night of large machines](real-night.md) | Puts wait at the gateway, and packs follow the new bytes. | |
+| [A night of large machines](real-night.md) | Puts wait at the gateway, and packs follow the new bytes. The aim for its window was missed. | |
 | [Committing by the change](commit-by-change.md) | Each ref's uses are counted, so a commit reads only the nodes that differ. | |
 | [Resuming a backup](resuming.md) | Cleanup spares what an interrupted upload wrote, for 7 days. | |
 | [Reading the source](reading-the-source.md) | A backup notices memory maps, missing mounts, moved folders and secrets. | |
