@@ -182,6 +182,26 @@ Seed 502 first failed on two mistakes in the check, and the same record passes w
   The check knew only one ID for each request. It now drops such a row if it is unconfirmed, at that home, and from before the answer.
 - A copy was listed only while its twin could still forget it, so the check never learnt its ID, and missed that a client had erased it.
 
+## A second reading
+
+Someone who had written none of the code read the corrections above, and the tests that had changed. The corrections are narrow, and two records with the real bug still fail.
+The simulation was too lenient in two ways. It excused the keys and packs of every backup at a site that was catching up, and now excuses only those that began earlier.
+It searched 400 seeds for a planted bug, and is back at 200; the last is found at seed 46.
+
+| Tried on running clusters | Result |
+| --- | --- |
+| 498 small backups and 83 of a tree of 6,000 files, with erasures, 1,797 calls of `gc --wait` and 70 kills of a node, a site or all | The 251 that were left restored from each site alone. |
+| `recover`, killed 929 times in 95 recoveries, half of them with `delete` | Every tree ended equal. |
+| `restore --delete` beside an erasure, 41 times, mostly frozen across it | Nothing was deleted before all was in place. Four exited 4 with some files replaced, where the manual said "as it was". The manual was wrong. |
+| `cat --by-name` and `list --label` with three nodes of a cell down | The right answer or exit 5. |
+| Rot in the state of three nodes, each over 32 MiB, and in the index of two | The listings agreed, and all healed. If the rot is found while the log is replayed, the process exits 1 and does not start again by itself; systemd does that. |
+
+By reading, it found [a key that stayed missing for an hour](key-slots.md).
+
+**A twin on old disks still answers for a commit whose data it is fetching.** It could hold that answer back until it is whole. But after a site's replacement
+that takes weeks, and the open intent would block the backup's locks and erasure all that time. The data was on both sites' disks once, so the risk is that of any backup saved
+a moment before the rollback. It stays a known limit.
+
 ## The runs of 0.3.0
 
 | Commit | Where | Faults | Requests | Untrue answers | Data lost, locks freed or erasures undone |
