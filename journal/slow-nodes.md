@@ -72,3 +72,14 @@ The test that slows every disk at once failed about one run in fifteen, in two w
 probe took 1,970 ms against the others' 450, and it was set aside. In another run nobody was accused, but the cell lost its leader for six seconds,
 most likely because the leader found its own disk behind the majority's. Both rules allowed a fixed multiple of the usual wait. Where the usual wait is itself long, they now
 allow the square of that multiple. 236 runs of 236 then passed. The two rules have since become one, `site.Allowance`, with the trial's multiple of four.
+
+## A verdict stuck behind a lost packet
+
+The lossy link's test failed about one time in a hundred, at 2.0 to 2.6 s. Traces showed the cause. The first node to notice probed over the very connection
+that was waiting for a lost packet, and needed an answer on it before it could vote. Its cellmates began only on that vote. When the packet was lost three times over, the round ended with no verdict.
+Now the first node asks the others to probe as soon as the suspect is late and the controls are not. Only a node that saw a call lag asks, so requests do not echo.
+
+| Simulated runs of the lossy link | Runs | Demoted after (median, 97th percentile) | Slowest backup (median, 97th percentile, worst) |
+| --- | --- | --- | --- |
+| The others wait for the first vote | 382 | 0.99 s, 2.05 s | 0.68 s, 1.5 s, 2.64 s |
+| They probe side by side | 430 | 0.77 s, 1.1 s | 0.53 s, 0.94 s, 1.2 s |

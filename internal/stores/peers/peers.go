@@ -105,6 +105,7 @@ func New(config Config) *Peers {
 		askForProbe.Handle(config.Server, p.serveProbeRequest)
 		p.slowVotes.lagged, p.slowVotes.asked, p.slowVotes.voters = recent{}, recent{}, map[vault.NodeID]recent{}
 		p.serveProbes(p.slowness.TryDisk)
+		joinProbing.Handle(config.Server, p.serveJoinProbing)
 		voteSlow.Handle(config.Server, p.serveVote)
 	}
 	p.dialling = wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify}

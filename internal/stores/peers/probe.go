@@ -37,6 +37,7 @@ const (
 var (
 	probe       = wire.NewMethod[Probe, ProbeReply]("peers.probe", vault.RoleNode, wire.AnyStage)
 	askForProbe = wire.NewMethod[Ping, Ping]("peers.askForProbe", vault.RoleNode, wire.AnyStage) // asks that the caller be probed
+	joinProbing = wire.NewMethod[SlowVote, Ping]("peers.joinProbing", vault.RoleNode, wire.AnyStage)
 	probeLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 10, QueueWeight: 1 << 10}
 )
 
@@ -73,8 +74,24 @@ func (p *Peers) lagged(id vault.NodeID) {
 	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
 	p.askForProbe()
 	if p.slowVotes.standsOut(p.slowVotes.lagged, id) && !p.resting() {
-		p.watchSlowness(id)
+		p.watchSlowness(id, sync.OnceFunc(func() { p.askOthersToProbe(id) }))
 	}
+}
+
+// askOthersToProbe does not wait for this node's verdict, which may be stuck behind a lost packet for seconds.
+func (p *Peers) askOthersToProbe(id vault.NodeID) {
+	for _, member := range p.membersBut(id, p.Self().SiteID(), p.Self().CellID()) {
+		go func() { _, _ = joinProbing.Call(p.life, member, &SlowVote{Node: uint32(id)}) }()
+	}
+}
+
+func (p *Peers) serveJoinProbing(_ context.Context, _ *vault.Identity, request *SlowVote) (*Ping, error) {
+	if id := vault.NodeID(request.Node); id != p.identity.Node && !p.resting() {
+		if n := p.node(id); n != nil && n.mate {
+			go p.watchSlowness(id, func() {})
+		}
+	}
+	return &Ping{}, nil
 }
 
 // WatchDisk asks for this node to be probed unless the returned function is called promptly. A node
@@ -96,7 +113,7 @@ func (p *Peers) askForProbe() {
 
 func (p *Peers) serveProbeRequest(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
 	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.standsOut(p.slowVotes.asked, from.Node) && !p.resting() {
-		go p.watchSlowness(from.Node)
+		go p.watchSlowness(from.Node, func() {})
 	}
 	return &Ping{}, nil
 }
@@ -107,14 +124,15 @@ func (p *Peers) resting() bool {
 }
 
 // watchSlowness probes a cellmate, and votes it slow if it fails. It goes on while the node is demoted.
-func (p *Peers) watchSlowness(id vault.NodeID) {
+// It calls failing when the node is late and the controls are not, before the node has been heard on that.
+func (p *Peers) watchSlowness(id vault.NodeID, failing func()) {
 	n := p.node(id)
 	if n == nil || !n.probing.CompareAndSwap(false, true) {
 		return
 	}
 	defer n.probing.Store(false)
 	for {
-		if p.failsProbes(id) {
+		if p.failsProbes(id, failing) {
 			p.voteSlow(id)
 		}
 		if !pace.Sleep(p.life, probeGap) || !n.remote.Slow() || !pace.Sleep(p.life, reprobeGap) {
@@ -123,7 +141,7 @@ func (p *Peers) watchSlowness(id vault.NodeID) {
 	}
 }
 
-func (p *Peers) failsProbes(id vault.NodeID) bool {
+func (p *Peers) failsProbes(id vault.NodeID, onFailing func()) bool {
 	self := p.Self()
 	others := slices.DeleteFunc(p.membersBut(id, self.SiteID(), self.CellID()), func(c wire.Caller) bool { return wire.Down(c) || wire.Slow(c) })
 	if len(others) < controls {
@@ -161,6 +179,7 @@ func (p *Peers) failsProbes(id vault.NodeID) bool {
 		case heard:
 			return true
 		default:
+			onFailing()
 			reply, err := probe.Call(ctx, p.Node(id), &Probe{})
 			if err != nil {
 				return false

@@ -76,7 +76,7 @@ func (p *Peers) serveVote(_ context.Context, from *vault.Identity, request *Slow
 	p.countVotes(id, at, needed)
 	time.AfterFunc(voteLife, func() { p.countVotes(id, at, needed) })
 	if at == v.self.SiteID() && id != p.identity.Node && from.Node != p.identity.Node {
-		go p.watchSlowness(id)
+		go p.watchSlowness(id, func() {})
 	}
 	return &Ping{}, nil
 }
