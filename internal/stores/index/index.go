@@ -18,6 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -77,7 +78,7 @@ func New(config Config) (*Service, error) {
 	}
 	_, err := config.FS.Stat(config.Dir)
 	s.isNew = err != nil
-	if err := config.FS.MkdirAll(config.Dir, 0o700); err != nil {
+	if err := folder.Make(config.FS, config.Dir); err != nil { // or a power cut would make it look new
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	var wholeUntil int64
