@@ -267,11 +267,15 @@ func noteInCase(ctx context.Context, c *client.Client, reference string, id clie
 }
 
 // noteCases says which open cases a restore bears on, and returns them, or nil if it could not tell. It never stops the restore.
-func (a *app) noteCases(ctx context.Context, c *client.Client, id client.BackupID, paths ...string) []string {
+// That it could not tell is said only once the backup opens, since a restore that fails before then has its own error.
+func (a *app) noteCases(ctx context.Context, c *client.Client, id client.BackupID, options *client.ReadOptions, paths ...string) []string {
 	references, err := c.OpenCasesIn(ctx, id, paths...)
 	if err != nil {
-		if !errors.Is(err, client.NotFound) && !errors.Is(err, client.Denied) { // the restore says those itself
-			a.note("could not check backup %s against the open erasure requests: %v", id, err)
+		if opened := options.Opened; !errors.Is(err, client.NotFound) && !errors.Is(err, client.Denied) {
+			options.Opened = func(l *client.Listing) {
+				opened(l)
+				a.note("could not check backup %s against the open erasure requests: %v", id, err)
+			}
 		}
 		return nil
 	}

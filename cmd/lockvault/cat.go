@@ -34,7 +34,7 @@ func (a *app) catCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		a.noteCases(command.Context(), c, id, args[1])
+		a.noteCases(command.Context(), c, id, &options, args[1])
 		return c.WriteFile(command.Context(), a.stdout, id, args[1], options)
 	}
 	return command

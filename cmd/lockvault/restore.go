@@ -119,7 +119,7 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 			spared = client.Shortfall{Count: spared.Count + 1, Path: path}
 		}
 	}
-	cases := a.noteCases(ctx, c, id, options.Paths...)
+	cases := a.noteCases(ctx, c, id, &options.ReadOptions, options.Paths...)
 	result, err := c.Restore(ctx, id, dest, options)
 	if bar().Stop(); err != nil && result.Missed == 0 {
 		return err
@@ -181,7 +181,7 @@ func (a *app) restoreTar(ctx context.Context, c *client.Client, id client.Backup
 	if human.IsTerminal(a.stdout) {
 		return vault.Errorf(vault.Invalid, "--tar would write an archive to the terminal: redirect it to a file or a pipe")
 	}
-	a.noteCases(ctx, c, id, options.Paths...)
+	a.noteCases(ctx, c, id, &options, options.Paths...)
 	bar := human.NewProgress(a.stderr, "Restoring")
 	defer bar.Stop()
 	return c.WriteTar(ctx, a.stdout, id, options, bar.Set)
