@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (r Route) Call(ctx context.Context, method wire.Spec, request, reply wire.M
 // Do calls try with one node after another, until it succeeds or fails for good, or
 // patience runs out and each site has been tried. If any try's outcome was unknown, so is that of giving up.
 func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) error) error {
-	var failures int
+	var failures, moves int
 	var failingSince, troubledSince time.Time // busy nodes end the first, and not the second
 	var givenUp error
 	var tries vault.Tries
@@ -101,6 +102,10 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 			return nil
 		}
 		if vault.KindOf(err) == vault.Busy {
+			// The queue at one node may be far longer than at the rest. Moving seldom spares them a flood of handshakes.
+			if due := int(time.Since(troubledSince) / Patience); due > moves && !r.entry {
+				moves, r.lane = due, rand.N(math.MaxInt16)
+			}
 			failures = 0
 			return err
 		}
