@@ -6,7 +6,6 @@ package batch
 
 import (
 	"context"
-	"runtime"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -120,8 +119,6 @@ func (b *Batcher[In, Out]) start() {
 }
 
 func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
-	// Callers that one answer woke all at once get to join, instead of the first leaving alone.
-	runtime.Gosched()
 	b.mu.Lock()
 	if b.leaving == g {
 		b.leaving = nil

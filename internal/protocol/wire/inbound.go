@@ -167,7 +167,7 @@ func (c *inbound) receiveCall(h header) error {
 		c.charge(shared, -1, -h.size)
 		return err
 	}
-	c.server.workers.run(func() { c.answer(ctx, route, shared, h, body) })
+	c.server.running.Go(func() { c.answer(ctx, route, shared, h, body) })
 	return nil
 }
 

@@ -18,21 +18,7 @@ type TCP struct{}
 func (TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1}
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return tcpListener{listener.(*net.TCPListener)}, nil
-}
-
-type tcpListener struct{ *net.TCPListener }
-
-func (l tcpListener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	return direct(conn), nil
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // Dial implements Network.
@@ -42,7 +28,6 @@ func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	// A caller closes only when it wants nothing more delivered, and a reset frees the port at once.
-	tcp := conn.(*net.TCPConn)
-	_ = tcp.SetLinger(0)
-	return direct(tcp), nil
+	_ = conn.(*net.TCPConn).SetLinger(0)
+	return conn, nil
 }

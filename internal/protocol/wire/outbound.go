@@ -62,7 +62,6 @@ func dial(remote *Remote, lane int) *outbound {
 }
 
 func (c *outbound) run(ctx context.Context) {
-	growStack()
 	if err := c.connect(ctx); err != nil {
 		end := ending{cause: err, state: refusing, nothingRan: true}
 		if errors.Is(err, vault.Busy) {

@@ -58,7 +58,6 @@ type Remote struct {
 
 // Call implements Caller.
 func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) error {
-	growStack()
 	got, err := r.send(ctx, method.Name, request, borrows(reply))
 	if errors.Is(err, errStale) {
 		got, err = r.send(ctx, method.Name, request, borrows(reply))

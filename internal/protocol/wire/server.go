@@ -45,7 +45,7 @@ type ServerConfig struct {
 // Server answers calls.
 type Server struct {
 	config  ServerConfig
-	workers workers
+	running sync.WaitGroup // connections and handlers
 
 	clients, reads, nodes budget
 	evictions             rate.Sometimes
@@ -136,7 +136,7 @@ func (s *Server) start(c io.Closer, job func()) bool {
 	}
 	s.open[c] = nil
 	if job != nil {
-		s.workers.run(job)
+		s.running.Go(job)
 	}
 	return true
 }
@@ -165,8 +165,7 @@ func (s *Server) Close() {
 	for c := range open {
 		_ = c.Close()
 	}
-	s.workers.dismiss(true)
-	s.workers.running.Wait()
+	s.running.Wait()
 }
 
 // route finds a method's handler, if the caller may use it now.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -165,7 +164,6 @@ func (s *Service) appendShared(chunks []pack.Chunk, pending *Pending) {
 }
 
 func (s *Service) flushShared(p *newPack) {
-	runtime.Gosched() // appends that are ready to run get to join
 	g := &s.shared
 	g.mu.Lock()
 	if g.open == p {
