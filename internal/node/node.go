@@ -76,7 +76,6 @@ type node struct {
 
 // Run runs a node until ctx ends or the node can no longer work.
 func Run(ctx context.Context, cfg *config.Node) error {
-	paceCollector()
 	host := Host{FS: vfs.Default, Network: wire.TCP{}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), ShareCores: shareCores()}
 	host.ShareCores(cfg.Map, cfg.Self())
 	return RunOn(ctx, cfg, host)

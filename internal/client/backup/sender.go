@@ -76,7 +76,7 @@ func (s *sender) lane() int {
 	return 1 + int(s.turns.Add(1)%maxLanes) // never 0 again, where small backups meet
 }
 
-// release is the one rule for buffers: whoever took one from huge gives it back, unless
+// release is the one rule for buffers: whoever took one from the pool gives it back, unless
 // the run has failed, since a call or a read that was given up may still use it.
 func (r *run) release(b *buf.Buffer) {
 	if b != nil && r.ctx.Err() == nil {

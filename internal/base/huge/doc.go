@@ -1,2 +1,0 @@
-// Package huge gets huge pages for a node's heap.
-package huge
