@@ -37,6 +37,9 @@ const (
 	statusEvery  = 20 * time.Millisecond
 	// keep lets what the benchmark leaves behind expire.
 	keep = 24 * time.Hour
+	// rateLimit is never reached. A backup that has one opens an upload of its own, which cleanup must wait for.
+	// A small one holds nothing until its Save, so its chunks would be reclaimed before the race began.
+	rateLimit = 1 << 40
 )
 
 // Result compares the two rounds.
@@ -109,7 +112,7 @@ type upload struct {
 }
 
 func (r *round) backUp(ctx context.Context, kind string, number int, from client.FS) (*client.BackupResult, error) {
-	options := client.BackupOptions{Source: fmt.Sprintf("sweep-%x-%s-%d", r.salt, kind, number), Keep: client.Span{Duration: keep}}
+	options := client.BackupOptions{Source: fmt.Sprintf("sweep-%x-%s-%d", r.salt, kind, number), Keep: client.Span{Duration: keep}, BytesPerSecond: rateLimit}
 	return r.clients[number%len(r.clients)].Backup(ctx, client.FromFS(from), options)
 }
 
