@@ -7,7 +7,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
-| [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. | |
+| [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. It gained 10 to 20%, and missed its aims. | |
 | [The upload protocol](upload-protocol.md) | Begin, Query, Put and Commit, with signed grants. Large backups still use it. | For small backups, by [groups](group-commit.md) |
 | [The nightly window](nightly-window.md) | Three releases of tuning one upload for each backup. It missed 5 s. | Mostly, by [groups](group-commit.md) |
 | [A fleet of small commands](fleet.md) | Starting at one node helped; the batches' waits were not the cost. | Its fronts, by [groups](group-commit.md) |
@@ -86,7 +86,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
 | [One of each mechanism](mechanisms.md) | One batcher, load meter, retry policy and buffer pool. The aim for timers was met only in part. | |
-| [Runtime tricks](runtime-tricks.md) | Each was taken out in turn, and stays only if it pays. | |
+| [Runtime tricks](runtime-tricks.md) | Each was taken out in turn. Only the timer slack paid, and stays. | |
 | [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |
 | [Simulation](simulation.md) | Both sites' protocols run from a seed, and a model checks cleanup. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
