@@ -62,7 +62,7 @@ Rows go straight to their owners, with no gap. That is 24 calls a group for each
 |---|---|
 | The emptier of two at random | 1.91 |
 | At random, unless another is an eighth emptier (48ebd44) | 1.29 to 1.46 |
-| In turn, with the same exception (f1424ae, kept) | BALANCE |
+| In turn, with the same exception (f1424ae, kept) | Not measured at that size |
 
 The first went by news of free space that was minutes old, and that counted only the nodes which the writer had happened to call.
 
@@ -90,3 +90,32 @@ installed hosts with many disks get it too. Batch scheduling went from the launc
 
 A follower whose calls were refused waited two ticks before it told the voters, who then waited three. It now tells them at once, and all give up after two. In simulated time a proposal
 stalls for 0.30 s, where the manual had half a second. A paused leader still costs 1.1 s.
+
+## Where it stands
+
+| Aim | Measured | What it ran into |
+|---|---|---|
+| 1,000 processes on 32 cores: 7 s, p99 0.5 s | **Missed.** 18 to 34 s over four settings just after groups came, and 32.7 s with a p99 of 11 s at 4804459 | See below |
+| Nodes' CPU a backup, twice that on 16 nodes | **Missed.** 11.7 ms against about 1.8 | The same |
+| 1,000 nodes on 40 machines: 2 s, p50 70 ms | **Missed.** 4.9 s and 174 ms, against 8.5 s and 320 ms | Latency: the machines were mostly idle. It ran before the batchers lost their gaps |
+| 4 million new chunks a second | **Missed.** 2.5 million of compressible data, against 1.2; 1.35 million of random data | The generators' CPU in the first case, and in the second the tunnels, whose one thread was 80 to 90% busy |
+| Growth from 32 to 256 cores | Not measured | The machines could not be had |
+| The slowest backup under 1 s after a kill | **Missed.** 1.7 s for a leader, and 1.02 s for an entry node | |
+| ... and under 2 s after a pause | **Missed.** 2.5 s and 2.1 s | |
+
+The faults are one run each of half a night on 16 nodes, in which no backup failed. That machine's processors waited for their host, 255 s in all during the thousand's run and
+about 40 s in each of the others, so these times are upper bounds. No run without a fault was made beside them.
+
+The thousand ran with one catalog cell (19.3 s) and with one entry node a cell (18.2 s), against 22.2 s, in trial builds that stopped before the restores. Neither came near, so the size of groups is not all that is wrong.
+At 4804459, cells without a catalog took 352 of the nodes' 607 CPU-seconds, and the floor has not been found. The second night's calls:
+
+| Call | Count | Note |
+|---|---|---|
+| The logs' exchanges | 269,000 | For 1,503 groups, of 35 backups each, and for cleanup and heartbeats |
+| Probes, and requests for them | 77,000 and 66,000 | Resting after overload does not stop the requests, nor each node's first round |
+| Reads of key shards | 94,000 | 1.8 a backup |
+| Index rows | 80,000 | 53 a group |
+| Pings; clock readings; claims | 32,000; 27,000; 23,000 | |
+
+The p99 is a stall of about ten seconds that was not traced. Next to try: ask for probes only from nodes that serve clients, as the old code did; and send a catalog cell's packs
+to one other cell for seconds at a time, so that few logs are awake at once and each round holds several packs.
