@@ -68,7 +68,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
 | [A thousand nodes](thousand-nodes.md) | Convoys and a lazy log for large clusters. The night missed its aim. | Wholly, by [catalog cells](catalog-cells.md) |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
-| [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | |
+| [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. A thousand nodes on one machine still miss their aim. | |
 
 ## Connections and operation
 
