@@ -34,6 +34,7 @@ type fixture struct {
 	services []*Service
 	clock    clock.Wall
 	current  atomic.Pointer[site.Map]
+	updating sync.Mutex                    // no change of the map overwrites another, as in the log
 	audited  atomic.Pointer[catalog.Event] // the last
 }
 
@@ -63,6 +64,8 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 				return nil
 			},
 			UpdateMap: func(_ context.Context, change func(*site.Map) error) (*site.Map, error) {
+				f.updating.Lock()
+				defer f.updating.Unlock()
 				next := f.current.Load().CloneVT()
 				defer f.current.Store(next)
 				return next, change(next)
