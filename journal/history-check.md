@@ -191,10 +191,13 @@ It searched 400 seeds for a planted bug, and is back at 200; the last is found a
 | Tried on running clusters | Result |
 | --- | --- |
 | 498 small backups and 83 of a tree of 6,000 files, with erasures, 1,797 calls of `gc --wait` and 70 kills of a node, a site or all | The 251 that were left restored from each site alone. |
+| 434 cuts of every node's power, on simulated disks, at a random write of a merge, wipe or rewrite | Every backup restored from each site alone. The test took 7 s a seed, and was not kept. |
 | `recover`, killed 929 times in 95 recoveries, half of them with `delete` | Every tree ended equal. |
 | `restore --delete` beside an erasure, 41 times, mostly frozen across it | Nothing was deleted before all was in place. Four exited 4 with some files replaced, where the manual said "as it was". The manual was wrong. |
 | `cat --by-name` and `list --label` with three nodes of a cell down | The right answer or exit 5. |
 | Rot in the state of three nodes, each over 32 MiB, and in the index of two | The listings agreed, and all healed. If the rot is found while the log is replayed, the process exits 1 and does not start again by itself; systemd does that. |
+
+This release has not been through real power loss on separate machines: none could be had.
 
 By reading, it found [a key that stayed missing for an hour](key-slots.md).
 
