@@ -72,12 +72,21 @@ func TestR16_ASiteThatCatchesUpAgreesWithItsTwinAndShortensNoLock(t *testing.T) 
 	rapid.Check(t, func(r *rapid.T) {
 		w, behind := newWorld(t), vault.Site(rapid.IntRange(0, 1).Draw(r, "site"))
 		var ids []vault.BackupID
-		for range rapid.IntRange(0, 30).Draw(r, "before") {
+		confirmed := map[vault.BackupID]*Period{} // the site's locks, but for any that their home has yet to settle
+		stir := func() {
 			w.stir(r, &ids)
+			for _, id := range ids {
+				if in := GetIntent(w.at(id.Home()), id); id.Home() == behind || in.GetAction() != Action_LOCK || in.GetDecided() {
+					confirmed[id] = GetBackup(w.at(behind), id).GetLock()
+				}
+			}
+		}
+		for range rapid.IntRange(0, 30).Draw(r, "before") {
+			stir()
 		}
 		image := w.state[behind].Clone()
 		for range rapid.IntRange(1, 40).Draw(r, "after") {
-			w.stir(r, &ids)
+			stir()
 		}
 		w.mirrorTrails()
 		truth := w.state[behind].Clone()
@@ -99,14 +108,14 @@ func TestR16_ASiteThatCatchesUpAgreesWithItsTwinAndShortensNoLock(t *testing.T) 
 			if in := GetIntent(w.at(id.Home()), id); in != nil && !in.Decided {
 				w.do(id.Home(), w.askTwin(id, true))
 			}
-			w.requireLevel(id, behind, truth)
+			w.requireLevel(id, behind, truth, confirmed[id])
 		}
 		require.Equal(t, w.backupRoots(east), w.backupRoots(west))
 		requireTrailKept(t, w.at(behind), truth, behind)
 	})
 }
 
-func (w *world) requireLevel(id vault.BackupID, s vault.Site, truth rsm.Reader) {
+func (w *world) requireLevel(id vault.BackupID, s vault.Site, truth rsm.Reader, confirmed *Period) {
 	mine, theirs, was := GetBackup(w.at(s), id), GetBackup(w.at(s.Other()), id), GetBackup(truth, id)
 	require.Equal(w, theirs == nil, mine == nil)
 	if was != nil && !was.Unconfirmed && GetIntent(truth, id) == nil && GetTombstone(w.at(s.Other()), id) == nil {
@@ -117,6 +126,9 @@ func (w *world) requireLevel(id vault.BackupID, s vault.Site, truth rsm.Reader) 
 	}
 	require.Equal(w, theirs.Listing().String(), mine.Listing().String())
 	if was != nil {
+		if was.Lock.GetUntil() > theirs.Lock.GetUntil() { // a lock that was never confirmed may be withdrawn
+			was.Lock = confirmed
+		}
 		require.GreaterOrEqual(w, mine.Lock.left(w.at(s), Now(w.at(s))), min(was.Lock.left(truth, Now(truth)), theirs.Lock.left(w.at(s.Other()), Now(w.at(s.Other())))))
 	}
 }
