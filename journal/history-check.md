@@ -205,6 +205,18 @@ By reading, it found [a key that stayed missing for an hour](key-slots.md).
 that takes weeks, and the open intent would block the backup's locks and erasure all that time. The data was on both sites' disks once, so the risk is that of any backup saved
 a moment before the rollback. It stays a known limit.
 
+### The last runs
+
+| Commit | Seeds | Faults | Requests | Violations |
+| --- | --- | --- | --- | --- |
+| 9a21397 | 81001 to 81004 | 263 | 145,719 | 0 |
+| 6afcc28 | 82001, 82099 | 84 | 42,680 | 0 |
+| b0ff3c7 | 83001 to 83014, 83099 | 282 | 169,976 | 0 |
+
+Seeds that end in 99 had 208 nodes. The last batch shared 32 cores with the simulation and the race detector, at a load average of up to 1,200. It had one needless error.
+Under that load, another test made eight backups of 32 MiB at once while nodes were killed in turn, and they failed with "the node is overloaded" or "fewer than 6 of the cell's nodes take shards".
+It had passed at 6afcc28 under less load. The cause was not traced.
+
 ## The runs of 0.3.0
 
 | Commit | Where | Faults | Requests | Untrue answers | Data lost, locks freed or erasures undone |
