@@ -5,7 +5,7 @@ At 2c308be a small backup was an upload of its own: five calls, two crossings of
 [tuning](nightly-window.md) had left a flat profile. Every step was batched, but each by its own batcher, so a backup queued a dozen times and
 the nodes did the bookkeeping of an upload 52,000 times a night. The aims were night 5 in 3 s, 2.4 times as fast, and the first night in half.
 
-**Both were missed.** [Figures](../docs/figures.md#the-nightly-window) has the last timings. This file says what the design bought, and what is in the way.
+**Both were missed.** This file says what the design bought, and what is in the way.
 All runs here are `bench night` on the idle 32-core machine, whose speed drifts by a fifth within an hour. Only neighbours in one table compare.
 
 ## The design
@@ -73,6 +73,19 @@ On the first night nobody can resume a session. A full post-quantum handshake co
 
 Night 5 costs the nodes 101 CPU seconds where night 4 costs 85. The erasures' calls are only 2% of it, so I did not batch them further.
 By then the records have left memory for Pebble, and reading them back costs 7 s. Removing records, walking refsets and tracing cost 5 more.
+
+## Against the earlier releases
+Night 5 in seconds, alternating, with new seeds. The later code is 6afcc28 in the first row and 037ef12 in the second, which differ in no node or client code.
+
+| Earlier code | Earlier | Later |
+| --- | --- | --- |
+| 2c308be | 8.38, 7.05, 10.67 | 5.66, 5.88, 5.98 |
+| 74c26f6 | Stopped unfinished at 140 s from the run's start, 16.40, 16.09 | 5.99, 8.30, 5.66 |
+
+That is 1.4 times as fast as 2c308be by the medians, and 1.2 against its one undisturbed run. The runs of 74c26f6 were stopped before their restore checks.
+
+**The stall is still there.** The 10.67 had a p99 of 3.9 s and the 8.30 one of 3.2 s, each with no retry and no extra CPU. So it is a wait, and it outlived the old path.
+I sampled the disk's counters through five more runs, and it did not come again. The disk is my guess, and no more than that.
 
 ## Left for later
 - A lighter handshake of our own would save about 8%. It would mean owning a cryptographic protocol.
