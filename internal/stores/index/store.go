@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -195,15 +196,21 @@ type span struct{ from, to []byte }
 
 var everything = span{from: partition(0).first()}
 
-// scan visits the entries of each span in order, until visit returns false.
+// scan visits the entries of ascending spans in order, until visit returns false.
+// It seeks only past an entry that lies between two spans, so thousands of empty ones cost nothing.
 func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
-	more, bad := true, false
-	for _, keys := range spans {
+	for len(spans) > 0 {
+		var between, bad bool
 		err := s.view(func(t txn) error {
-			return t.version.Each(keys.from, keys.to, func(id, refs []byte) bool {
+			return t.version.Each(spans[0].from, spans[len(spans)-1].to, func(id, refs []byte) bool {
+				for len(spans) > 1 && spans[0].to != nil && bytes.Compare(id, spans[0].to) >= 0 {
+					spans = spans[1:]
+				}
+				if between = bytes.Compare(id, spans[0].from) < 0; between {
+					return false
+				}
 				bad = len(id) != idBytes || len(refs) == 0 || len(refs)%vault.RefSize != 0
-				more = !bad && visit(id, refs)
-				return more
+				return !bad && visit(id, refs)
 			})
 		})
 		if bad {
@@ -212,7 +219,7 @@ func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
 		if err != nil && !errors.Is(err, vault.Unavailable) {
 			s.damaged(err)
 		}
-		if err != nil || !more {
+		if err != nil || !between {
 			return err
 		}
 	}
