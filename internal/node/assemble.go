@@ -81,7 +81,7 @@ func (n *node) start(job func(context.Context)) {
 
 func (n *node) openCell() (err error) {
 	n.clients = pace.NewMeter()
-	n.cell, err = cell.Open(cell.Config{
+	n.cell, err = n.host.Rig.OpenCell(cell.Config{
 		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
 		WatchDisk:          n.peers.WatchDisk,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,

@@ -19,7 +19,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/cell"
 	"github.com/lockvault/lockvault/internal/node/devnode"
 	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
@@ -46,6 +45,8 @@ type Host struct {
 	ClientBytes int64
 	// ShareCores, if set, is told of each new map.
 	ShareCores func(m *site.Map, self *site.Node)
+	// Rig is nil but in the simulation.
+	Rig Rig
 }
 
 type node struct {
@@ -54,8 +55,8 @@ type node struct {
 	logger *slog.Logger
 	clock  clock.Wall
 	server *wire.Server
-	peers  *peers.Peers
-	cell   *cell.Cell
+	peers  Peers
+	cell   Cell
 	keys   *keys.Service
 	mark   *highwater.Mark // nil without a state folder
 	services
@@ -93,6 +94,9 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 		host.FS = vfs.OnDiskFull(host.FS, reserve.release)
 		defer func() { reserve.releaseAfter(err) }()
 	}
+	if host.Rig == nil {
+		host.Rig = noRig{}
+	}
 	n := &node{host: host, config: cfg, logger: host.Logger.With("node", cfg.Self().Name)}
 	accepting, dialling, err := cfg.TLS(func() int64 { return n.roll.Load().siteMap.GetCredentials().GetDate() })
 	if err != nil {
@@ -110,7 +114,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 		n.logger.Error("stopping", "reason", n.errRetired())
 		return nil
 	}
-	n.peers = peers.New(peers.Config{
+	n.peers = host.Rig.NewPeers(peers.Config{
 		Network: host.Network, Identity: identity, Map: known, Server: n.server, TLS: dialling, Identify: pki.Identify,
 		Slowness: n.slowness(),
 	})
@@ -139,6 +143,7 @@ func RunOn(ctx context.Context, cfg *config.Node, host Host) (err error) {
 	if err := n.assemble(); err != nil {
 		return fmt.Errorf("start %s: %w", cfg.Self().Name, err)
 	}
+	host.Rig.Assembled(&n.clock, n.keys)
 	n.start(n.status.Introduce)
 	if reserve != nil {
 		n.start(reserve.keep)

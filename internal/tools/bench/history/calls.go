@@ -44,6 +44,9 @@ func (r *run) connectAs(config *client.Config, site int, options client.Options)
 	if site > 0 {
 		options.Site = r.siteName(site)
 	}
+	if options.Network == nil {
+		options.Network = r.network()
+	}
 	own := *config
 	own.Map = r.shape.Load()
 	c, err := client.New(&own, options)
@@ -172,7 +175,7 @@ func (m mortal) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err := m.life.Err(); err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := m.Network.Dial(ctx, address)
 	if err == nil {
 		context.AfterFunc(m.life, func() { _ = conn.Close() })
 	}

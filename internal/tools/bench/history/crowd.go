@@ -56,12 +56,12 @@ func (w *worker) crowdIn(ctx context.Context) error {
 func (w *worker) backUpLarge(ctx context.Context) error {
 	w.nextSource()
 	if len(w.files) == 0 {
-		w.files.put("image", block(w.salt, w.random.Uint64(), largeBytes))
+		w.files.put("image", block(w.salt, w.random.Uint64(), w.scaled(largeBytes)))
 		for n := range 300 {
 			w.files.put(fmt.Sprintf("dir%d/file%d", n%10, n), block(w.salt, w.random.Uint64(), 100))
 		}
 	}
-	w.files.put("stamp", block(w.salt, w.random.Uint64(), w.random.IntN(700<<10)))
+	w.files.put("stamp", block(w.salt, w.random.Uint64(), w.random.IntN(w.scaled(700<<10))))
 	e := w.pad("stamp")
 	e.Keep, e.Slow = w.between(2*time.Second, 8*time.Second), true
 	err := w.backUp(ctx, w.user(), e, client.FromFS(w.files))

@@ -108,6 +108,9 @@ func (r *run) alone(ctx context.Context, u user, other string) error {
 			return err
 		}
 	}
+	if r.simulation != nil {
+		r.simulation.Cut(true)
+	}
 	sources, ids := r.known.sources, slices.Clone(r.known.ids)
 	_ = r.demand(ctx, r.siteName(u.site)+" answers for every backup by itself", func(ctx context.Context) error { // its answer is in the record
 		return errors.Join(each(ctx, sources, func(source string) error {
@@ -120,6 +123,9 @@ func (r *run) alone(ctx context.Context, u user, other string) error {
 			return nil
 		}))
 	})
+	if r.simulation != nil {
+		r.simulation.Cut(false)
+	}
 	return r.heal(ctx)
 }
 

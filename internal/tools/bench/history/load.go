@@ -74,6 +74,9 @@ func (w *worker) oneIn(n int) bool { return w.random.IntN(n) == 0 }
 func (w *worker) user() user { return w.users[w.random.IntN(len(w.users))] }
 
 func (w *worker) cache() client.Cache {
+	if w.simulation != nil {
+		return w.simulation.Cache()
+	}
 	return client.CacheFolder{Path: filepath.Join(w.scratch, "cache"), Bytes: 16 << 20}
 }
 
@@ -278,7 +281,7 @@ func (w *worker) backUpStream(ctx context.Context) error {
 	}
 	large := w.oneIn(25)
 	if large {
-		data = append(block(w.salt, 3<<32|w.random.Uint64N(3), 5<<20), data...)
+		data = append(block(w.salt, 3<<32|w.random.Uint64N(3), w.scaled(5<<20)), data...)
 	}
 	w.files = folder{}
 	w.files.put(streamName, data)
@@ -312,7 +315,7 @@ func (w *worker) backUp(ctx context.Context, u user, e *Event, input client.Inpu
 		var kill context.CancelFunc
 		life, kill = context.WithTimeout(ctx, w.between(0, 300*time.Millisecond))
 		defer kill()
-		if u, err = w.connect(u.site, client.Options{Cache: []client.Cache{client.NoCache{}, w.cache()}[w.random.IntN(2)], Network: mortal{life: life}}); err != nil {
+		if u, err = w.connect(u.site, client.Options{Cache: []client.Cache{client.NoCache{}, w.cache()}[w.random.IntN(2)], Network: mortal{w.network(), life}}); err != nil {
 			return err
 		}
 		defer u.Close()

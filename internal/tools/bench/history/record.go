@@ -154,6 +154,8 @@ func (e *Event) String() string {
 type recorder struct {
 	began   time.Time
 	changes atomic.Uint64
+	// simulation may be nil.
+	simulation Simulation
 
 	mu     sync.Mutex
 	out    io.Writer
@@ -182,6 +184,13 @@ func (r *recorder) add(e *Event, err error) {
 	}
 	if err != nil {
 		e.Error = err.Error()
+	}
+	r.keep(e)
+}
+
+func (r *recorder) keep(e *Event) {
+	if r.simulation != nil {
+		r.simulation.Answered(e)
 	}
 	r.write(e)
 	r.mu.Lock()

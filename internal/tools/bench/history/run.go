@@ -35,6 +35,8 @@ type Options struct {
 	For      time.Duration
 	// Record gets each Event as a line of JSON.
 	Record io.Writer
+	// Simulation is nil unless the cluster runs in this process. It then deals the faults itself.
+	Simulation Simulation
 }
 
 type run struct {
@@ -57,7 +59,7 @@ type run struct {
 
 // Run puts a cluster under load and faults, lets it heal, reads all that it holds, and checks the record.
 func Run(ctx context.Context, cluster *stage.Cluster, options Options) (result *Result, err error) {
-	r := &run{recorder: &recorder{began: time.Now(), out: options.Record}, options: options, cluster: cluster, salt: rand.Uint64()}
+	r := &run{recorder: &recorder{began: time.Now(), out: options.Record, simulation: options.Simulation}, options: options, cluster: cluster, salt: rand.Uint64()}
 	r.known.holds, r.known.owners = map[client.BackupID]int{}, map[client.BackupID]string{}
 	if r.scratch, err = os.MkdirTemp("", "lockvault-history-"); err != nil {
 		return nil, err
@@ -105,6 +107,8 @@ func (r *run) load(ctx context.Context) error {
 	if r.options.Faults > 0 {
 		err = r.strike(ctx, stop)
 		stopNow()
+	} else if r.simulation != nil {
+		r.simulation.Strike(stop, r.began, r.keep)
 	}
 	return errors.Join(err, group.Wait())
 }
