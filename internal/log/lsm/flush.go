@@ -65,6 +65,9 @@ func (s *Store) flush() error {
 	if s.frozen == nil {
 		return nil
 	}
+	if err := s.create(); err != nil {
+		return err
+	}
 	v, b := s.frozen, s.current.Load().base
 	if err := s.ingest(v.flushing, v.Point, b); err != nil {
 		return err

@@ -48,6 +48,8 @@ type Config struct {
 	Uses       []rsm.Use
 	// Hashes says that the keys are random. They then form one table, and none is likelier to be read than another.
 	Hashes bool
+	// Lazy leaves the disk alone until the first flush, unless Dir exists.
+	Lazy bool
 	// OnError, if set, hears of damage and of failed compactions, which then do not fail the store.
 	OnError func(error)
 	// OnFailure, if set, is called once Failed is closed.
@@ -61,7 +63,7 @@ type Store struct {
 	config  Config
 	layout  *layout
 	options *pebble.Options
-	db      *pebble.DB
+	db      *pebble.DB // nil until a lazy store's first flush
 	lock    *pebble.Lock
 	current atomic.Pointer[Version]
 	durable atomic.Uint64
@@ -95,13 +97,15 @@ func Open(config Config) (*Store, error) {
 		context.AfterFunc(s.failed, func() { config.OnFailure(s.Err()) })
 	}
 	s.options = s.pebbleOptions()
-	// Locked apart from Pebble's Open, so that a store in use is never taken for a damaged one.
-	err := config.FS.MkdirAll(config.Dir, folderMode)
-	if err == nil {
-		s.lock, err = pebble.LockDirectory(config.Dir, config.FS)
+	if config.Lazy {
+		if _, err := config.FS.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {
+			s.current.Store(&Version{recent: s.newLayer(), base: s.newBase(config.Format.Space, newFilter(s.layout, 0), nil)})
+			return s, nil
+		}
 	}
-	if s.options.Lock = s.lock; err != nil {
-		return nil, fmt.Errorf("lock the store in %s: %w", config.Dir, err)
+	err := s.lockFolder()
+	if err != nil {
+		return nil, err
 	}
 	opened := make(chan error, 1)
 	go func() { opened <- s.open() }()
@@ -114,6 +118,34 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(s.describe(err), s.lock.Close())
 	}
 	return s, nil
+}
+
+// lockFolder is apart from Pebble's Open, so that a store in use is never taken for a damaged one.
+func (s *Store) lockFolder() error {
+	err := s.config.FS.MkdirAll(s.config.Dir, folderMode)
+	if err == nil {
+		s.lock, err = pebble.LockDirectory(s.config.Dir, s.config.FS)
+	}
+	if s.options.Lock = s.lock; err != nil {
+		return fmt.Errorf("lock the store in %s: %w", s.config.Dir, err)
+	}
+	return nil
+}
+
+// create makes a lazy store's files, if it has none yet. The caller holds disk.
+func (s *Store) create() (err error) {
+	if s.db != nil {
+		return nil
+	}
+	if err := s.lockFolder(); err != nil {
+		return err
+	}
+	if s.db, err = openPebble(s.config.Dir, s.options); err != nil {
+		return errors.Join(err, s.lock.Close())
+	}
+	// Versions without files keep a filter that lets nothing through.
+	s.rebase(s.config.Format.Space, newFilter(s.layout, 0), nil, func(*Version) {})
+	return nil
 }
 
 func (s *Store) open() (err error) {
@@ -175,7 +207,10 @@ func (s *Store) publish(change func(*Version)) *Version {
 func (s *Store) newLayer() *layer { return &layer{layout: s.layout} }
 
 func (s *Store) newBase(space byte, keys *filter, kept []*layer) *base {
-	b := &base{store: s, snapshot: s.db.NewSnapshot(), space: space, filter: keys, kept: kept}
+	b := &base{store: s, space: space, filter: keys, kept: kept}
+	if s.db != nil {
+		b.snapshot = s.db.NewSnapshot()
+	}
 	b.refs.Store(1)
 	s.users.Add(1)
 	return b
@@ -245,6 +280,9 @@ func (s *Store) Close() error {
 	go func() { s.users.Wait(); close(released) }()
 	select {
 	case <-released:
+		if s.db == nil {
+			return nil
+		}
 		return errors.Join(s.db.Close(), s.lock.Close())
 	case <-time.After(closePatience):
 		return fmt.Errorf("close the store in %s: a snapshot was never released", s.config.Dir)

@@ -19,7 +19,7 @@ const (
 // base is the disk as it was after one flush.
 type base struct {
 	store    *Store
-	snapshot *pebble.Snapshot // nil once the store has closed
+	snapshot *pebble.Snapshot // nil before the store has files, and once it has closed
 	space    byte             // the first byte of its keys on disk
 	filter   *filter
 	kept     []*layer // the last ones flushed, newest first
@@ -40,7 +40,9 @@ func (b *base) tryRef() bool {
 
 func (b *base) unref() {
 	if b.refs.Add(-1) == 0 {
-		_ = b.snapshot.Close() // it only unlinks the snapshot from a list
+		if b.snapshot != nil {
+			_ = b.snapshot.Close() // it only unlinks the snapshot from a list
+		}
 		b.store.users.Done()
 	}
 }
