@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -95,17 +94,6 @@ func ToAbandon(id vault.BackupID) *Command {
 	return &Command{Id: id[:], Op: &Command_Adopt{Adopt: &Adopt{Abandoned: true}}}
 }
 
-// ToAskAgain returns the commands that keep this home from settling, after its twin has compared
-// the two, a decision that the twin gave before. The twin may have lost it since.
-func ToAskAgain(r rsm.Reader) (commands []*Command) {
-	for _, o := range Intents(r, math.MaxInt) {
-		if o.Intent.undecidedChange() {
-			commands = append(commands, &Command{Id: o.ID[:], Op: &Command_Adopt{Adopt: &Adopt{AskAgain: true}}})
-		}
-	}
-	return commands
-}
-
 func (in *Intent) undecidedChange() bool { return in.GetSequence() > FirstSequence && !in.Decided }
 
 // Ended reports whether the ID has become a backup or a tombstone.
@@ -137,10 +125,7 @@ func (m *machine) adopt(id vault.BackupID, c *Adopt) (err error) {
 		return nil
 	}
 	if c.GetAskAgain() {
-		if in := GetIntent(m, id); in.undecidedChange() {
-			in.Round++
-			m.putIntent(id, in)
-		}
+		m.nextRound(id)
 		return nil
 	}
 	theirs := c.GetBackup()

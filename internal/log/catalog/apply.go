@@ -107,7 +107,13 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 }
 
 func (m *machine) run(c *Command) ([]byte, error) {
+	if c.Fence != nil && *c.Fence != Fence(m) {
+		return nil, vault.Errorf(vault.Stale, "the command may be from before its sender's cell restarted")
+	}
 	switch op := c.Op.(type) {
+	case *Command_MoveFence:
+		m.moveFence(op.MoveFence)
+		return nil, nil
 	case *Command_Batch:
 		return m.batch(op.Batch.GetCommands()), nil
 	case *Command_Tick:
@@ -197,6 +203,7 @@ func (m *machine) runAtTwin(id vault.BackupID, c *Command) ([]byte, error) {
 		if err != nil || m.at.Unheard {
 			return nil, err
 		}
+		decision.MayLack = decision.Refusal == nil && op.Decide.mayLack(m)
 		return encode(decision), nil
 	}
 	return nil, vault.Errorf(vault.Invalid, "the twin of backup %s does not take %T", id, c.Op)

@@ -111,7 +111,7 @@ func (m *machine) conclude(b *Backup, in *Intent, refusal *Refusal) {
 // decide is the twin's step. It repeats its last decision to a duplicate, and has none for an older intent.
 func (m *machine) decide(id vault.BackupID, c *Decide) (*Decision, error) {
 	in, b := c.GetIntent(), storedBackup(m, id)
-	decision := &Decision{Sequence: in.GetSequence()}
+	decision := &Decision{Sequence: in.GetSequence(), Round: in.GetRound()}
 	switch {
 	case b != nil && decision.Sequence == b.Sequence:
 		decision.Refusal = b.LastRefusal
@@ -165,7 +165,7 @@ func (m *machine) accept(id vault.BackupID, c *Decide) error {
 // settle logs the twin's decision at the home.
 func (m *machine) settle(id vault.BackupID, decision *Decision) {
 	in := GetIntent(m, id)
-	if in == nil || in.Decided || in.Sequence != decision.GetSequence() || in.Round != decision.GetRound() {
+	if in == nil || in.Decided || in.Sequence != decision.GetSequence() || in.Round != decision.GetRound() || decision.GetMayLack() {
 		return
 	}
 	m.Delete(m.key(intentTable).id(id))

@@ -27,6 +27,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The upload or backup, for the commands that concern one.
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// On what comes from the other site: it is refused unless this is the cell's fence.
+	Fence *uint64 `protobuf:"fixed64,34,opt,name=fence,proto3,oneof" json:"fence,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Batch
@@ -56,6 +58,7 @@ type Command struct {
 	//	*Command_Adopt
 	//	*Command_AdoptPart
 	//	*Command_RecoverTrail
+	//	*Command_MoveFence
 	//	*Command_Release
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -97,6 +100,13 @@ func (x *Command) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Command) GetFence() uint64 {
+	if x != nil && x.Fence != nil {
+		return *x.Fence
+	}
+	return 0
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -349,6 +359,15 @@ func (x *Command) GetRecoverTrail() *Mirror {
 	return nil
 }
 
+func (x *Command) GetMoveFence() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_MoveFence); ok {
+			return x.MoveFence
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetRelease() *Release {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Release); ok {
@@ -475,6 +494,11 @@ type Command_RecoverTrail struct {
 	RecoverTrail *Mirror `protobuf:"bytes,32,opt,name=recover_trail,json=recoverTrail,proto3,oneof"`
 }
 
+type Command_MoveFence struct {
+	// At its twin: a random number.
+	MoveFence uint64 `protobuf:"fixed64,33,opt,name=move_fence,json=moveFence,proto3,oneof"`
+}
+
 type Command_Release struct {
 	// At either, from cleanup.
 	Release *Release `protobuf:"bytes,70,opt,name=release,proto3,oneof"`
@@ -533,6 +557,8 @@ func (*Command_Adopt) isCommand_Op() {}
 func (*Command_AdoptPart) isCommand_Op() {}
 
 func (*Command_RecoverTrail) isCommand_Op() {}
+
+func (*Command_MoveFence) isCommand_Op() {}
 
 func (*Command_Release) isCommand_Op() {}
 
@@ -1456,7 +1482,9 @@ type Decide struct {
 	Backup *Backup `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	Refs   *Parts  `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
 	// For a group's commit.
-	Members       []*GroupDecide `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*GroupDecide `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	// The home's site is copying packs from the other.
+	HomeLacks     bool `protobuf:"varint,6,opt,name=home_lacks,json=homeLacks,proto3" json:"home_lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,6 +1554,13 @@ func (x *Decide) GetMembers() []*GroupDecide {
 	return nil
 }
 
+func (x *Decide) GetHomeLacks() bool {
+	if x != nil {
+		return x.HomeLacks
+	}
+	return false
+}
+
 type GroupDecide struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1591,7 +1626,9 @@ type Decision struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Refusal  *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The intent's, as the twin was asked.
-	Round         uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// A site may have lost keys or packs of the new backups since it stored them. Such a decision settles nothing.
+	MayLack       bool `protobuf:"varint,4,opt,name=may_lack,json=mayLack,proto3" json:"may_lack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1682,13 @@ func (x *Decision) GetRound() uint32 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *Decision) GetMayLack() bool {
+	if x != nil {
+		return x.MayLack
+	}
+	return false
 }
 
 // Shredded records that this site has destroyed a removed backup's key and seen its leases out.
@@ -2007,7 +2051,7 @@ type Adopt struct {
 	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The IDs of the requests that were done, whose clients may still be asking.
 	Done [][]byte `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
-	// The twin is comparing itself with this home, so the ID's undecided change goes into a new round.
+	// The home or its twin is comparing itself with the other, so the ID's upload or undecided intent goes into a new round.
 	AskAgain bool `protobuf:"varint,5,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// The audit events of those requests, which the home may have lost.
 	Events        []*audit.Event `protobuf:"bytes,40,rep,name=events,proto3" json:"events,omitempty"`
@@ -2144,9 +2188,10 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xed\v\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xb3\f\n" +
 	"\aCommand\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
+	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.lockvault.catalog.BeginH\x00R\x05begin\x120\n" +
 	"\x05touch\x18\x04 \x01(\v2\x18.lockvault.catalog.TouchH\x00R\x05touch\x120\n" +
@@ -2179,9 +2224,12 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
 	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
-	"\rrecover_trail\x18  \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\frecoverTrail\x126\n" +
+	"\rrecover_trail\x18  \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\frecoverTrail\x12\x1f\n" +
+	"\n" +
+	"move_fence\x18! \x01(\x06H\x00R\tmoveFence\x126\n" +
 	"\arelease\x18F \x01(\v2\x1a.lockvault.catalog.ReleaseH\x00R\areleaseB\x04\n" +
-	"\x02op\"?\n" +
+	"\x02opB\b\n" +
+	"\x06_fence\"?\n" +
 	"\x05Batch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.lockvault.catalog.CommandR\bcommands\">\n" +
 	"\aResults\x123\n" +
@@ -2235,21 +2283,24 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\brefusals\x18\x02 \x03(\v2\x1a.lockvault.catalog.RefusalR\brefusals\"q\n" +
 	"\x06Refuse\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\"\xee\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\"\x8d\x02\n" +
 	"\x06Decide\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x121\n" +
 	"\x06backup\x18\x03 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x04 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x128\n" +
-	"\amembers\x18\x05 \x03(\v2\x1e.lockvault.catalog.GroupDecideR\amembers\"d\n" +
+	"\amembers\x18\x05 \x03(\v2\x1e.lockvault.catalog.GroupDecideR\amembers\x12\x1d\n" +
+	"\n" +
+	"home_lacks\x18\x06 \x01(\bR\thomeLacks\"d\n" +
 	"\vGroupDecide\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06backup\x18\x02 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12\x12\n" +
-	"\x04refs\x18\x03 \x03(\fR\x04refs\"r\n" +
+	"\x04refs\x18\x03 \x03(\fR\x04refs\"\x8d\x01\n" +
 	"\bDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\"\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12\x19\n" +
+	"\bmay_lack\x18\x04 \x01(\bR\amayLack\"\n" +
 	"\n" +
 	"\bShredded\"\b\n" +
 	"\x06Finish\"\xad\x01\n" +
@@ -2423,6 +2474,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),
+		(*Command_MoveFence)(nil),
 		(*Command_Release)(nil),
 	}
 	file_internal_log_catalog_commands_proto_msgTypes[23].OneofWrappers = []any{

@@ -32,6 +32,10 @@ func (m *Command) CloneVT() *Command {
 		copy(tmpBytes, rhs)
 		r.Id = tmpBytes
 	}
+	if rhs := m.Fence; rhs != nil {
+		tmpVal := *rhs
+		r.Fence = &tmpVal
+	}
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isCommand_Op }).CloneVT()
 	}
@@ -286,6 +290,15 @@ func (m *Command_RecoverTrail) CloneVT() isCommand_Op {
 	}
 	r := new(Command_RecoverTrail)
 	r.RecoverTrail = m.RecoverTrail.CloneVT()
+	return r
+}
+
+func (m *Command_MoveFence) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_MoveFence)(nil)
+	}
+	r := new(Command_MoveFence)
+	r.MoveFence = m.MoveFence
 	return r
 }
 
@@ -672,6 +685,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.Cancel = m.Cancel
 	r.Backup = m.Backup.CloneVT()
 	r.Refs = m.Refs.CloneVT()
+	r.HomeLacks = m.HomeLacks
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*GroupDecide, len(rhs))
 		for k, v := range rhs {
@@ -729,6 +743,7 @@ func (m *Decision) CloneVT() *Decision {
 	r.Sequence = m.Sequence
 	r.Refusal = m.Refusal.CloneVT()
 	r.Round = m.Round
+	r.MayLack = m.MayLack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -988,6 +1003,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Fence != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Fence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x91
 	}
 	if len(m.Id) > 0 {
 		i -= len(m.Id)
@@ -1603,6 +1626,21 @@ func (m *Command_RecoverTrail) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x82
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_MoveFence) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_MoveFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MoveFence))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0x89
 	return len(dAtA) - i, nil
 }
 func (m *Command_SourceHolds) MarshalToVT(dAtA []byte) (int, error) {
@@ -2558,6 +2596,16 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HomeLacks {
+		i--
+		if m.HomeLacks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Members[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2701,6 +2749,16 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLack {
+		i--
+		if m.MayLack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Round != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
@@ -3214,6 +3272,9 @@ func (m *Command) SizeVT() (n int) {
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.Fence != nil {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3561,6 +3622,15 @@ func (m *Command_RecoverTrail) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_MoveFence) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
 	return n
 }
 func (m *Command_SourceHolds) SizeVT() (n int) {
@@ -3936,6 +4006,9 @@ func (m *Decide) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HomeLacks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3979,6 +4052,9 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.MayLack {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5241,6 +5317,28 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_RecoverTrail{RecoverTrail: v}
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveFence", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_MoveFence{MoveFence: v}
+		case 34:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Fence = &v
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceHolds", wireType)
@@ -7431,6 +7529,26 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeLacks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HomeLacks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7709,6 +7827,26 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9703,6 +9841,28 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_RecoverTrail{RecoverTrail: v}
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveFence", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_MoveFence{MoveFence: v}
+		case 34:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Fence = &v
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceHolds", wireType)
@@ -11883,6 +12043,26 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeLacks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HomeLacks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12157,6 +12337,26 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

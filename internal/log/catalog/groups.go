@@ -102,7 +102,7 @@ func (m *machine) commitGroup(id vault.BackupID, c *CommitGroup) ([]byte, error)
 		return nil, NoSuchUpload(id)
 	}
 	var refused Refusals
-	intent := &Intent{Action: Action_COMMIT_GROUP, Sequence: FirstSequence}
+	intent := &Intent{Action: Action_COMMIT_GROUP, Sequence: FirstSequence, Round: u.Round}
 	ofMember := encode(&Intent{Action: Action_COMMIT, Sequence: FirstSequence, Group: id[:]})
 	for _, member := range c.GetMembers() {
 		m.used = 0

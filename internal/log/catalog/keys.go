@@ -17,6 +17,7 @@ const (
 	auditTable      table = 'a'
 	backupTable     table = 'b'
 	dueTable        table = 'd'
+	fenceTable      table = 'e'
 	groupTable      table = 'f'
 	cutOffTable     table = 'z'
 	lossTable       table = 'g'

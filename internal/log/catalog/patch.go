@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -55,5 +56,5 @@ func ToDecidePatched(r rsm.Reader, id vault.BackupID) *Command {
 	if refs == nil {
 		return nil
 	}
-	return &Command{Id: id[:], Op: &Command_Decide{Decide: &Decide{Intent: in, Backup: b.shared(), Refs: refs}}}
+	return &Command{Id: id[:], Op: &Command_Decide{Decide: &Decide{Intent: in, Backup: b.shared(), Refs: refs, HomeLacks: !packdir.SiteWhole(r)}}}
 }

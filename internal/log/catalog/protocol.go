@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -19,7 +20,7 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 	if in == nil || in.Decided || in.Sequence != sequence {
 		return nil
 	}
-	decide := &Decide{Intent: in, Cancel: cancel, Members: membersToDecide(r, in)}
+	decide := &Decide{Intent: in, Cancel: cancel, Members: membersToDecide(r, in), HomeLacks: !packdir.SiteWhole(r)}
 	in.Members = nil
 	if in.Action == Action_COMMIT {
 		b := liveBackup(r, id)
@@ -41,7 +42,6 @@ func Settle(asked *Command, result []byte) (*Command, error) {
 	if err := decision.UnmarshalVTUnsafe(result); err != nil {
 		return nil, vault.Errorf(vault.Unknown, "read the other site's decision: %w", err)
 	}
-	decision.Round = asked.GetDecide().GetIntent().GetRound() // so that a late answer settles no later intent
 	return &Command{Id: asked.Id, Op: &Command_Settle{Settle: decision}}, nil
 }
 

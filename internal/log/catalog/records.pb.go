@@ -302,8 +302,10 @@ type Upload struct {
 	// Set, and source and parent not, if it stands for many small backups.
 	Group *Group `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
 	// The credential that began it, and the home's log index then. Earlier releases set neither.
-	By            string `protobuf:"bytes,40,opt,name=by,proto3" json:"by,omitempty"`
-	Began         uint64 `protobuf:"varint,41,opt,name=began,proto3" json:"began,omitempty"`
+	By    string `protobuf:"bytes,40,opt,name=by,proto3" json:"by,omitempty"`
+	Began uint64 `protobuf:"varint,41,opt,name=began,proto3" json:"began,omitempty"`
+	// The round in which its commit's intent will start.
+	Round         uint32 `protobuf:"varint,42,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *Upload) GetBy() string {
 func (x *Upload) GetBegan() uint64 {
 	if x != nil {
 		return x.Began
+	}
+	return 0
+}
+
+func (x *Upload) GetRound() uint32 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -1250,7 +1259,7 @@ type Intent struct {
 	// A redaction. With copy set, the replacement is an open upload, which becomes that backup as this one is erased.
 	Redacts     bool   `protobuf:"varint,12,opt,name=redacts,proto3" json:"redacts,omitempty"`
 	Replacement []byte `protobuf:"bytes,13,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	// Counts the twin's restarts while this was undecided. An earlier round's decision may be one that it has lost (R16).
+	// Counts the cells' restarts while this was undecided, or its upload open. An earlier round's decision may be one that it has lost (R16).
 	Round uint32 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
 	// A member's commit names its group, and the group's the members that it committed, end to end.
 	Group   []byte `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
@@ -1587,7 +1596,7 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12/\n" +
-	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\xf8\x03\n" +
+	"\x05start\x18\x03 \x01(\v2\x19.lockvault.catalog.MomentR\x05start\"\x8e\x04\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
@@ -1604,7 +1613,8 @@ const file_internal_log_catalog_records_proto_rawDesc = "" +
 	"\breplaces\x18\x0e \x01(\v2\x1b.lockvault.catalog.ReplacesR\breplaces\x12.\n" +
 	"\x05group\x18\x0f \x01(\v2\x18.lockvault.catalog.GroupR\x05group\x12\x0e\n" +
 	"\x02by\x18( \x01(\tR\x02by\x12\x14\n" +
-	"\x05began\x18) \x01(\x04R\x05began\"O\n" +
+	"\x05began\x18) \x01(\x04R\x05began\x12\x14\n" +
+	"\x05round\x18* \x01(\rR\x05round\"O\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +

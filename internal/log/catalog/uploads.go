@@ -224,7 +224,7 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 	}
 	m.closeUpload(id, u)
 	m.add(id, c.Backup, parts)
-	intent := &Intent{Action: Action_COMMIT, Sequence: FirstSequence}
+	intent := &Intent{Action: Action_COMMIT, Sequence: FirstSequence, Round: u.Round}
 	if len(c.Refs.GetPatch()) > 0 {
 		intent.Patched = u.Parent
 	}

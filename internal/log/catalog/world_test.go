@@ -141,6 +141,7 @@ func (w *world) askTwin(id vault.BackupID, cancel bool) *Command {
 	asked := ToDecide(home, id, GetIntent(home, id).Sequence, cancel)
 	outcome, err := Settle(asked[len(asked)-1], w.do(id.Home().Other(), asked...))
 	require.NoError(w, err)
+	outcome.GetSettle().MayLack = false // this world has no keys or packs to fetch
 	return outcome
 }
 

@@ -133,11 +133,16 @@ func (s *groups) Wrap(ctx context.Context, id vault.BackupID, members []vault.Ba
 }
 
 func (s *groups) Join(ctx context.Context, open *catalog.Command, keys []vault.BackupKey) (*catalog.Upload, []*catalog.Wrap, error) {
-	request := &JoinGroup{Open: open, Keys: make([][]byte, len(keys))}
+	request := &JoinGroup{Keys: make([][]byte, len(keys))}
 	for i := range keys {
 		request.Keys[i] = keys[i][:]
 	}
-	reply, err := joinGroupCall.Call(ctx, site.Twin(s.Peers), request)
+	var reply *JoinedGroup
+	err := s.Twin.PastFence(ctx, open, func(open *catalog.Command) (err error) {
+		request.Open = open
+		reply, err = joinGroupCall.Call(ctx, site.Twin(s.Peers), request)
+		return err
+	})
 	if err != nil {
 		return nil, nil, vault.Errorf(vault.KindOf(err), "the other site does not take the backup: %v", err.Error())
 	}

@@ -80,6 +80,11 @@ func (st *starter) compare(ctx context.Context) error {
 			return err
 		}
 	}
+	state, release := st.Log.Snapshot()
+	defer release()
+	if err := st.askAgain(ctx, state); err != nil {
+		return err
+	}
 	// The twin keeps no cut-offs, so this cell cannot tell whether it has forgotten one.
 	if err := st.adopt(ctx, []*catalog.Command{catalog.ToCutOff(rand.Uint64())}); err != nil {
 		return err
@@ -88,6 +93,16 @@ func (st *starter) compare(ctx context.Context) error {
 		return err
 	}
 	st.level = true
+	return nil
+}
+
+// askAgain moves all that is under way into a new round, since a cell may have lost its part of it.
+func (s *Service) askAgain(ctx context.Context, state rsm.Reader) error {
+	for commands := range slices.Chunk(catalog.ToAskAgain(state), idsPerCopy) {
+		if err := s.adopt(ctx, commands); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

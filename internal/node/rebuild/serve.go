@@ -3,7 +3,7 @@ package rebuild
 import (
 	"context"
 	"iter"
-	"slices"
+	"math/rand/v2"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -51,6 +51,7 @@ var registries = map[rsm.Machine]func(rsm.Reader) iter.Seq[[]byte]{rsm.Enrol: en
 func (s *Service) register() {
 	standingCall.Handle(s.Server, s.serveStanding)
 	pullCall.Handle(s.Server, s.servePull)
+	handle(s, fetchCall, s.serveFetch)
 	api.AcceptOld.Handle(s.Server, s.serveAcceptOld)
 	handle(s, cycleCall, s.serveCycle)
 	handle(s, lackCall, s.serveLack)
@@ -95,20 +96,6 @@ func (s *Service) serveStanding(ctx context.Context, _ *vault.Identity, request 
 	return &Standing{Stage: s.Stage(), Term: term, Heard: heard, Applied: s.Log.Applied(), Whole: s.Whole(), Complete: view(s, s.complete)}, nil
 }
 
-func (s *Service) servePull(ctx context.Context, _ *vault.Identity, request *Page) (*Nothing, error) {
-	id, err := vault.ID16[vault.PackID](request.Items)
-	if err == nil {
-		err = s.Log.Barrier(ctx) // a node of a history that the cell has given up may think that it has the pack
-	}
-	if err == nil {
-		err = s.packs.Pull(ctx, id)
-	}
-	if kind := vault.KindOf(err); kind == vault.NotFound || kind == vault.Damaged {
-		err = nil // the twin has no more of it; check names any backups that this hits
-	}
-	return &Nothing{}, err
-}
-
 func (s *Service) serveCycle(_ context.Context, state rsm.Reader, request *CycleRequest) (*CycleReply, error) {
 	if request.Settled && s.Stage() < Stage_SETTLED {
 		return nil, vault.Errorf(vault.Unavailable, "cell %d has yet to hear from the site's other cells", s.Peers.Self().Cell)
@@ -121,12 +108,15 @@ func (s *Service) serveLack(ctx context.Context, _ rsm.Reader, request *packdir.
 	return &Nothing{}, err
 }
 
-func (s *Service) serveOutline(ctx context.Context, state rsm.Reader, _ *Nothing) (*Outline, error) {
+func (s *Service) serveOutline(ctx context.Context, _ rsm.Reader, _ *Nothing) (*Outline, error) {
 	s.twinCame.Ring()
-	for commands := range slices.Chunk(catalog.ToAskAgain(state), idsPerCopy) {
-		if err := s.adopt(ctx, commands); err != nil {
-			return nil, err
-		}
+	if err := s.adopt(ctx, []*catalog.Command{catalog.ToMoveFence(rand.Uint64())}); err != nil {
+		return nil, err
+	}
+	state, release := s.Log.Snapshot() // with all that came before the fence moved
+	defer release()
+	if err := s.askAgain(ctx, state); err != nil {
+		return nil, err
 	}
 	outline, err := outlineOf(ctx, state, nil)
 	if err == nil && s.Stage() < Stage_OPEN {

@@ -25,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
+	"github.com/lockvault/lockvault/internal/stores/keys"
 )
 
 // callTimeout bounds one call to another node.
@@ -49,6 +50,7 @@ type Config struct {
 type Keys interface {
 	Reconcile(ctx context.Context) error
 	Rewrite(ctx context.Context, b *catalog.Backup) error
+	StartRead(b *catalog.Backup) keys.Reading
 	Held() []vault.BackupID
 	Drop(ids []vault.BackupID) error
 }

@@ -120,7 +120,9 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 		return nil, err
 	}
 	date := view(s, func(r rsm.Reader) int64 { return catalog.Steady(r, dates[len(dates)/2]) })
-	return &Reading{Date: date, Reached: dates[len(dates)-majority], HoldsRevision: view(s, catalog.GetSourceHolds).GetRevision()}, nil
+	return &Reading{
+		Date: date, Reached: dates[len(dates)-majority], HoldsRevision: view(s, catalog.GetSourceHolds).GetRevision(), Fence: view(s, catalog.Fence),
+	}, nil
 }
 
 func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *ProbeRequest) (*Reading, error) {
@@ -136,7 +138,11 @@ func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Readin
 }
 
 func (s *Service) readThere(ctx context.Context, request *ProbeRequest) (*Reading, error) {
-	return probeCall.Call(ctx, s.twin(), request)
+	reading, err := probeCall.Call(ctx, s.twin(), request)
+	if err == nil {
+		s.fence.Store(reading.Fence)
+	}
+	return reading, err
 }
 
 func (s *Service) probeBoth(ctx context.Context, request *ProbeRequest) (here, there *Reading, err error) {

@@ -37,7 +37,11 @@ func (s *Service) relay(ctx context.Context, via *batch.Batcher[*catalog.Command
 func (s *Service) relayBatch(commands []*catalog.Command) ([]*catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 	defer cancel()
-	reply, err := relayCall.Call(ctx, s.twin(), &catalog.Batch{Commands: commands})
+	var reply *catalog.Results
+	err := s.PastFence(ctx, catalog.BatchOf(commands), func(command *catalog.Command) (err error) {
+		reply, err = relayCall.Call(ctx, s.twin(), command)
+		return err
+	})
 	if err != nil {
 		return nil, twinFailed(err)
 	}
@@ -47,10 +51,28 @@ func (s *Service) relayBatch(commands []*catalog.Command) ([]*catalog.Result, er
 	return reply.Results, nil
 }
 
+// PastFence has send take a command to the twin's log, and again if the twin's fence has moved.
+// So a command that a node of the twin holds back cannot land once this cell has restarted (R16).
+func (s *Service) PastFence(ctx context.Context, command *catalog.Command, send func(*catalog.Command) error) error {
+	err := send(&catalog.Command{Id: command.Id, Op: command.Op, Fence: new(s.fence.Load())})
+	if vault.KindOf(err) != vault.Stale {
+		return err
+	}
+	// A repeat in the twin's log may have been refused after the first copy had taken effect.
+	reading, err := s.probeTwin(ctx, &ProbeRequest{Quorum: true})
+	if err != nil {
+		return vault.Rekind(vault.Unknown, err)
+	}
+	if err = send(&catalog.Command{Id: command.Id, Op: command.Op, Fence: &reading.Fence}); vault.KindOf(err) == vault.Stale {
+		return vault.Rekind(vault.Unknown, err)
+	}
+	return err
+}
+
 func twinFailed(err error) error { return fmt.Errorf("the other site does not answer: %w", err) }
 
-func (s *Service) serveRelay(ctx context.Context, _ *vault.Identity, request *catalog.Batch) (*catalog.Results, error) {
-	raw, err := s.propose(ctx, catalog.BatchOf(request.Commands))
+func (s *Service) serveRelay(ctx context.Context, _ *vault.Identity, commands *catalog.Command) (*catalog.Results, error) {
+	raw, err := s.propose(ctx, commands)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +119,7 @@ func (s *Steps) relayIntent(ctx context.Context, id vault.BackupID, sequence uin
 
 // Decide takes an intent to the twin and logs the outcome. It returns the twin's refusal, if any.
 func (s *Steps) Decide(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (*catalog.Refusal, error) {
+	id = view(s, func(r rsm.Reader) vault.BackupID { return catalog.DecidedAs(r, id) })
 	value, outstanding, err := s.relayIntent(ctx, id, sequence, cancel)
 	if err != nil || !outstanding {
 		return nil, err
@@ -106,7 +129,7 @@ func (s *Steps) Decide(ctx context.Context, id vault.BackupID, sequence uint64, 
 		return nil, vault.Errorf(vault.Unknown, "read the other site's decision: %w", err)
 	}
 	if decision.Sequence == sequence {
-		return decision.Refusal, nil
+		return decision.Refusal, s.confirm(ctx, id, &decision)
 	}
 	// The twin has decided a later intent, so this node is behind its own cell.
 	if err := s.Log.Barrier(ctx); err != nil {
@@ -116,4 +139,22 @@ func (s *Steps) Decide(ctx context.Context, id vault.BackupID, sequence uint64, 
 		return nil, vault.Errorf(vault.Unavailable, "the other site knows of later changes to backup %s than its home", id)
 	}
 	return nil, nil
+}
+
+// confirm settles a decision that has to wait for keys and packs, and fails if a commit is still undecided.
+func (s *Steps) confirm(ctx context.Context, id vault.BackupID, decision *catalog.Decision) error {
+	if decision.MayLack {
+		if err := s.Fetch(ctx, view(s, func(r rsm.Reader) []vault.BackupID { return catalog.Made(r, id) })); err != nil {
+			return vault.Errorf(vault.Unavailable, "a site has yet to copy backup %s from the other: %v", id, err.Error())
+		}
+		decision.MayLack = false
+		if _, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Settle{Settle: decision}}); err != nil {
+			return err
+		}
+	}
+	if decision.Sequence == catalog.FirstSequence &&
+		view(s, func(r rsm.Reader) uint64 { return catalog.GetIntent(r, id).GetSequence() }) == catalog.FirstSequence {
+		return vault.Errorf(vault.Unavailable, "the other site has restarted since it decided on backup %s", id)
+	}
+	return nil
 }

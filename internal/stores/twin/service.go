@@ -36,7 +36,7 @@ var (
 
 // Calls from a cell to its twin, and from any node to a backup's home.
 var (
-	relayCall  = wire.NewMethod[catalog.Batch, catalog.Results]("twin.relay", vault.RoleNode, wire.Ordinary)
+	relayCall  = wire.NewMethod[catalog.Command, catalog.Results]("twin.relay", vault.RoleNode, wire.Ordinary)
 	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode, wire.Ordinary)
 	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode, wire.Ordinary)
 	shredCall  = wire.NewMethod[Subject, api.Empty]("twin.shred", vault.RoleNode, wire.Ordinary)
@@ -58,6 +58,8 @@ type Config struct {
 	Clock  *clock.Wall
 	Logger *slog.Logger
 	Keys   Keys
+	// Fetch is Steps.Fetch.
+	Fetch func(context.Context, []vault.BackupID) error
 	// Credential is the node's own. It signs erasure receipts.
 	Credential *pki.Credential
 }
@@ -74,6 +76,7 @@ type Service struct {
 	behind      *batch.Batcher[[]byte, bool]
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
+	fence       atomic.Uint64 // the twin's, as of the last probe
 	rolling     singleflight.Group
 	calendar    calendar
 	denials     denials
@@ -85,7 +88,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	self := config.Peers.Self()
 	s := &Service{config: config, site: self.SiteID(), cell: self.CellID()}
-	s.Steps = Steps{Log: config.Log, Site: s.site, Conclude: s.RollForward, Nonce: rand.Uint64, PartBytes: catalog.PartBytes}
+	s.Steps = Steps{Log: config.Log, Site: s.site, Conclude: s.RollForward, Fetch: config.Fetch, Nonce: rand.Uint64, PartBytes: catalog.PartBytes}
 	s.Relay = func(ctx context.Context, commands ...*catalog.Command) ([]byte, error) {
 		return s.relay(ctx, s.relays, commands...)
 	}

@@ -20,6 +20,8 @@ type Steps struct {
 	Relay func(context.Context, ...*catalog.Command) ([]byte, error)
 	// RelayAndSettle also logs that result here, as the twin's decision.
 	RelayAndSettle func(context.Context, ...*catalog.Command) ([]byte, error)
+	// Fetch returns once both sites have the keys and packs of some backups.
+	Fetch func(context.Context, []vault.BackupID) error
 	// Conclude is Service.RollForward.
 	Conclude  func(context.Context, vault.BackupID) error
 	Nonce     func() uint64

@@ -5,6 +5,7 @@
 package twin
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	catalog "github.com/lockvault/lockvault/internal/log/catalog"
 	api "github.com/lockvault/lockvault/internal/protocol/api"
@@ -64,6 +65,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.Date = m.Date
 	r.Reached = m.Reached
 	r.HoldsRevision = m.HoldsRevision
+	r.Fence = m.Fence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -321,6 +323,12 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fence != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fence))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.HoldsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldsRevision))
@@ -655,6 +663,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.HoldsRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldsRevision))
+	}
+	if m.Fence != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1007,6 +1018,16 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			m.Fence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1852,6 +1873,16 @@ func (m *Reading) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			m.Fence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

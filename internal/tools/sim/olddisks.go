@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -228,4 +229,24 @@ func (t *task) fetchKeys(at vault.Site) (lacked bool) {
 		}
 	}
 	return lacked
+}
+
+// fetched fails until the backfill has brought the backups' keys and packs.
+func (w *world) fetched(_ context.Context, ids []vault.BackupID) error {
+	for at := range vault.Site(vault.Sites) {
+		for _, id := range ids {
+			b := catalog.GetBackup(w.state(at, id.Cell()), id)
+			if w.stages[at] == closed || b != nil && !w.hasKey(at, b) {
+				return errSilence
+			} else if b == nil {
+				continue
+			}
+			for pack := range must(catalog.Union(b.EncodedRefs(w.state(at, id.Cell())))) {
+				if packdir.Get(w.state(at, pack.Cell()), pack) == nil {
+					return errSilence
+				}
+			}
+		}
+	}
+	return nil
 }

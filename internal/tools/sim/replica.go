@@ -46,7 +46,7 @@ func (r *replica) Applied() uint64 { return r.t.node.index }
 // steps returns the product's driver of uploads, on this task's node.
 func (t *task) steps() *twin.Steps {
 	return &twin.Steps{
-		Log: &replica{t: t}, Site: t.node.cell.site, Nonce: t.random.Uint64, PartBytes: t.partBytes, RelayAndSettle: t.relayAndSettle,
+		Log: &replica{t: t}, Site: t.node.cell.site, Nonce: t.random.Uint64, PartBytes: t.partBytes, RelayAndSettle: t.relayAndSettle, Fetch: t.fetched,
 		Relay: func(_ context.Context, commands ...*catalog.Command) ([]byte, error) { return t.relay(commands...) },
 		Conclude: func(_ context.Context, id vault.BackupID) error {
 			if err := t.decide(id, catalog.FirstSequence, false); t.Bug != EarlyAck {
