@@ -44,6 +44,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		options.Levels[0].BlockSize, options.LBaseMaxBytes, options.DisableTableStats = blockBytes, 1<<30, true
 	}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the WAL
+	// The default one wakes ten times a second to notice a change in a limit that is fixed here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EnsureDefaults()
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1
