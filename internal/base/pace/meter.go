@@ -40,7 +40,14 @@ func NewMeter() *Meter {
 // Served counts a request that a client waits for.
 func (m *Meter) Served() {
 	if !m.quiet.Allow() {
-		m.until.Store(int64(time.Since(m.began) + busyEcho))
+		m.BusyFor(IdleAfter)
+	}
+}
+
+// BusyFor makes the node busy for at least so long from now.
+func (m *Meter) BusyFor(d time.Duration) {
+	if until := int64(time.Since(m.began) + d + busyEcho - IdleAfter); until > m.until.Load() {
+		m.until.Store(until)
 	}
 }
 
@@ -49,12 +56,13 @@ func (m *Meter) Served() {
 func (m *Meter) AwaitIdle(ctx context.Context, weight float64, canWait func() bool) {
 	// At random, or every node's steps would start together and hold up the logs' syncs.
 	patience := time.Duration(weight * float64(longestWait/4+rand.N(longestWait*3/4)))
-	for patience > 0 && m.busy() && canWait() && Sleep(ctx, IdleAfter) {
+	for patience > 0 && m.Busy() && canWait() && Sleep(ctx, IdleAfter) {
 		patience -= IdleAfter
 	}
 }
 
-func (m *Meter) busy() bool {
+// Busy reports whether upkeep should give way now.
+func (m *Meter) Busy() bool {
 	left := time.Duration(m.until.Load()) - time.Since(m.began)
 	return left > busyEcho-IdleAfter
 }

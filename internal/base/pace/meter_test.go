@@ -39,11 +39,11 @@ func TestANodeIsBusyOnlyUntilTheFirstPause(t *testing.T) {
 		for range quietRate {
 			m.Served()
 		}
-		assert.False(t, m.busy())
+		assert.False(t, m.Busy())
 		m.Served()
-		assert.True(t, m.busy())
+		assert.True(t, m.Busy())
 		time.Sleep(IdleAfter)
-		assert.False(t, m.busy())
+		assert.False(t, m.Busy())
 	})
 }
 

@@ -48,6 +48,8 @@ const (
 	SlotsMended = 'm'
 	// ShardsPlaced is followed by a pack's ID and the nodes of its shards, four bytes each.
 	ShardsPlaced = 'p'
+	// Rush says that a pack has come from a node that is busy with clients.
+	Rush = 'r'
 )
 
 // present is the value of a key that needs none.
@@ -89,7 +91,7 @@ type directory struct {
 func (d *directory) run(c *Command) error {
 	switch {
 	case c.Register != nil:
-		return d.register(c.Register.Pack)
+		return d.register(c.Register)
 	case c.Merge != nil:
 		return d.merge(c.Merge)
 	case c.Rescue != nil:

@@ -677,8 +677,10 @@ func (x *Result) GetMissed() []byte {
 // pack is already there nothing changes, even if the stripe differs. A pack
 // copied from the twin names as trimmed the slots that it comes without. A new one gives may_wait.
 type Register struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pack          *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// The node that made the pack was busy with clients. This changes no state.
+	Rush          bool `protobuf:"varint,2,opt,name=rush,proto3" json:"rush,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,13 @@ func (x *Register) GetPack() *Pack {
 		return x.Pack
 	}
 	return nil
+}
+
+func (x *Register) GetRush() bool {
+	if x != nil {
+		return x.Rush
+	}
+	return false
 }
 
 // Merge adds a merged pack whose shards are durable, and moves its members into it. A member stays
@@ -1641,9 +1650,10 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
-	"\x06missed\x18\x02 \x01(\fR\x06missed\"7\n" +
+	"\x06missed\x18\x02 \x01(\fR\x06missed\"K\n" +
 	"\bRegister\x12+\n" +
-	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\"i\n" +
+	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x12\x12\n" +
+	"\x04rush\x18\x02 \x01(\bR\x04rush\"i\n" +
 	"\x05Merge\x12+\n" +
 	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.lockvault.packdir.MemberR\amembers\"2\n" +

@@ -38,7 +38,8 @@ func checkRecord(given *Pack) error {
 	return nil
 }
 
-func (d *directory) register(given *Pack) error {
+func (d *directory) register(c *Register) error {
+	given := c.Pack
 	if err := checkRecord(given); err != nil {
 		return err
 	}
@@ -63,6 +64,9 @@ func (d *directory) register(given *Pack) error {
 	p.Reclaimed, p.Trimmed = EncodeSlots(absent), EncodeSlots(absent)
 	d.insert(p)
 	d.totals.RegisteredPacks++
+	if c.Rush {
+		d.at.Emit([]byte{Rush})
+	}
 	return nil
 }
 

@@ -54,10 +54,6 @@ func (s *Service) collect(ctx context.Context) ([]uint64, error) {
 		if err := s.Cycles(ctx, at, CyclesToReclaim); err != nil {
 			return err
 		}
-		// Compaction gives way to backups, but only a catalog cell can tell that they are running. So one goes first.
-		if m := s.Peers.Map(); len(m.OpenCells()) < len(m.Cells) {
-			_, _ = compactMethod.Call(ctx, s.Peers.Cell(at, coordinatingCell), &Empty{}) // it is asked again below
-		}
 		after, err := s.surveySite(ctx, at, compactMethod, patiently)
 		if err == nil {
 			reclaimed[at] = after.ReclaimedChunks - before[at].ReclaimedChunks

@@ -106,7 +106,7 @@ func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
 	}
 	if len(chunks) > 0 {
 		record := &packdir.Pack{Id: id[:], Slots: theirs.Slots, Trimmed: packdir.EncodeSlots(theirs.AllSlots().AndNot(slots))}
-		if _, err := s.place(ctx, record, chunks, pack.Sum(0, chunks)); err != nil {
+		if _, err := s.place(ctx, &packdir.Register{Pack: record}, chunks, pack.Sum(0, chunks)); err != nil {
 			return err
 		}
 		if err := s.reindex(ctx, id, slots, chunks); err != nil {

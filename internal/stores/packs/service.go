@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -96,12 +97,20 @@ func New(config Config) (*Service, error) {
 	sizeMethod.Handle(config.Server, s.serveSize)
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
-	config.Log.Watch(rsm.Packdir, func(event []byte) {
-		if len(event) > 0 && event[0] == packdir.SlotsMended {
-			s.cache.empty()
-		}
-	})
+	config.Log.Watch(rsm.Packdir, s.see)
 	return s, nil
+}
+
+// see runs inside the log.
+func (s *Service) see(event []byte) {
+	switch {
+	case len(event) == 0:
+	case event[0] == packdir.SlotsMended:
+		s.cache.empty()
+	case event[0] == packdir.Rush:
+		// The cells take turns, so a cell's next pack is as many times further off as there are cells.
+		s.clients.BusyFor(time.Duration(len(s.config.Peers.Map().Cells)) * pace.IdleAfter)
+	}
 }
 
 // Disk returns this node's shards.

@@ -74,7 +74,7 @@ func (s *Service) BatchCell() vault.CellID {
 func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 	ctx, cancel := context.WithTimeout(s.life, flushTimeout)
 	defer cancel()
-	request := &StoreRequest{Pack: p.id[:], Sum: p.sum}
+	request := &StoreRequest{Pack: p.id[:], Sum: p.sum, Rush: s.clients.Busy()}
 	request.Ids, request.Sealed = Flatten(p.chunks)
 	var replies [vault.Sites]*StoreReply
 	both, ctx := errgroup.WithContext(ctx)
@@ -141,22 +141,23 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *St
 		return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
 	}
 	defer s.receiving.Release(weight(bytes, len(chunks)))
-	return s.StoreHere(ctx, id, chunks, request.Sum)
+	return s.place(ctx, &packdir.Register{Pack: packdir.NewPack(id, len(chunks)), Rush: request.Rush}, chunks, request.Sum)
 }
 
 // StoreHere codes a pack over this cell and registers it. It may be repeated.
 func (s *Service) StoreHere(ctx context.Context, id vault.PackID, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
-	return s.place(ctx, packdir.NewPack(id, len(chunks)), chunks, sum)
+	return s.place(ctx, &packdir.Register{Pack: packdir.NewPack(id, len(chunks))}, chunks, sum)
 }
 
 // place stores the chunks of the record's slots that are not trimmed. It starts again if it was
 // so slow that a fence overtook it.
-func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+func (s *Service) place(ctx context.Context, command *packdir.Register, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+	record := command.Pack
 	for i := range chunks {
 		record.Bytes += uint64(len(chunks[i].Sealed))
 	}
 	for {
-		reply, err := s.placeOnce(ctx, record, chunks, sum)
+		reply, err := s.placeOnce(ctx, command, chunks, sum)
 		fenced := false
 		if vault.KindOf(err) == vault.Busy && record.Stripe != nil {
 			s.config.Log.View(func(r rsm.Reader) { fenced = record.Stripe.Begun < packdir.FencedBefore(r) })
@@ -167,8 +168,8 @@ func (s *Service) place(ctx context.Context, record *packdir.Pack, chunks []pack
 	}
 }
 
-func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
-	id := record.PackID()
+func (s *Service) placeOnce(ctx context.Context, command *packdir.Register, chunks []pack.Chunk, sum uint32) (*StoreReply, error) {
+	record, id := command.Pack, command.Pack.PackID()
 	// Read in this order, begun is before any registration of the pack, so removing it fences this write.
 	begun := s.config.Log.Applied()
 	if known := s.Record(id); known != nil {
@@ -179,7 +180,7 @@ func (s *Service) placeOnce(ctx context.Context, record *packdir.Pack, chunks []
 		return nil, err
 	}
 	record.Stripe = &packdir.Stripe{Nodes: nodes, DataShards: vault.DataShards, ParityShards: vault.ParityShards, Begun: begun}
-	result, err := (&packdir.Command{Register: &packdir.Register{Pack: record}}).Propose(ctx, s.config.Log)
+	result, err := (&packdir.Command{Register: command}).Propose(ctx, s.config.Log)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ const (
 	// trimPause lets a Compact that follows a sweep do the work alone. trimRetry follows a failure.
 	trimPause = time.Second
 	trimRetry = 5 * time.Second
+	// While clients are busy, the cells begin to trim over one usual wait for each cellsPerWait of them.
+	cellsPerWait = 8
 
 	// Bounds of one batch of upkeep, and how many run at once.
 	batchPacks   = 256
@@ -77,6 +79,8 @@ func (s *Service) keepTrimmed(ctx context.Context, _ uint64) {
 
 // trim drops the index entries of reclaimed slots, and then logs that their bytes, which hold the IDs, may go.
 func (s *Service) trim(ctx context.Context) error {
+	// One cycle sets off every cell's trim, and so its compaction. Their nodes may share hosts with those that clients wait for.
+	s.clients.AwaitIdle(ctx, float64(len(s.config.Peers.Map().Cells)-1)/cellsPerWait, func() bool { return !s.packs.SpaceIsLow() })
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	return inBatches(ctx, packdir.Dead(state), false, func(records []*packdir.Pack) error { return s.trimBatch(ctx, records) })
