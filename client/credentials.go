@@ -126,6 +126,13 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 	return credentials, nil
 }
 
+// LeastMade returns what a credential that is made from the secrets file must have as its Made, so
+// that the revocations of its name so far leave it in force. It is 0 for a name that was never revoked.
+func (c *Client) LeastMade(ctx context.Context, name string) (int64, error) {
+	m, err := c.cluster.RefreshFrom(ctx, c.cluster.Anywhere(0).With(remote.BestEffort))
+	return m.GetCredentials().LeastMade(name), err
+}
+
 // Register has the cluster record this client's credential, which it may not know if it was made from the secrets file.
 func (c *Client) Register(ctx context.Context) error {
 	_, err := api.RegisterCredential.Call(ctx, c.cluster.Anywhere(0).With(remote.BestEffort), new(api.Empty))
@@ -158,7 +165,7 @@ func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, e
 // Revoke ends the credential with a serial, or all with a name, tokens and those made from the secrets
 // file included, and returns those on record. Their backups stay. It needs RoleAdmin and both sites.
 func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential, error) {
-	list, err := api.RevokeCredential.Call(ctx, c.anywhere(0), &api.RevokeRequest{Match: nameOrSerial, Now: time.Now().UnixMilli()})
+	list, err := api.RevokeCredential.Call(ctx, c.anywhere(0), &api.RevokeRequest{Match: nameOrSerial})
 	if err != nil {
 		return nil, err
 	}
@@ -215,8 +222,8 @@ func (c *Client) credentialsOf(records []*api.Credential) []Credential {
 	credentials := make([]Credential, len(records))
 	for i, r := range records {
 		one := Credential{Serial: r.Serial, Name: r.Name, Roles: Roles(r.Roles).Names(), Source: r.Source, State: stages[stageOf(r)]}
-		if made := cmp.Or(r.Created, r.Made/1000); made != 0 {
-			one.Created = time.Unix(made, 0).UTC()
+		if r.Created != 0 {
+			one.Created = time.Unix(r.Created, 0).UTC()
 		}
 		if r.Recovery != nil {
 			one.RecoverySite = c.cluster.Map().Sites[r.Recovery.Site%vault.Sites].Name

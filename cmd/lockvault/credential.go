@@ -205,7 +205,7 @@ func (a *app) issue(ctx context.Context, grant client.Grant, secretsPath string)
 		if err != nil {
 			return nil, err
 		}
-		return issueOffline(secrets, grant)
+		return issueOffline(secrets, grant, a.leastMade(ctx, secrets, grant.Name))
 	}
 	c, err := a.connect()
 	if err != nil {
@@ -232,9 +232,29 @@ func (a *app) register(ctx context.Context, made *client.Config) {
 	}
 }
 
-func issueOffline(secrets *config.Cluster, grant client.Grant) (*client.Config, error) {
+// leastMade asks the cluster, if it answers, about the revocations of a name. It asks under a name that never was.
+func (a *app) leastMade(ctx context.Context, secrets *config.Cluster, name string) (made int64) {
+	ctx, cancel := context.WithTimeout(ctx, registerPatience)
+	defer cancel()
+	asker := pki.NewSerial()
+	own, err := secrets.Client(vault.Identity{Name: asker, Roles: vault.RoleSource, Source: asker})
+	if err != nil {
+		return 0
+	}
+	c, err := client.New(own, client.Options{Site: a.site})
+	if err != nil {
+		return 0
+	}
+	defer c.Close()
+	if made, err = c.LeastMade(ctx, name); err != nil {
+		a.note("the cluster does not answer, so this credential will be refused if the name %q has been revoked", name)
+	}
+	return made
+}
+
+func issueOffline(secrets *config.Cluster, grant client.Grant, made int64) (*client.Config, error) {
 	id := grant.Identity()
-	id.Made = time.Now().UnixMilli()
+	id.Made = made
 	id.Expires = pki.Expiry(max(time.Now().Unix(), secrets.Map.GetCredentials().GetDate()))
 	return secrets.Client(id)
 }

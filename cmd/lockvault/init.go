@@ -80,7 +80,7 @@ func writeConfigs(plan *install.Plan, out, secretsPath string) (advice func(io.W
 	if err != nil {
 		return nil, err
 	}
-	admin, err := issueOffline(cluster, client.Grant{Name: "admin", Roles: client.RoleAdmin})
+	admin, err := issueOffline(cluster, client.Grant{Name: "admin", Roles: client.RoleAdmin}, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
 // TestCredentialsOnOutageDay follows docs/credentials.md.
@@ -36,6 +37,21 @@ func TestCredentialsOnOutageDay(t *testing.T) {
 	c.OK("credential", "revoke", "bob")
 	require.Contains(t, bob.Fails(8, "list"), "revoked")
 	offline("bob-again", "bob", "restore").OK("list")
+
+	t.Log("even one that the cluster never met, made by a clock that is ahead of all the others")
+	c.Dev("kill", "east")
+	c.Dev("kill", "west")
+	unmet := offline("unmet", "unmet", "source")
+	c.Dev("start", "east")
+	c.Dev("start", "west")
+	c.WaitHealthy()
+	made, err := config.LoadClient(unmet.Config)
+	require.NoError(t, err)
+	id, err := made.Identity()
+	require.NoError(t, err)
+	require.Zero(t, id.Made, "no clock may order it after a revocation")
+	c.Fails(4, "credential", "revoke", "unmet")
+	require.Contains(t, unmet.Fails(8, "list"), "revoked")
 
 	t.Log("either site alone gives a replacement server its own backups, and nothing more")
 	for _, sites := range [][2]string{{"east", "west"}, {"west", "east"}} {

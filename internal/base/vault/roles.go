@@ -33,7 +33,8 @@ type Identity struct {
 	Source string // with RoleSource: the one source it acts for, or AnySource
 	// Expires is the cluster's date, in Unix seconds, at which the certificate ends; 0 is never.
 	Expires int64
-	// Made is when the credential was first made, in Unix milliseconds, or 0. Revoking a name ends those made before.
+	// Made orders the credential among the revocations of its name. It is Unix milliseconds by the node that first issued it.
+	// One from the secrets file has the least that would do, since its maker's clock may be ahead.
 	Made int64
 	// Recovery limits RoleSource to restoring, for as long as Site, which issued it, allows.
 	Recovery bool

@@ -133,7 +133,7 @@ func (s *Service) log(ctx context.Context, sites []vault.Site, records ...*api.C
 
 // lookUp returns a site's record of a serial, or nil.
 func (s *Service) lookUp(ctx context.Context, at vault.Site, serial string) (*api.Credential, error) {
-	found, err := findRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.ListCredentialsRequest{Match: serial})
+	found, err := findRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.ListCredentialsRequest{Match: serial, OnlySerial: true})
 	if err != nil || len(found.Credentials) != 1 || found.Credentials[0].Serial != serial {
 		return nil, err
 	}

@@ -182,35 +182,38 @@ func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 			f := newFixture(t)
 			f.clock.SetOffset(offset)
 			s := f.services[2]
-			offline := func(name string, made time.Time) *vault.Identity {
-				return &vault.Identity{Name: name, Serial: pki.NewSerial(), Roles: vault.RoleSource, Source: name, Made: made.UnixMilli()}
+			made := func(name string, made int64) *vault.Identity {
+				return &vault.Identity{Name: name, Serial: pki.NewSerial(), Roles: vault.RoleSource, Source: name, Made: made}
 			}
+			fromSecrets := func(name string) *vault.Identity { return made(name, f.current.Load().Credentials.LeastMade(name)) }
 			revoke := func(name string) error {
-				_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: name, Now: time.Now().UnixMilli()})
+				_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: name})
 				return err
 			}
-			ahead := offline("bob", time.Now().Add(time.Hour))
+			ahead := made("bob", time.Now().Add(time.Hour).UnixMilli())
 			require.NoError(t, s.record(t.Context(), ahead))
-			reply, err := s.renew(t.Context(), offline("bob", time.Now()), newKey())
+			reply, err := s.renew(t.Context(), fromSecrets("bob"), newKey())
 			require.NoError(t, err)
-			before := []*vault.Identity{f.issue("bob", 0), offline("bob", time.Now()), offline("bob", time.UnixMilli(0)), ahead, f.identify(reply.Certificate)}
+			before := []*vault.Identity{f.issue("bob", 0), fromSecrets("bob"), made("bob", 0), ahead, f.identify(reply.Certificate)}
 			for range 2 {
 				require.NoError(t, revoke("bob"))
 				for _, id := range before {
 					require.ErrorIs(t, s.Admit(id, wire.Spec{}), vault.Denied)
 				}
-				again := f.issue("bob", 0)
-				require.NoError(t, s.Admit(again, wire.Spec{}), "the name can be given out again")
-				before = append(before, again)
+				for _, again := range []*vault.Identity{f.issue("bob", 0), fromSecrets("bob")} {
+					require.NoError(t, s.Admit(again, wire.Spec{}), "the name can be given out again")
+					before = append(before, again)
+				}
 			}
-			require.NoError(t, s.Admit(offline("bobby", time.Now()), wire.Spec{}))
+			require.NoError(t, s.Admit(fromSecrets("bobby"), wire.Spec{}))
 
-			unknown := offline("eve", time.Now())
-			require.ErrorIs(t, revoke("eve"), vault.NotFound, "it may be a slip of the keyboard")
-			require.ErrorIs(t, s.Admit(unknown, wire.Spec{}), vault.Denied)
-			if time.Sleep(time.Millisecond); offset <= 0 {
-				require.NoError(t, s.Admit(offline("eve", time.Now()), wire.Spec{}))
+			for range 2 { // the cluster never meets these, and its clock stands still
+				unknown := fromSecrets("eve")
+				require.NoError(t, s.Admit(unknown, wire.Spec{}))
+				require.ErrorIs(t, revoke("eve"), vault.NotFound, "it may be a slip of the keyboard")
+				require.ErrorIs(t, s.Admit(unknown, wire.Spec{}), vault.Denied)
 			}
+			require.Zero(t, f.current.Load().Credentials.RevocationOf(site.NameKey("eve")).Until, "nobody knows when they expire")
 		})
 	}
 }
@@ -341,4 +344,13 @@ func FuzzApply(f *testing.F) {
 			require.Empty(t, list.Credentials)
 		}
 	})
+}
+
+// Each credential that the cluster meets for the first time is looked up so.
+func TestLookingUpASerialReadsNoOtherRecord(t *testing.T) {
+	var state rsm.Mem
+	state.Set(recordKey(pki.NewSerial()), []byte("unreadable"))
+	found, err := find(&state, &api.ListCredentialsRequest{Match: pki.NewSerial(), OnlySerial: true})
+	require.NoError(t, err)
+	require.Empty(t, found.Credentials)
 }

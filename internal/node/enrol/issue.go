@@ -81,7 +81,7 @@ func (s *Service) issue(ctx context.Context, from *vault.Identity, request *api.
 		}
 		record := recordOf(&id)
 		// A name that was revoked may be given out again, whatever the clocks say.
-		record.Created, record.Made = now.Unix(), max(now.UnixMilli(), s.revocationOf(nameKey(id.Name)).GetBefore()+1)
+		record.Created, record.Made = now.Unix(), max(now.UnixMilli(), s.config.Peers.Map().GetCredentials().LeastMade(id.Name))
 		if request.RecoverySeconds != 0 {
 			if err := s.makeRecovery(record, request.RecoverySeconds); err != nil {
 				return nil, err

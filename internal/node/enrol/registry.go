@@ -98,7 +98,7 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 func find(state rsm.Reader, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
 	list := new(api.CredentialList)
 	from, to := recordKey(request.After+"\x00"), runningKey("")
-	if exact := recordKey(request.Match); request.Match < runningMark && state.Get(exact) != nil {
+	if exact := recordKey(request.Match); request.OnlySerial || request.Match < runningMark && state.Get(exact) != nil {
 		from, to = exact, recordKey(request.Match+"\x00")
 	}
 	for _, value := range state.Scan(from, to) {

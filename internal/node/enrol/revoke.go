@@ -2,8 +2,6 @@ package enrol
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,10 +28,11 @@ func (s *Service) Admit(from *vault.Identity, method wire.Spec) error {
 	if from.Has(vault.RoleNode) {
 		return nil
 	}
-	if named := s.revocationOf(nameKey(from.Name)); named != nil && from.Made <= named.Before || s.revocationOf(from.Serial) != nil {
+	state := s.config.Peers.Map().GetCredentials()
+	if from.Made < state.LeastMade(from.Name) || state.RevocationOf(from.Serial) != nil {
 		return errRevoked(from)
 	}
-	if from.Expires != 0 && from.Expires < s.config.Peers.Map().GetCredentials().GetDate() {
+	if from.Expires != 0 && from.Expires < state.GetDate() {
 		return vault.Errorf(vault.Denied, "the credential for %q has expired: enrol again", from.Name)
 	}
 	if from.Recovery {
@@ -47,24 +46,6 @@ func (s *Service) Admit(from *vault.Identity, method wire.Spec) error {
 
 func errRevoked(id *vault.Identity) error {
 	return vault.Errorf(vault.Denied, "the credential for %q has been revoked", id.Name)
-}
-
-// nameKey stands for a name among the serials of revocations, in as few bytes.
-func nameKey(name string) string {
-	sum := sha256.Sum256([]byte(name))
-	return "n" + base64.RawStdEncoding.EncodeToString(sum[:12])
-}
-
-func (s *Service) revocationOf(key string) *site.Revocation {
-	revoked := s.config.Peers.Map().GetCredentials().GetRevoked()
-	if at, found := findRevocation(revoked, key); found {
-		return revoked[at]
-	}
-	return nil
-}
-
-func findRevocation(revoked []*site.Revocation, serial string) (int, bool) {
-	return slices.BinarySearchFunc(revoked, serial, func(r *site.Revocation, serial string) int { return strings.Compare(r.Serial, serial) })
 }
 
 // revoke ends a serial, or a name. A name covers what was made from the secrets file too, of which there may be no record.
@@ -86,13 +67,13 @@ func (s *Service) revoke(ctx context.Context, from *vault.Identity, request *api
 	if len(records) == 0 && pki.IsSerial(request.Match) {
 		records = []*api.Credential{{Serial: request.Match}}
 	} else if len(records) == 0 || records[0].Serial != request.Match {
-		revocation = &site.Revocation{Serial: nameKey(request.Match), Before: max(s.config.Clock.Now().UnixMilli(), request.Now)}
+		revocation = &site.Revocation{Serial: site.NameKey(request.Match), Before: s.config.Clock.Now().UnixMilli()}
 		for _, record := range records {
 			revocation.Before = max(revocation.Before, record.Made)
 		}
 	}
 	// One that the cluster did not issue has no known end.
-	endless := slices.ContainsFunc(records, func(r *api.Credential) bool { return r.Created == 0 })
+	endless := len(records) == 0 || slices.ContainsFunc(records, func(r *api.Credential) bool { return r.Created == 0 })
 	changed, err := s.config.UpdateMap(ctx, func(m *site.Map) error { return addRevocation(m, revocation.CloneVT(), endless) })
 	if err != nil {
 		return nil, err
@@ -161,12 +142,12 @@ func addRevocation(m *site.Map, revocation *site.Revocation, endless bool) error
 	if !endless {
 		revocation.Until = pki.Expiry(max(state.Date, revocation.Before/1000)) + int64(revocationMargin/time.Second)
 	}
-	if at, present := findRevocation(state.Revoked, revocation.Serial); !present {
+	if at, present := state.Find(revocation.Serial); !present {
 		state.Revoked = slices.Insert(state.Revoked, at, revocation)
 	} else if earlier := state.Revoked[at]; earlier.Until == 0 || endless {
-		earlier.Before, earlier.Until = max(earlier.Before, revocation.Before), 0
+		earlier.Before, earlier.Until = max(earlier.Before+1, revocation.Before), 0
 	} else {
-		earlier.Before, earlier.Until = max(earlier.Before, revocation.Before), max(earlier.Until, revocation.Until)
+		earlier.Before, earlier.Until = max(earlier.Before+1, revocation.Before), max(earlier.Until, revocation.Until)
 	}
 	if len(state.Revoked) > maxRevoked {
 		return vault.Errorf(vault.Full, "the cluster already holds its limit of %d revocations that have not expired", maxRevoked)

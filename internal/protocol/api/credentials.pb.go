@@ -474,8 +474,10 @@ func (x *CertifyReply) GetMap() *site.Map {
 type ListCredentialsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only those with this name or serial, if set.
-	Match         string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
-	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Match string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Do not take match for a name, which costs a look at every record.
+	OnlySerial    bool `protobuf:"varint,9,opt,name=only_serial,json=onlySerial,proto3" json:"only_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,14 +526,19 @@ func (x *ListCredentialsRequest) GetAfter() string {
 	return ""
 }
 
+func (x *ListCredentialsRequest) GetOnlySerial() bool {
+	if x != nil {
+		return x.OnlySerial
+	}
+	return false
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A serial, or a name for all the credentials that have it.
 	Match string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
 	// Only the recovery credentials that the site which is asked has issued.
-	Recovery bool `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// The caller's clock in Unix milliseconds. It may be the one that dated a credential made from the secrets file.
-	Now           int64 `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
+	Recovery      bool `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,13 +587,6 @@ func (x *RevokeRequest) GetRecovery() bool {
 	return false
 }
 
-func (x *RevokeRequest) GetNow() int64 {
-	if x != nil {
-		return x.Now
-	}
-	return 0
-}
-
 var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
@@ -626,14 +626,15 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\fCertifyReply\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12!\n" +
 	"\fdedup_secret\x18\x02 \x01(\fR\vdedupSecret\x12%\n" +
-	"\x03map\x18\x03 \x01(\v2\x13.lockvault.site.MapR\x03map\"D\n" +
+	"\x03map\x18\x03 \x01(\v2\x13.lockvault.site.MapR\x03map\"e\n" +
 	"\x16ListCredentialsRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"S\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1f\n" +
+	"\vonly_serial\x18\t \x01(\bR\n" +
+	"onlySerial\"G\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
-	"\brecovery\x18\x02 \x01(\bR\brecovery\x12\x10\n" +
-	"\x03now\x18\x03 \x01(\x03R\x03nowB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\brecovery\x18\x02 \x01(\bR\brecoveryJ\x04\b\x03\x10\x04B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_credentials_proto_rawDescOnce sync.Once
