@@ -42,6 +42,8 @@ type Config struct {
 	Clients *pace.Meter
 	// Capacity bounds the bytes of shards on this node. Zero leaves it to the disk.
 	Capacity int64
+	// Stop, if set, gets an error after which the process must start again.
+	Stop func(error)
 	// Whole reports whether the directory is known to list every pack of the twin's. Nil means always.
 	Whole func() bool
 	// Reindex, if set, is given the chunks of each pack that is copied from the twin.
@@ -83,7 +85,7 @@ func New(config Config) (*Service, error) {
 	s.notices.Interval = noticeGap
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
-		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.noteDamage, Clients: s.clients,
+		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.noteDamage, Clients: s.clients, Stop: config.Stop,
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ const (
 	stallGrace = 30 * time.Second
 	// maxJobs bounds the repairs that one audit lists.
 	maxJobs = 1 << 16
+	// maxMissing bounds the missing shards that it names.
+	maxMissing = 4 * maxJobs
 )
 
 // roster is a node's view of who in its cell can keep shards.
@@ -73,6 +76,7 @@ type job struct {
 type findings struct {
 	jobs    []job
 	missing map[vault.PackID]struct{} // this node's own shards
+	more    uint64                    // of them, past maxMissing
 	// stranded counts the shards on nodes that are dead, leaving or no longer members.
 	stranded int
 }
@@ -81,11 +85,11 @@ type findings struct {
 func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	// Listed after the snapshot, so a shard that is being written is never taken for missing.
-	held, found := s.store.List(), findings{missing: map[vault.PackID]struct{}{}}
+	found := findings{missing: map[vault.PackID]struct{}{}}
 	s.waived.prune(state, s.self.Id)
-	for p, shards := range pair(state, held) {
-		if p == nil || p.KeptSlots().Empty() {
+	// Listed after the snapshot, so a shard that is being written is never taken for missing.
+	for p, shards := range pair(state, s.store.All) {
+		if p.KeptSlots().Empty() {
 			continue
 		}
 		var stranded []int
@@ -104,7 +108,11 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 		if own >= 0 {
 			sound := func(h shard.Held) bool { return s.isMine(p, h) && !h.Damaged && h.Slots >= needed.Len() }
 			if !needed.Empty() && !slices.ContainsFunc(shards, sound) {
-				found.missing[p.PackID()] = struct{}{}
+				if len(found.missing) < maxMissing {
+					found.missing[p.PackID()] = struct{}{}
+				} else {
+					found.more++
+				}
 				todo.index, todo.gone = own, todo.gone+1
 			} else if review || p.Lost && own < vault.DataShards-1 {
 				todo.index = own // to see whether it is still lost; one of any three nodes is alive
@@ -120,6 +128,27 @@ func (s *Service) audit(r *roster, stepIn, retryLost bool) findings {
 	}
 	slices.SortStableFunc(found.jobs, func(a, b job) int { return cmp.Compare(b.gone, a.gone) })
 	return found
+}
+
+// pair yields each stored pack of the directory with those of the sorted shards that are its own, which are valid until the next.
+func pair(state rsm.Reader, held iter.Seq[shard.Held]) iter.Seq2[*packdir.Pack, []shard.Held] {
+	return func(yield func(*packdir.Pack, []shard.Held) bool) {
+		next, stop := iter.Pull(held)
+		defer stop()
+		h, more := next()
+		var own []shard.Held
+		for p := range packdir.Stored(state) {
+			id := p.PackID()
+			for own = own[:0]; more && h.Pack.Compare(id) <= 0; h, more = next() {
+				if h.Pack == id {
+					own = append(own, h)
+				}
+			}
+			if !yield(p, own) {
+				return
+			}
+		}
+	}
 }
 
 // keepRepaired audits whenever something may have changed, and repairs what it finds.

@@ -1,9 +1,9 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"slices"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/packdir"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -89,32 +88,50 @@ func (s *Service) compactDisk(ctx context.Context, effort shard.Effort) (scan ti
 	if space := s.store.Space(); space.Free <= 0 || effort == shard.Thorough && space.Free < max(space.Headroom, space.Used/16) {
 		effort = shard.Squeeze
 	}
-	start := time.Now()
-	found := s.findDead(s.store.List())
-	scan = time.Since(start)
-	if effort > shard.Routine {
-		found.strays = s.awaitPlaces(ctx, found.strays)
-	}
+	var lagErr error
+	clean, rewriteErr := s.store.Compact(ctx, judge(func(held []shard.Held) shard.Cuts {
+		start := time.Now()
+		found := s.findDead(held)
+		scan += time.Since(start)
+		if effort > shard.Routine {
+			found.strays = s.awaitPlaces(ctx, found.strays)
+		}
+		if fenced, failed := s.fence(ctx, found.strays, start); fenced {
+			found = s.findDead(held) // a stray may have got its place just before
+		} else {
+			err = cmp.Or(err, failed)
+		}
+		s.store.Remove(found.orphans)
+		start = time.Now()
+		keep, failed := s.confirm(ctx, found.keep)
+		scan, lagErr = scan+time.Since(start), cmp.Or(lagErr, failed)
+		return keep
+	}), effort)
+	return scan, errors.Join(err, lagErr, rewriteErr, s.dead.note(clean && lagErr == nil))
+}
+
+type judge func([]shard.Held) shard.Cuts
+
+func (j judge) Judge(held []shard.Held) shard.Cuts { return j(held) }
+
+// fence makes the writers of those strays start again that are old enough, and reports whether there were any.
+func (s *Service) fence(ctx context.Context, strays []shard.Held, listed time.Time) (bool, error) {
 	fence := &packdir.Fence{}
-	for _, h := range found.strays {
-		if h.Age+time.Since(start) >= orphanAge {
+	for _, h := range strays {
+		if h.Age+time.Since(listed) >= orphanAge {
 			fence.Before = max(fence.Before, h.Begun+1)
 		}
 	}
-	if fence.Before > 0 {
-		if _, err = (&packdir.Command{Fence: fence}).Propose(ctx, s.config.Log); err == nil {
-			// This log has not got as far as these began, so they are from one that the cell has given up.
-			applied := s.config.Log.Applied()
-			s.store.Remove(slices.DeleteFunc(found.strays, func(h shard.Held) bool { return h.Begun <= applied }))
-			found = s.findDead(s.store.List()) // a stray may have got its place just before
-		}
+	if fence.Before == 0 {
+		return false, nil
 	}
-	s.store.Remove(found.orphans)
-	start = time.Now()
-	keep, lagErr := s.confirm(ctx, found.keep)
-	scan += time.Since(start)
-	clean, rewriteErr := s.store.Compact(ctx, keep, effort)
-	return scan, errors.Join(err, lagErr, rewriteErr, s.dead.note(clean && lagErr == nil))
+	if _, err := (&packdir.Command{Fence: fence}).Propose(ctx, s.config.Log); err != nil {
+		return false, err
+	}
+	// This log has not got as far as these began, so they are from one that the cell has given up.
+	applied := s.config.Log.Applied()
+	s.store.Remove(slices.DeleteFunc(strays, func(h shard.Held) bool { return h.Begun <= applied }))
+	return true, nil
 }
 
 // confirm works the cuts out again from a state that is later than their shards. A pack can be
@@ -171,39 +188,15 @@ func (s *Service) findDead(held []shard.Held) deadShards {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	fence := packdir.FencedBefore(state)
-	for p, shards := range pair(state, held) {
-		for _, h := range shards {
-			switch {
-			case s.isMine(p, h):
-				s.addCut(found.keep, p, h)
-			case h.Begun < max(fence, p.GetStripe().GetBegun()):
-				found.orphans = append(found.orphans, h)
-			default:
-				found.strays = append(found.strays, h)
-			}
+	for _, h := range held {
+		switch p := packdir.Get(state, h.Pack); {
+		case s.isMine(p, h):
+			s.addCut(found.keep, p, h)
+		case h.Begun < max(fence, p.GetStripe().GetBegun()):
+			found.orphans = append(found.orphans, h)
+		default:
+			found.strays = append(found.strays, h)
 		}
 	}
 	return found
-}
-
-// pair yields each pack of the directory with those of the sorted shards that are its own, and
-// the other shards with a nil pack.
-func pair(state rsm.Reader, held []shard.Held) iter.Seq2[*packdir.Pack, []shard.Held] {
-	return func(yield func(*packdir.Pack, []shard.Held) bool) {
-		for p := range packdir.Stored(state) {
-			id, from := p.PackID(), 0
-			for from < len(held) && held[from].Pack.Compare(id) < 0 {
-				from++
-			}
-			to := from
-			for to < len(held) && held[to].Pack == id {
-				to++
-			}
-			if from > 0 && !yield(nil, held[:from]) || !yield(p, held[from:to]) {
-				return
-			}
-			held = held[to:]
-		}
-		yield(nil, held)
-	}
 }

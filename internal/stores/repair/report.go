@@ -34,6 +34,7 @@ type health struct {
 
 	mu                 sync.Mutex
 	missing            map[vault.PackID]struct{}
+	more               uint64
 	stranded           bool
 	answered, mapKnown uint64 // the rescans and the map's version that the audit covers
 }
@@ -47,6 +48,7 @@ func (h *health) set(found findings, rescans, mapVersion uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.missing, h.stranded, h.answered, h.mapKnown = maps.Clone(found.missing), found.stranded > 0, rescans, mapVersion
+	h.more = found.more
 }
 
 func (h *health) current(rescans, mapVersion uint64) bool {
@@ -66,7 +68,7 @@ func (s *Service) ownHealth(list int) *HealthReply {
 	h := &s.health
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	reply := &HealthReply{Audited: h.answered == h.rescans.Load(), Unlisted: uint64(len(h.missing)), OldestDeadByteAge: int64(s.dead.age())}
+	reply := &HealthReply{Audited: h.answered == h.rescans.Load(), Unlisted: uint64(len(h.missing)) + h.more, OldestDeadByteAge: int64(s.dead.age())}
 	for id := range h.missing {
 		if list--; list < 0 {
 			break

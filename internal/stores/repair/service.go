@@ -85,6 +85,9 @@ func New(config Config) *Service {
 
 // Run repairs, compacts and scrubs until ctx ends. Call it once the node has caught up.
 func (s *Service) Run(ctx context.Context) error {
+	if s.store.AwaitLoaded(ctx) != nil {
+		return nil // the node is stopping
+	}
 	var jobs sync.WaitGroup
 	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed} {
 		jobs.Go(func() { job(ctx) })

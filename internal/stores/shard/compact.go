@@ -54,31 +54,42 @@ type Cut struct {
 }
 
 func (c Cuts) at(key Key, p place) (Cut, bool) {
-	if cut, ok := c[key]; ok && cut.Of.Begun == p.begun && cut.Of.stored == p.stored {
+	if cut, ok := c[key]; ok && cut.Of.Begun == p.begun && cut.Of.at.stored == p.stored {
 		return cut, true
 	}
 	return Cut{}, false
 }
 
+// Judge says what is dead among a part of the store's shards, which come in the order of their packs.
+// It may call Remove for those that are dead as a whole.
+type Judge interface{ Judge([]Held) Cuts }
+
+// Judge implements Judge, for cuts that are known beforehand.
+func (c Cuts) Judge([]Held) Cuts { return c }
+
 // Remove forgets shards that were not put again since they were listed. Compact takes their bytes away.
 func (s *Store) Remove(held []Held) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, h := range held {
-		if p, ok := s.shards[h.Key]; ok && p.begun == h.Begun {
-			p.segment.garbage = true
-			delete(s.shards, h.Key)
-			delete(s.damaged, h.Key)
-		}
+	if len(held) == 0 {
+		return
 	}
+	_ = s.update(func(t *txn) { // it has told Stop, and Compact fails too
+		for _, h := range held {
+			if p, ok := t.shard(h.Key); ok && p.begun == h.Begun {
+				t.disown(h.Key, p)
+			}
+		}
+	})
 }
 
 // Compacted returns how many bytes compactions have written.
 func (s *Store) Compacted() uint64 { return s.compacted.Load() }
 
-// Compact takes off the disk the bytes of removed shards, and of the slots that keep leaves out of
-// those that it names, as far as the effort goes. It reports whether no dead bytes that are due are left.
-func (s *Store) Compact(ctx context.Context, keep Cuts, effort Effort) (clean bool, err error) {
+// Compact takes off the disk the bytes of removed shards, and of the slots that judge, if any, cuts
+// away, as far as the effort goes. It reports whether no dead bytes that are due are left.
+func (s *Store) Compact(ctx context.Context, judge Judge, effort Effort) (clean bool, err error) {
+	if err := s.AwaitLoaded(ctx); err != nil {
+		return false, err
+	}
 	awaited := effort >= Thorough
 	if awaited {
 		s.hurried.Add(1)
@@ -87,12 +98,43 @@ func (s *Store) Compact(ctx context.Context, keep Cuts, effort Effort) (clean bo
 	defer s.rewriting.Unlock()
 	if awaited {
 		s.hurried.Add(-1)
-		for key, cut := range keep {
-			cut.Due = true
-			keep[key] = cut
+	}
+	clean = true
+	for from := uint64(0); from != endOfSegments; {
+		held, to, failed := s.part(from, endOfSegments)
+		if failed != nil {
+			return false, failed
+		}
+		var keep Cuts
+		if slices.SortFunc(held, func(a, b Held) int { return a.Pack.Compare(b.Pack) }); judge != nil {
+			keep = judge.Judge(held)
+		}
+		partClean, failed := s.compactPart(ctx, from, to, keep, effort)
+		if errors.Is(failed, errInterrupted) && !awaited {
+			return false, err
+		}
+		// A part that fails for want of space leaves others that may free some.
+		if from, clean, err = to, clean && partClean, cmp.Or(err, failed); from != endOfSegments && !s.wanted(ctx, awaited) {
+			if awaited {
+				err = cmp.Or(err, errInterrupted)
+			}
+			return false, err
 		}
 	}
-	rewrites, wipes, clean := s.plan(keep, effort)
+	return clean, err
+}
+
+// compactPart works on the segments from one number and before another.
+func (s *Store) compactPart(ctx context.Context, from, to uint64, keep Cuts, effort Effort) (clean bool, err error) {
+	awaited := effort >= Thorough
+	for key, cut := range keep {
+		cut.Due = cut.Due || awaited
+		keep[key] = cut
+	}
+	rewrites, wipes, clean, err := s.plan(from, to, keep, effort)
+	if err != nil {
+		return false, err
+	}
 	var both errgroup.Group
 	var unwiped []*plan
 	both.Go(func() error {
@@ -108,8 +150,8 @@ func (s *Store) Compact(ctx context.Context, keep Cuts, effort Effort) (clean bo
 	if err = both.Wait(); err == nil {
 		err = s.rewriteAll(ctx, unwiped, keep, awaited)
 	}
-	if !awaited && errors.Is(err, errInterrupted) {
-		return false, nil
+	if s.spoilt.Load() {
+		return false, s.tableError(errSpoilt)
 	}
 	return clean && err == nil, err
 }
@@ -148,18 +190,21 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 }
 
 // giveWay lets restores and backups go first, and reports whether the compaction should go on.
-// One that nobody waits for gives way to one that somebody does.
 func (s *Store) giveWay(ctx context.Context, awaited bool, weight float64) bool {
-	wanted := func() bool { return ctx.Err() == nil && (awaited || s.hurried.Load() == 0) }
 	if s.Clients != nil {
-		s.Clients.AwaitIdle(ctx, weight, func() bool { return wanted() && s.Space().Free > 0 })
+		s.Clients.AwaitIdle(ctx, weight, func() bool { return s.wanted(ctx, awaited) && s.Space().Free > 0 })
 	}
-	return wanted()
+	return s.wanted(ctx, awaited)
+}
+
+// wanted is false for a compaction that nobody waits for, if there is one that somebody does.
+func (s *Store) wanted(ctx context.Context, awaited bool) bool {
+	return ctx.Err() == nil && s.life.Err() == nil && (awaited || s.hurried.Load() == 0)
 }
 
 // plan is a segment to rewrite or wipe, and the shards in it.
 type plan struct {
-	segment *segment
+	segment segment
 	staying int64 // an estimate
 	shards  []put
 
@@ -168,43 +213,45 @@ type plan struct {
 }
 
 // plan chooses the segments, those that free the most for the least first, and reports whether they hold all that is due.
-func (s *Store) plan(keep Cuts, effort Effort) (rewrites, wipes []*plan, allDue bool) {
-	s.mu.RLock()
-	plans := make(map[*segment]*plan, len(s.segments))
-	for _, seg := range s.segments {
-		plans[seg] = &plan{segment: seg, due: seg.garbage}
-	}
-	for key, p := range s.shards {
-		into, staying := plans[p.segment], int(p.live)
-		if cut, ok := keep.at(key, p); ok && cut.Slots.Len() < staying {
-			staying, into.cut, into.due = cut.Slots.Len(), into.cut+int64(staying-cut.Slots.Len()), into.due || cut.Due
+func (s *Store) plan(from, to uint64, keep Cuts, effort Effort) (rewrites, wipes []*plan, allDue bool, err error) {
+	plans := map[uint64]*plan{}
+	if err := s.view(func(t *txn) {
+		for seg := range t.segmentsIn(from, to) {
+			plans[seg.number] = &plan{segment: seg, due: seg.garbage > 0}
 		}
-		into.staying += int64(p.length)*int64(staying)/int64(max(p.slots, 1)) + 2*headerBytes
+		for key, p := range t.shardsIn(from, to) {
+			into, staying := plans[p.segment], int(p.live)
+			if cut, ok := keep.at(key, p); ok && cut.Slots.Len() < staying {
+				staying, into.cut, into.due = cut.Slots.Len(), into.cut+int64(staying-cut.Slots.Len()), into.due || cut.Due
+			}
+			into.staying += int64(p.length)*int64(staying)/int64(max(p.slots, 1)) + 2*headerBytes
+		}
+	}); err != nil {
+		return nil, nil, false, err
 	}
-	chosen, allDue := map[*segment]bool{}, true
-	for seg, p := range plans {
+	chosen, allDue := map[uint64]bool{}, true
+	for number, p := range plans {
 		switch {
-		case p.cut == 0 && !seg.garbage && !seg.wiped:
-		case effort.pays(p), seg.torn && effort >= Deadline:
-			rewrites, chosen[seg] = append(rewrites, p), true
+		case p.cut == 0 && p.segment.garbage == 0 && !p.segment.wiped:
+		case effort.pays(p), p.segment.torn && effort >= Deadline:
+			rewrites, chosen[number] = append(rewrites, p), true
 		case p.due && effort >= Deadline:
-			wipes, chosen[seg] = append(wipes, p), true
+			wipes, chosen[number] = append(wipes, p), true
 		case p.due:
 			allDue = false
 		}
 	}
-	s.mu.RUnlock()
 	if len(chosen) == 0 {
-		return nil, nil, allDue
+		return nil, nil, allDue, nil
 	}
 	s.retire(chosen)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for key, p := range s.shards {
-		if chosen[p.segment] {
-			plans[p.segment].shards = append(plans[p.segment].shards, put{key: key, begun: p.begun, from: &p})
-		}
-	}
 	slices.SortFunc(rewrites, func(a, b *plan) int { return cmp.Compare(a.staying, b.staying) })
-	return rewrites, wipes, allDue
+	err = s.view(func(t *txn) {
+		for key, p := range t.shardsIn(from, to) {
+			if chosen[p.segment] {
+				plans[p.segment].shards = append(plans[p.segment].shards, put{key: key, begun: p.begun, from: &p})
+			}
+		}
+	})
+	return rewrites, wipes, allDue, err
 }

@@ -5,40 +5,40 @@ import (
 	"io/fs"
 )
 
-// maxInspected bounds the files that one Inspect looks at. Which ones is left to chance.
+// maxInspected bounds the files that one Inspect looks at. Each goes on from where the last ended.
 const maxInspected = 1024
 
 // Inspect notes as damaged the shards whose files were removed or cut short behind the store's back.
 // It reads no data, so that a health report can afford it.
 func (s *Store) Inspect() {
-	sizes := map[*segment]int64{}
-	s.mu.RLock()
-	for _, seg := range s.segments {
-		if sizes[seg] = seg.size; len(sizes) == maxInspected {
-			break
-		}
-	}
-	s.mu.RUnlock()
-	left := map[*segment]int64{}
-	for seg, size := range sizes {
-		if info, err := s.FS.Stat(s.path(seg.number)); errors.Is(err, fs.ErrNotExist) {
-			left[seg] = 0
-		} else if err == nil && info.Size() < size {
-			left[seg] = info.Size()
-		}
-	}
-	if len(left) == 0 {
+	if !s.isLoaded() { // loading does the same
 		return
 	}
 	hit := map[Key]place{}
-	s.mu.RLock()
-	for key, p := range s.shards {
-		end := int64(p.offset) + int64(p.length)
-		if size, short := left[p.segment]; short && end > size && end <= sizes[p.segment] {
-			hit[key] = p
+	_ = s.view(func(t *txn) { // it has told Stop
+		count := 0
+		for seg := range t.segmentsIn(s.inspected.Load(), endOfSegments) {
+			if count++; count > maxInspected {
+				s.inspected.Store(seg.number)
+				return
+			}
+			left := seg.size
+			if info, err := s.FS.Stat(s.path(seg.number)); errors.Is(err, fs.ErrNotExist) {
+				left = 0
+			} else if err == nil {
+				left = info.Size()
+			}
+			if left >= seg.size {
+				continue
+			}
+			for key, p := range t.shardsIn(seg.number, seg.number+1) {
+				if int64(p.offset)+int64(p.length) > left {
+					hit[key] = p
+				}
+			}
 		}
-	}
-	s.mu.RUnlock()
+		s.inspected.Store(0)
+	})
 	for key, p := range hit {
 		s.markDamaged(key, p)
 	}

@@ -29,12 +29,12 @@ var everySlot = refset.Slots(nil).WithRange(0, vault.MaxSlots)
 // Reader reads shards for one goroutine, and keeps their segments open until Close.
 type Reader struct {
 	store *Store
-	files map[*segment]vfs.File
+	files map[uint64]vfs.File
 	into  *pack.Buffer // of what is read; may be nil
 }
 
 // NewReader returns a Reader, which the caller closes soon.
-func (s *Store) NewReader() *Reader { return &Reader{store: s, files: map[*segment]vfs.File{}} }
+func (s *Store) NewReader() *Reader { return &Reader{store: s, files: map[uint64]vfs.File{}} }
 
 // Close lets go of the files.
 func (r *Reader) Close() {
@@ -47,29 +47,31 @@ func (r *Reader) Close() {
 // Read returns a shard with those of the wanted slots that are here and sound, as pack.Select
 // does, or nil if there is none. An error says nothing about the shard.
 func (r *Reader) Read(key Key, want refset.Slots, idsOnly bool) ([]byte, error) {
+	loaded := r.store.isLoaded()
 	for {
-		r.store.mu.RLock()
-		p, ok := r.store.shards[key]
-		r.store.mu.RUnlock()
-		if !ok {
-			return nil, nil
+		p, ok, err := r.store.find(key)
+		var raw []byte
+		if ok {
+			var sound bool
+			if raw, sound, err = r.readAt(key, p, want, idsOnly); err == nil && !sound && !r.store.markDamaged(key, p) {
+				continue // a rewrite moved it meanwhile
+			}
 		}
-		raw, sound, err := r.readAt(key, p, want, idsOnly)
-		if err != nil || sound || r.store.markDamaged(key, p) {
-			return raw, err
+		if err == nil && raw == nil && !loaded {
+			return nil, errLoading
 		}
-		// A rewrite moved it meanwhile.
+		return raw, err
 	}
 }
 
-func (r *Reader) open(seg *segment) (file vfs.File, err error) {
+func (r *Reader) open(seg uint64) (file vfs.File, err error) {
 	if file = r.files[seg]; file != nil {
 		return file, nil
 	}
 	if len(r.files) >= maxOpenFiles {
 		r.Close()
 	}
-	if file, err = r.store.FS.Open(r.store.path(seg.number)); err == nil {
+	if file, err = r.store.FS.Open(r.store.path(seg)); err == nil {
 		r.files[seg] = file
 	}
 	return file, err
@@ -77,9 +79,7 @@ func (r *Reader) open(seg *segment) (file vfs.File, err error) {
 
 // expect starts the disk on a shard of which so many slots will be read. The read reports any failure.
 func (r *Reader) expect(key Key, slots int) {
-	r.store.mu.RLock()
-	p, ok := r.store.shards[key]
-	r.store.mu.RUnlock()
+	p, ok, _ := r.store.find(key)
 	if !ok {
 		return
 	}
@@ -132,23 +132,24 @@ func (s *Store) whole(key Key, p place) bool {
 }
 
 // markDamaged reports whether p is still the shard's place.
-func (s *Store) markDamaged(key Key, p place) bool {
-	s.mu.RLock()
-	wiping := p.segment.wiping
-	s.mu.RUnlock()
+func (s *Store) markDamaged(key Key, p place) (current bool) {
+	s.mu.Lock()
+	wiping := s.wiping[p.segment]
+	s.mu.Unlock()
 	if wiping != nil { // the reader may have seen half of a change
 		<-wiping
 	}
-	s.mu.Lock()
-	current := s.shards[key] == p
-	_, known := s.damaged[key]
-	if current {
-		s.damaged[key] = struct{}{}
-	}
-	s.mu.Unlock()
+	known := true
+	_ = s.update(func(t *txn) { // it has told Stop, and the next lookup fails too
+		now, ok := t.shard(key)
+		if current, known = ok && now.is(p), now.damaged; current && !known {
+			now.damaged = true
+			t.setShard(key, now)
+		}
+	})
 	if current && !known {
 		s.warnings.Do(func() {
-			s.Logger.Warn("a stored shard is damaged", "shard", key.String(), "file", s.path(p.segment.number))
+			s.Logger.Warn("a stored shard is damaged", "shard", key.String(), "file", s.path(p.segment))
 		})
 		s.OnDamage()
 	}
@@ -158,11 +159,9 @@ func (s *Store) markDamaged(key Key, p place) bool {
 // Check reads a whole shard, and notes it as damaged unless it is sound and has the slots that need returns.
 // need is called afterwards, since a rewrite may drop slots meanwhile.
 func (r *Reader) Check(key Key, need func() refset.Slots) error {
-	r.store.mu.RLock()
-	p, ok := r.store.shards[key]
-	r.store.mu.RUnlock()
+	p, ok, err := r.store.find(key)
 	if !ok {
-		return nil
+		return err
 	}
 	raw, sound, err := r.readAt(key, p, everySlot, false)
 	if err != nil {

@@ -81,15 +81,5 @@ func (s *Store) rewriteSegment(p *plan, keep Cuts) error {
 	if err := s.FS.Remove(s.path(p.segment.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return diskError(err)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, one := range p.shards {
-		if s.shards[one.key].segment == p.segment {
-			delete(s.shards, one.key)
-			delete(s.damaged, one.key)
-		}
-	}
-	delete(s.segments, p.segment.number)
-	s.used -= p.segment.size
-	return nil
+	return s.update(func(t *txn) { t.forget(p.segment.number) })
 }

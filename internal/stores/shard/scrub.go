@@ -23,17 +23,16 @@ const (
 	scrubPatience = 10 * time.Second
 )
 
-// Scrub checks every shard, in the order in which they lie on the disk. It starts at a random one, so that a node
+// Scrub checks every shard, in the order in which they lie on the disk. It starts at a random segment, so that a node
 // that restarts often still covers them all. need returns the slots that a pack's shard must have.
 func (s *Store) Scrub(ctx context.Context, need func(vault.PackID) refset.Slots) (err error) {
-	held := s.List()
-	slices.SortFunc(held, func(a, b Held) int { return cmp.Compare(a.position, b.position) })
-	first, spent := rand.N(len(held)+1), 0
+	if err := s.AwaitLoaded(ctx); err != nil {
+		return err
+	}
 	reader := s.NewReader()
 	defer reader.Close()
-	reads := s.reads.Load()
-	for i := range held {
-		h := held[(first+i)%len(held)]
+	reads, spent := s.reads.Load(), 0
+	for h := range s.inDiskOrder {
 		err = cmp.Or(reader.Check(h.Key, func() refset.Slots { return need(h.Pack) }), err)
 		if reads, spent = reads+1, spent+h.Bytes+scrubOverhead; spent < scrubStep {
 			continue
@@ -53,4 +52,30 @@ func (s *Store) Scrub(ctx context.Context, need func(vault.PackID) refset.Slots)
 		}
 	}
 	return err
+}
+
+// inDiskOrder ends with the segments that were made meanwhile, since rewrites move shards there unchecked.
+func (s *Store) inDiskOrder(yield func(Held) bool) {
+	between := func(from, to uint64) bool {
+		for from < to {
+			held, next, err := s.part(from, to)
+			slices.SortFunc(held, func(a, b Held) int {
+				return cmp.Or(cmp.Compare(a.at.segment, b.at.segment), cmp.Compare(a.at.offset, b.at.offset))
+			})
+			if from = next; err != nil || slices.ContainsFunc(held, func(h Held) bool { return !yield(h) }) {
+				return false
+			}
+		}
+		return true
+	}
+	sum := parseSummary(s.places.Point().Note)
+	first, skip := uint64(0), rand.N(sum.segments+1)
+	_ = s.view(func(t *txn) { // it has told Stop
+		for seg := range t.segmentsIn(0, sum.next) {
+			if first, skip = seg.number, skip-1; skip < 0 {
+				return
+			}
+		}
+	})
+	_ = between(first, sum.next) && between(0, first) && between(sum.next, parseSummary(s.places.Point().Note).next)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
@@ -63,6 +64,10 @@ func parseRecord(raw []byte) (r record, ok bool, err error) {
 }
 
 func (r record) end() int64 { return int64(r.offset) + int64(r.length) }
+
+func (r record) place(segment uint64, stored time.Duration) place {
+	return place{segment, r.begun, stored, r.offset, r.length, r.slots, r.slots, false}
+}
 
 func appendFooter(dst []byte, records []record) []byte {
 	for _, r := range records {

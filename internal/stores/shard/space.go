@@ -30,19 +30,20 @@ type Space struct {
 
 // Space returns the figures.
 func (s *Store) Space() Space {
+	used := s.used.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.space.asked) > spaceMaxAge {
 		// A file system that cannot tell still refuses writes once it is full.
-		s.space = diskSpace{time.Now(), math.MaxInt64 / 4, math.MaxInt64 / 4, s.used}
+		s.space = diskSpace{time.Now(), math.MaxInt64 / 4, math.MaxInt64 / 4, used}
 		if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
 			s.space.free, s.space.total = int64(usage.AvailBytes), int64(usage.TotalBytes)
 		}
 	}
 	headroom := min(s.space.total/headroomPart, maxHeadroom)
-	space := Space{Used: s.used, Free: s.space.free - (s.used - s.space.used) - headroom, Headroom: headroom}
-	if headroom = min(s.Capacity/headroomPart, maxHeadroom); s.Capacity > 0 && s.Capacity-s.used-headroom < space.Free {
-		space.Free, space.Headroom = s.Capacity-s.used-headroom, headroom
+	space := Space{Used: used, Free: s.space.free - (used - s.space.used) - headroom, Headroom: headroom}
+	if headroom = min(s.Capacity/headroomPart, maxHeadroom); s.Capacity > 0 && s.Capacity-used-headroom < space.Free {
+		space.Free, space.Headroom = s.Capacity-used-headroom, headroom
 	}
 	return space
 }

@@ -31,6 +31,8 @@ type wipe struct {
 	*plan
 	writes []*Overwrite
 	live   []uint16 // of each of the plan's shards, afterwards
+	// garbage is how much of the segment's count the writes cover.
+	garbage uint32
 }
 
 // wipeSegments returns the plans that it could not carry out, whose segments must be rewritten instead.
@@ -44,34 +46,47 @@ func (s *Store) wipeSegments(plans []*plan, keep Cuts) (rest []*plan) {
 			journal.Segments = append(journal.Segments, &SegmentWipe{Number: p.segment.number, Writes: w.writes})
 		}
 	}
-	done := make(chan struct{})
-	defer close(done)
-	s.mu.Lock()
-	for _, w := range wipes {
-		w.segment.wiping = done
-	}
-	s.mu.Unlock()
+	defer s.announce(wipes)()
 	err := s.overwrite(journal)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, w := range wipes {
-		if w.segment.wiping = nil; err != nil {
-			w.segment.garbage, w.segment.torn = true, true
-			continue
-		}
-		w.segment.wiped = true
-		for i, one := range w.shards {
-			if p := s.shards[one.key]; p == *one.from {
-				p.live = w.live[i]
-				s.shards[one.key] = p
+	_ = s.update(func(t *txn) { // it has told Stop, and the compaction's next step fails too
+		for _, w := range wipes {
+			if err != nil {
+				t.edit(w.segment.number, (*segment).tear)
+				continue
+			}
+			t.edit(w.segment.number, func(seg *segment) { seg.wiped, seg.garbage = true, seg.garbage-w.garbage })
+			for i, one := range w.shards {
+				if w.live[i] == one.from.live {
+					continue
+				}
+				if p, ok := t.shard(one.key); ok && p.is(*one.from) {
+					p.live = w.live[i]
+					t.setShard(one.key, p)
+				}
 			}
 		}
-	}
+	})
 	if err != nil {
 		s.Logger.Warn("wiping dead bytes failed, so their files are rewritten", "error", err)
 		return plans
 	}
 	return rest
+}
+
+// announce has readers that meet damage in the segments wait until over is called.
+func (s *Store) announce(wipes []wipe) (over func()) {
+	done := make(chan struct{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range wipes {
+		s.wiping[w.segment.number] = done
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		clear(s.wiping)
+		close(done)
+	}
 }
 
 func (s *Store) prepareWipe(p *plan, keep Cuts) (w wipe, err error) {
@@ -103,21 +118,23 @@ func (s *Store) prepareWipe(p *plan, keep Cuts) (w wipe, err error) {
 
 // addUnowned adds the records that no shard owns any more. Each keeps its line in the footer, with no slots.
 func (s *Store) addUnowned(w *wipe, file io.ReaderAt) error {
-	s.mu.RLock()
-	size, garbage := w.segment.size, w.segment.garbage
-	s.mu.RUnlock()
-	if !garbage {
-		return nil
+	var seg segment
+	owned := map[uint32]bool{}
+	if err := s.view(func(t *txn) {
+		seg, _ = t.segment(w.segment.number)
+		for _, p := range t.shardsIn(seg.number, seg.number+1) {
+			owned[p.offset] = true
+		}
+	}); err != nil || seg.garbage == 0 {
+		return err
 	}
-	records := readFooter(file, size)
+	records := readFooter(file, seg.size)
 	if records == nil {
 		return errors.New("it has no footer")
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	w.segment.garbage = false
+	w.garbage = seg.garbage
 	for i, r := range records {
-		if p := s.shards[r.key]; r.slots > 0 && (p.segment != w.segment || p.offset != r.offset) {
+		if r.slots > 0 && !owned[r.offset] {
 			line := records[len(records)-1].end() + int64(i)*headerBytes
 			w.writes = append(w.writes,
 				&Overwrite{Offset: int64(r.offset) - headerBytes, Zeros: headerBytes + r.length},
@@ -136,10 +153,7 @@ func (s *Store) overwrite(journal *Wipes) error {
 	}
 	s.writing.RLock()
 	defer s.writing.RUnlock()
-	s.mu.RLock()
-	closed := s.closed
-	s.mu.RUnlock()
-	if closed {
+	if s.life.Err() != nil {
 		return errStopping
 	}
 	if err := s.finishWipes(); err != nil { // those that failed

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"syscall"
@@ -98,23 +100,13 @@ func (l *lane) commit(fill func(*writer) error) error {
 	if err = fill(w); err == nil {
 		err = w.sync()
 	}
+	if err == nil {
+		err = s.update(func(t *txn) { w.index(t, w.records[first:]) })
+	}
 	if err != nil {
 		w.abandon()
 		return diskError(err)
 	}
-	s.mu.Lock()
-	for i, r := range w.records[first:] {
-		switch from, to := w.origins[i], s.placeOf(w.segment, r); {
-		case from == nil:
-			s.index(r.key, to)
-		case s.shards[r.key] == *from:
-			to.stored = from.stored
-			s.shards[r.key] = to
-		default:
-			w.segment.garbage = true
-		}
-	}
-	s.mu.Unlock()
 	if w.end >= segmentBytes {
 		w.seal()
 	} else {
@@ -139,7 +131,7 @@ func (l *lane) take() (*writer, error) {
 
 // retire closes those open segments that are in the set, or all for nil. Once it returns, no more
 // shards arrive in them.
-func (l *lane) retire(set map[*segment]bool) {
+func (l *lane) retire(set map[uint64]bool) {
 	l.busy.Lock()
 	defer l.busy.Unlock()
 	l.idle = slices.DeleteFunc(l.idle, func(w *writer) bool {
@@ -161,7 +153,7 @@ func diskError(err error) error {
 // writer appends to one segment.
 type writer struct {
 	store   *Store
-	segment *segment
+	segment uint64
 	file    vfs.File
 	end     int64
 	records []record
@@ -170,21 +162,48 @@ type writer struct {
 }
 
 func (s *Store) newWriter() (*writer, error) {
-	s.mu.Lock()
-	seg, closed := &segment{number: s.next}, s.closed
-	s.next++
-	s.mu.Unlock()
-	if closed {
+	if s.life.Err() != nil {
 		return nil, errStopping
 	}
-	file, err := s.FS.Create(s.path(seg.number), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	w := &writer{store: s}
+	var unknown error
+	err := s.update(func(t *txn) {
+		// A file may be there that has yet to be loaded.
+		for w.segment = t.next; !s.isLoaded(); w.segment++ {
+			if _, err := s.FS.Stat(s.path(w.segment)); errors.Is(err, fs.ErrNotExist) {
+				break
+			} else if unknown = err; err != nil {
+				return
+			}
+		}
+		t.edit(w.segment, func(*segment) {})
+		t.open = append(t.open, w.segment)
+	})
+	if err = cmp.Or(err, unknown); err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.segments[seg.number] = seg
-	return &writer{store: s, segment: seg, file: file}, nil
+	if w.file, err = s.FS.Create(s.path(w.segment), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, errors.Join(err, s.update(func(t *txn) { t.forget(w.segment) }))
+	}
+	return w, nil
+}
+
+// index gives their places to the records of a commit.
+func (w *writer) index(t *txn, records []record) {
+	t.edit(w.segment, func(seg *segment) { seg.size = w.end })
+	now := w.store.clock()
+	for i, r := range records {
+		from, to := w.origins[i], r.place(w.segment, now)
+		if from == nil {
+			t.index(r.key, to)
+		} else if old, ok := t.shard(r.key); ok && old.is(*from) {
+			to.stored, to.damaged = old.stored, old.damaged
+			t.deleteShard(r.key, old)
+			t.setShard(r.key, to)
+		} else {
+			t.edit(w.segment, (*segment).disown)
+		}
+	}
 }
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -192,7 +211,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // write appends the records, joining small ones into one system call.
 func (w *writer) write(puts []put) (err error) {
 	pooled := writeBuffers.Get().(*[]byte)
-	buffer, start := (*pooled)[:0], w.end
+	buffer := (*pooled)[:0]
 	flush := func(data []byte) {
 		if err == nil && len(data) > 0 {
 			_, err = w.file.Write(data)
@@ -213,15 +232,7 @@ func (w *writer) write(puts []put) (err error) {
 	flush(buffer)
 	*pooled = buffer
 	writeBuffers.Put(pooled)
-	w.store.grow(w.segment, w.end-start)
 	return err
-}
-
-func (s *Store) grow(seg *segment, bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	seg.size += bytes
-	s.used += bytes
 }
 
 func (w *writer) sync() error {
@@ -229,7 +240,7 @@ func (w *writer) sync() error {
 		return err
 	}
 	// Writes to a file that someone removed succeed, and are lost.
-	if _, err := w.store.FS.Stat(w.store.path(w.segment.number)); err != nil || w.named {
+	if _, err := w.store.FS.Stat(w.store.path(w.segment)); err != nil || w.named {
 		return err
 	}
 	w.named = true
@@ -242,20 +253,28 @@ func (w *writer) seal() {
 		w.abandon()
 		return
 	}
-	w.store.writeFooter(w.file, w.segment, w.records)
-	closeQuietly(w.file)
+	size := w.end + writeFooter(w.file, w.records)
+	w.finish(func(seg *segment) { seg.size = size })
 }
 
-// writeFooter neither syncs nor fails: a segment without a whole footer is scanned at the next start.
-func (s *Store) writeFooter(file vfs.File, seg *segment, records []record) {
+// writeFooter returns how much it wrote. It neither syncs nor fails: a segment without a whole footer is scanned when it is loaded.
+func writeFooter(file vfs.File, records []record) int64 {
 	n, _ := file.WriteAt(appendFooter(nil, records), records[len(records)-1].end())
-	s.grow(seg, int64(n))
+	return int64(n)
 }
 
 // abandon gives up a segment after an error, since what its tail holds is not known.
 func (w *writer) abandon() {
+	w.finish(func(seg *segment) {
+		seg.size = w.end
+		seg.tear()
+	})
+}
+
+func (w *writer) finish(change func(*segment)) {
 	closeQuietly(w.file)
-	w.store.mu.Lock()
-	defer w.store.mu.Unlock()
-	w.segment.garbage, w.segment.torn = true, true
+	_ = w.store.update(func(t *txn) { // it has told Stop
+		t.edit(w.segment, change)
+		t.finish(w.segment)
+	})
 }
