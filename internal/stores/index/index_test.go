@@ -286,6 +286,20 @@ func TestAnEmptyOrOldDiskIsRefilledFromTheOtherSite(t *testing.T) {
 	})
 }
 
+func TestAnEmptyDiskIsRefilledThoughItsOwnCellHasNoPacks(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.store(1000)
+		settle()
+		n := c.nodes[len(c.nodes)-1]
+		require.NotZero(t, n.Self().Cell)
+		n.stop()
+		n.disk = disktest.New()
+		n.start()
+		settle()
+		c.requireCounts(1000, 0)
+	})
+}
+
 func TestAPowerCutAtBothSitesLosesNoEntryForLong(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.store(1000)

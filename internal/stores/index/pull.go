@@ -22,16 +22,11 @@ func (s *Service) refill(ctx context.Context, missed gap) error {
 	// Both copies lack only what came after the later of their two gaps began.
 	since := int64(whole)
 	err := pace.Retry(ctx, pullPatience, func() error {
-		for owner, shared := range s.layout().counterparts() {
-			theirs, err := s.pull(ctx, owner, shared)
-			if err != nil {
-				return err
-			}
+		return s.pullAll(ctx, func(theirs gap) {
 			if !missed.kept || !theirs.kept {
 				since = min(since, max(theirs.since, missed.since))
 			}
-		}
-		return nil
+		})
 	})
 	if err != nil || missed.sole {
 		since = missed.since
@@ -40,6 +35,18 @@ func (s *Service) refill(ctx context.Context, missed gap) error {
 		return nil
 	}
 	return s.rebuild(ctx, since)
+}
+
+// pullAll pulls from each owner at the other site that shares partitions with this node, and passes on their gaps.
+func (s *Service) pullAll(ctx context.Context, see func(gap)) error {
+	for owner, shared := range s.layout().counterparts() {
+		theirs, err := s.pull(ctx, owner, shared)
+		if err != nil {
+			return err
+		}
+		see(theirs)
+	}
+	return nil
 }
 
 // pull adds what one owner at the other site has in the shared partitions, and

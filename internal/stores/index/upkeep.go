@@ -70,6 +70,11 @@ func (s *Service) keepWhole(ctx context.Context) {
 	s.persist(ctx, "read the pack directory", func() error { return s.log.Barrier(ctx) })
 	if s.isNew && s.clusterIsNew() {
 		s.gaps.mended()
+		// Other cells may have packs. The other site's copy then has their entries.
+		pull := func() error { return s.pullAll(ctx, func(gap) {}) }
+		if len(s.peers.Map().Cells) > 1 && pace.Retry(ctx, pullPatience, pull) != nil && ctx.Err() == nil {
+			s.gaps.open(gap{})
+		}
 	} else {
 		s.gaps.wake.Ring()
 	}
@@ -98,7 +103,7 @@ func (s *Service) keepWhole(ctx context.Context) {
 	}
 }
 
-// clusterIsNew spares the nodes of a new cluster from all asking each other for nothing.
+// clusterIsNew judges by this node's cell. It spares the nodes of a new cluster from all reading the packs' tables for nothing.
 func (s *Service) clusterIsNew() (isNew bool) {
 	s.log.View(func(r rsm.Reader) {
 		isNew = packdir.Cycle(r) == 0 && packdir.Sum(r).RegisteredPacks == 0 && packdir.SiteWhole(r)
