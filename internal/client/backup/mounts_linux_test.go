@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // mayMount reports whether this process has a mount namespace of its own. If not, it has run the test in one that has.
@@ -74,7 +75,7 @@ func TestR17_AMountThatIsGoneMakesBackupsIncompleteUntilThatIsAccepted(t *testin
 	if !mayMount(t) {
 		return
 	}
-	for _, how := range []string{"unmounted", "bound", "folder removed too", "another in its place", "above the path", "older parent"} {
+	for _, how := range []string{"unmounted", "bound", "folder removed too", "another in its place", "above the path", "older parent", "unusable parent"} {
 		t.Run(how, func(t *testing.T) {
 			g, dir := newGateway(t, 1024), t.TempDir()
 			share, paths := filepath.Join(dir, "srv/share"), []string{filepath.Join(dir, "srv")}
@@ -97,6 +98,8 @@ func TestR17_AMountThatIsGoneMakesBackupsIncompleteUntilThatIsAccepted(t *testin
 				require.NoError(t, os.Remove(share))
 			case "another in its place":
 				mount(t, t.TempDir(), share, "", unix.MS_BIND, "")
+			case "unusable parent":
+				g.backups[0].manifest = &api.Manifest{Coverage: &api.Coverage{Mounts: g.backups[0].manifest.Coverage.Mounts}}
 			case "older parent":
 				g.backups[0].manifest.Coverage = nil
 			}

@@ -38,11 +38,10 @@ type parent struct {
 }
 
 func newParent(r *run, begun *api.BeginReply) *parent {
-	p := &parent{}
+	p := &parent{coverage: begun.ParentManifest.GetCoverage()} // its mounts come even if it cannot be built on
 	if root, err := vault.ParsePointer(begun.ParentManifest.GetRoot()); err == nil {
 		p.chunks.Route, p.chunks.ID, p.chunks.Codec, p.chunks.Cache = r.upload.route.With(floodRetry), r.upload.id, r.Codec, r.Cache
 		p.scanStarted, p.nodes = time.Unix(0, begun.ParentManifest.ScanStarted), map[vault.ChunkKey]vault.Ref{}
-		p.coverage = begun.ParentManifest.Coverage
 		p.duplicates, _ = refset.Decode(begun.Duplicates) // it is only advice
 		p.distrusted = p.coverage == nil && r.review != nil
 		if r.draft != nil {

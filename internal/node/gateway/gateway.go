@@ -80,9 +80,9 @@ func New(config Config) (g *Gateway, err error) {
 		return nil, err
 	}
 	g.groups = newGroups(g)
-	api.Hello.Handle(g.Server, g.hello)
+	api.Hello.Handle(g.Server, g.withMounts(g.hello))
 	api.Save.Handle(g.Server, g.save)
-	api.Begin.Handle(g.Server, g.begin)
+	api.Begin.Handle(g.Server, g.withMounts(g.begin))
 	api.Query.Handle(g.Server, g.query)
 	api.Put.Borrow(g.Server, g.putInTurn)
 	api.Renew.Handle(g.Server, g.renew)
