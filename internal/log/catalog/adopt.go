@@ -74,7 +74,7 @@ func ToAdopt(r rsm.Reader, id vault.BackupID) (commands []*Command) {
 	if b == nil {
 		return nil
 	}
-	adopt, now := &Adopt{Backup: b}, Now(r)
+	adopt, now := &Adopt{Backup: b, Erased: b.Gone.GetErasure() != nil}, Now(r)
 	if b.Sequence = b.settled(r, id); b.Gone == nil {
 		commands, adopt.Refs = Staged(id, adoptNonce, b.EncodedRefs(r))
 		for _, c := range commands {
@@ -142,6 +142,9 @@ func (m *machine) adopt(id vault.BackupID, c *Adopt) (err error) {
 	switch mine := storedBackup(m, id); {
 	case !behind(m, id, mine, theirs.Sequence, theirs.Gone != nil):
 	case theirs.Gone != nil:
+		if c.Erased && liveBackup(m, id) == nil {
+			m.noteErasedRefsLacking()
+		}
 		m.adoptTombstone(id, mine, theirs)
 	case mine == nil || mine.Gone != nil:
 		err = m.adoptBackup(id, c)

@@ -2054,7 +2054,9 @@ type Adopt struct {
 	// The home or its twin is comparing itself with the other, so the ID's upload or undecided intent goes into a new round.
 	AskAgain bool `protobuf:"varint,5,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// The audit events of those requests, which the home may have lost.
-	Events        []*audit.Event `protobuf:"bytes,40,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*audit.Event `protobuf:"bytes,40,rep,name=events,proto3" json:"events,omitempty"`
+	// It is the tombstone of an erased backup, whose refs do not come with it.
+	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,6 +2131,13 @@ func (x *Adopt) GetEvents() []*audit.Event {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *Adopt) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
 }
 
 // Release gives up what interrupted uploads of the matching sources wrote, and forgets what is due by the date.
@@ -2320,14 +2329,15 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xe7\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xff\x01\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x12\n" +
 	"\x04done\x18\x04 \x03(\fR\x04done\x12\x1b\n" +
 	"\task_again\x18\x05 \x01(\bR\baskAgain\x12.\n" +
-	"\x06events\x18( \x03(\v2\x16.lockvault.audit.EventR\x06events\"7\n" +
+	"\x06events\x18( \x03(\v2\x16.lockvault.audit.EventR\x06events\x12\x16\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\"7\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asourcesB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"

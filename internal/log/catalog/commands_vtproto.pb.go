@@ -912,6 +912,7 @@ func (m *Adopt) CloneVT() *Adopt {
 	r.Refs = m.Refs.CloneVT()
 	r.Abandoned = m.Abandoned
 	r.AskAgain = m.AskAgain
+	r.Erased = m.Erased
 	if rhs := m.Done; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3160,6 +3161,16 @@ func (m *Adopt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.Erased {
+		i--
+		if m.Erased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AskAgain {
 		i--
 		if m.AskAgain {
@@ -4213,6 +4224,9 @@ func (m *Adopt) SizeVT() (n int) {
 		}
 	}
 	if m.AskAgain {
+		n += 2
+	}
+	if m.Erased {
 		n += 2
 	}
 	if len(m.Events) > 0 {
@@ -8611,6 +8625,26 @@ func (m *Adopt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AskAgain = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erased = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
@@ -13119,6 +13153,26 @@ func (m *Adopt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AskAgain = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erased = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -67,3 +68,16 @@ func Removals(r rsm.Reader, erased bool) iter.Seq[[]byte] {
 		}
 	}
 }
+
+// unknownBackup stands, among the removed backups, for the erased ones whose refsets the cell has lost with its log.
+var unknownBackup vault.BackupID
+
+func unknownBackupKey() key { return retiredTable.key().id(unknownBackup).u32(0) }
+
+func (m *machine) noteErasedRefsLacking() {
+	m.Set(unknownBackupKey(), refset.Set{}.Encode())
+	m.Delete(lingerTable.key().id(unknownBackup))
+}
+
+// LacksErasedRefs reports whether Removals leaves out some erased backup, which may have reached any slot.
+func LacksErasedRefs(r rsm.Reader) bool { return r.Get(unknownBackupKey()) != nil }

@@ -101,9 +101,18 @@ type Marks struct {
 	Erased, Expired refset.Set
 }
 
+// everyPack is the ID of none.
+var everyPack vault.PackID
+
+// EraseAll counts every slot as Erased, since some cell has lost the refs of an erased backup.
+func (m Marks) EraseAll() { m.Erased.Add(vault.Ref{Pack: everyPack}) }
+
 // due returns the slots whose bytes may no longer wait. A slot that dies with no expired backup to
 // account for it may be a second copy of erased data, or part of an upload that was given up.
 func (m Marks) due(p *Pack, unmarked refset.Slots) refset.Slots {
+	if m.Erased[everyPack] != nil {
+		return storedSlots(p.MayWait)
+	}
 	id := p.PackID()
 	if len(p.Condemned) == 0 && m.Erased[id] == nil {
 		return nil

@@ -120,6 +120,7 @@ func (m *MarksReply) CloneVT() *MarksReply {
 	r.Marking = m.Marking
 	r.Next = m.Next
 	r.None = m.None
+	r.AnyErased = m.AnyErased
 	if rhs := m.Live; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -488,6 +489,16 @@ func (m *MarksReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnyErased {
+		i--
+		if m.AnyErased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.None {
 		i--
 		if m.None {
@@ -811,6 +822,9 @@ func (m *MarksReply) SizeVT() (n int) {
 		}
 	}
 	if m.None {
+		n += 2
+	}
+	if m.AnyErased {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1651,6 +1665,26 @@ func (m *MarksReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.None = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyErased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyErased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2745,6 +2779,26 @@ func (m *MarksReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.None = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyErased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyErased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,20 @@ func TestOnlyBytesThatMerelyExpiredMayWait(t *testing.T) {
 			w.run(10)
 			last.expire()
 		}, false},
+		"erased in a cell that then lost its log, long before its last user expired": {func(w *world, ref vault.Ref) {
+			last := w.begin(1, "b").commit(ref)
+			id := vault.NewBackupID(0, east, 1, 1)
+			var twin rsm.Mem
+			erased := &catalog.Adopt{Backup: &catalog.Backup{Sequence: 2, Gone: &catalog.Tombstone{Erasure: &catalog.Erasure{By: "carol"}}}}
+			at := &rsm.Entry{Site: east.Other(), Emit: func([]byte) {}}
+			_, err := catalog.Apply(&twin, at, (&catalog.Command{Id: id[:], Op: &catalog.Command_Adopt{Adopt: erased}}).Encode())
+			require.NoError(w, err)
+			_, err = w.cells[east][0].Log.Propose(w.Context(), rsm.Catalog, catalog.BatchOf(catalog.ToAdopt(&twin, id)).Encode())
+			require.NoError(w, err)
+			w.run(10)
+			require.False(w, catalog.LacksErasedRefs(w.cells[east][0].state()), "new packs may wait again")
+			last.expire()
+		}, false},
 		"never in a backup": {func(*world, vault.Ref) {}, false},
 		"expired in a cell that had lost some of its log": {func(w *world, ref vault.Ref) {
 			w.begin(0, "a").commit(ref).expire()

@@ -17,7 +17,10 @@ import (
 const replyBytes = 1 << 20
 
 // Marks is what the backups of one snapshot reach. It is good until the next Mark.
-type Marks struct{ live, erased, expired []*run }
+type Marks struct {
+	live, erased, expired []*run
+	anyErased             bool
+}
 
 // Unions keeps each generation's marks from one cycle to the next.
 type Unions struct {
@@ -50,7 +53,7 @@ func (kept *Unions) Mark(ctx context.Context, state rsm.Reader, work *atomic.Uin
 	if err := pinned.trace(ctx, catalog.SparedRoots(state), work); err != nil {
 		return nil, err
 	}
-	marks := &Marks{live: pinned.runs}
+	marks := &Marks{live: pinned.runs, anyErased: catalog.LacksErasedRefs(state)}
 	for _, g := range generations {
 		u := kept.generations[g.ID]
 		if err := u.trace(ctx, u.gained(state, g.ID), work); err != nil {
@@ -105,7 +108,7 @@ func (r *MarksRequest) bounds() (from, to vault.PackID) {
 
 // Read returns the next of the pages that a request is for.
 func (m *Marks) Read(request *MarksRequest) (*MarksReply, error) {
-	reply, at, size := &MarksReply{None: len(m.live)+len(m.erased)+len(m.expired) == 0}, uint32(0), 0
+	reply, at, size := &MarksReply{None: len(m.live)+len(m.erased)+len(m.expired) == 0 && !m.anyErased, AnyErased: m.anyErased}, uint32(0), 0
 	from, to := request.bounds()
 	into := []*[][]byte{&reply.Live, &reply.Erased, &reply.Expired}
 	for kind, runs := range [][]*run{m.live, m.erased, m.expired} {
@@ -136,6 +139,9 @@ func (r *MarksRequest) NewMarks() packdir.Marks {
 
 // Merge adds a reply to the request's marks.
 func (r *MarksRequest) Merge(marks packdir.Marks, reply *MarksReply) error {
+	if reply.AnyErased {
+		marks.EraseAll()
+	}
 	from, to := r.bounds()
 	into := []refset.Set{marks.Live, marks.Erased, marks.Expired}
 	for kind, pages := range [][][]byte{reply.Live, reply.Erased, reply.Expired} {
