@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/cell"
@@ -94,6 +96,8 @@ func (n *node) openCell() (err error) {
 	})
 	if err == nil {
 		n.closers = append(n.closers, n.cell.Close)
+	} else if vault.KindOf(err) == vault.Damaged { // the replay has met rot, and the next start sets the state aside
+		return fmt.Errorf("%w: %w", ErrRestart, err)
 	}
 	return err
 }
