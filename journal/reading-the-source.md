@@ -15,7 +15,9 @@ Linux moves a file's times at the first write to a clean mapped page, and not ag
 | Find writers with a read lease | Only for a file's owner, and it can make the application's own `open` fail. |
 
 Overlayfs does not pass `sync_file_range` down, but does pass down `FIEMAP` with its sync flag. On tmpfs pages are never clean, so
-its files are always read. An overlay on tmpfs cannot be told from one on a disk, and is the case that remains.
+its files are always read. An overlay on tmpfs cannot be told from one on a disk by `statfs` or, in a container, by its options. But there `FIEMAP` fails.
+So a file whose pages could not be cleaned is saved with a change time of 0, and the next backup reads it. That took the place of a check of each listed file's device.
+Probing while listing would have opened every unchanged file of every overlay.
 
 A file that an earlier release saved stale would stay so, as would a credential that it saved. So a parent without a `Coverage` is not trusted, once.
 
@@ -30,12 +32,20 @@ The manifest lists the mounts that the backup has files from. A missing one is c
 length of a backup. Comparing the table at the start and the end would have raised an alarm for each automount that expired after it was saved.
 So the table is read again only when an open fails or finds another inode.
 
-## Folders that move
+A named path that a missing mount left empty used to end the whole backup, so `/etc` went unsaved because `/home` was not mounted. It is now a missing mount like any other.
+If it is the only path there is still no backup: one of no files would become `latest`.
+
+## Folders and files that move
 
 A folder moved from ahead of the walk to behind it is never listed, so no error can show it. After the last file, each listed folder gets one
 more `stat`. Those that changed are listed again, and a subfolder counts as missed if the walk did not get it whole and it holds a file older than
 the backup. That test keeps new folders, copies and reused inode numbers at exit 0. It costs about 40 bytes and one call a folder: an unchanged tree of
 16,703 entries in 1,667 folders took 0.23 to 0.31 CPU-seconds before, and 0.25 to 0.31 after. A second full walk would have needed no memory, and read every folder twice.
+
+A single file was missed in the same way, and so was a log that was rotated between its listing and its reading. The walk now keeps a hash of each inode that it met,
+8 bytes a file, and a file in a changed folder is missed if it is not among them and was born before the backup. A move sets the change time, and `cp -a` or `rsync` keep
+the modification time, so only the birth time tells a moved file from a new one. Where there is none, as on some shares, the modification time stands in, and such a copy gives exit 7.
+Saving the file after all would be better than naming it, but the tree is written in order, and its place has passed.
 
 ## Secrets
 

@@ -14,10 +14,9 @@ import (
 // visit takes the walk's next node.
 func (p *pipeline) visit(n *source.Node) error {
 	old := p.parent.find(n.Path)
-	if n.Deserted && !p.AllowEmpty && p.parent.hadContents(n.Path) {
+	if p.markUncovered(n); p.wasEmptied(n) {
 		return turnedEmpty(p.Tree.Locate(n.Path), "is a disk not mounted?")
 	}
-	p.markUncovered(n)
 	switch {
 	case n.Kind != tree.File:
 		p.yield(n.ListingBytes)

@@ -112,6 +112,46 @@ func TestR17_AMountThatIsGoneMakesBackupsIncompleteUntilThatIsAccepted(t *testin
 	}
 }
 
+func TestR17_ANamedFolderThatAMissingMountLeavesEmptyCostsOnlyItsOwnFiles(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for _, how := range []string{"unmounted", "another in its place", "above the path", "below the path", "older parent"} {
+		t.Run(how, func(t *testing.T) {
+			g, dir := newGateway(t, 1024), t.TempDir()
+			etc, point, named := dir+"/etc", dir+"/srv/home", dir+"/srv/home"
+			switch how {
+			case "above the path":
+				named += "/ana"
+			case "below the path":
+				named = dir + "/srv"
+			}
+			require.NoError(t, os.MkdirAll(named, 0o755))
+			unmount := mountMemory(t, point)
+			writeFiles(t, dir, map[string]string{"etc/f": "1", "srv/home/ana/doc": "2"})
+			settle()
+			require.Empty(t, g.paths(source.Filter{}, nil, etc, named))
+			alone := newGateway(t, 1024)
+			require.Empty(t, alone.paths(source.Filter{}, nil, named))
+			switch unmount(); how {
+			case "another in its place":
+				mount(t, t.TempDir(), point, "", unix.MS_BIND, "")
+			case "below the path":
+				require.NoError(t, os.Remove(point))
+			case "older parent":
+				g.backups[0].manifest.Coverage, alone.backups[0].manifest.Coverage = nil, nil
+			}
+			for range 2 {
+				require.Equal(t, []string{"unreadable " + point}, g.paths(source.Filter{}, nil, etc, named))
+				g.requireFiles(map[string]string{"etc/f": "1"})
+			}
+			_, err := alone.disk(&meddler{}, named)
+			require.ErrorContains(t, err, "it is not mounted now")
+			require.Len(t, alone.backups, 1, "a backup of no files would become the latest")
+		})
+	}
+}
+
 func TestMountsThatAreNotMissed(t *testing.T) {
 	if !mayMount(t) {
 		return
@@ -218,6 +258,15 @@ func TestWritesThroughAMemoryMapAreSavedFromTmpfsAndOverlays(t *testing.T) {
 	memory, merged := t.TempDir(), t.TempDir()
 	mountMemory(t, memory)
 	requireMappedWritesAreSaved(t, memory)
+	t.Run("over tmpfs", func(t *testing.T) {
+		writeFiles(t, memory, map[string]string{"upper/db": "", "work/made": ""})
+		over := t.TempDir()
+		if unix.Mount("overlay", over, "overlay", 0, "lowerdir="+t.TempDir()+",upperdir="+memory+"/upper,workdir="+memory+"/work") != nil {
+			t.Skip("this user cannot mount an overlay")
+		}
+		defer func() { _ = unix.Unmount(over, unix.MNT_DETACH) }()
+		requireMappedWritesAreSaved(t, over)
+	})
 	var fs unix.Statfs_t
 	require.NoError(t, unix.Statfs(merged, &fs))
 	if fs.Type == unix.TMPFS_MAGIC || unix.Mount("overlay", merged, "overlay", 0, "lowerdir="+t.TempDir()+",upperdir="+t.TempDir()+",workdir="+t.TempDir()) != nil {

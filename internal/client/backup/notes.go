@@ -95,8 +95,8 @@ func (r *run) record(n *source.Node) error {
 	if n.Content.Level > 0 && r.draft != nil {
 		return errNotSmall
 	}
-	if n.XattrErr != nil && n.Kind == tree.File {
-		n.ChangeTime = time.Unix(0, 0) // so that the next backup tries again
+	if (n.XattrErr != nil || n.Unstamped) && n.Kind == tree.File {
+		n.ChangeTime = time.Unix(0, 0) // so that the next backup reads it again
 	}
 	return r.builder.Add(&n.Entry)
 }
@@ -128,6 +128,12 @@ func (r *run) markUncovered(n *source.Node) {
 	if p := r.parent; p.distrusted && !r.AllowEmpty && n.EmptySince(p.scanStarted) && p.hadContents(n.Path) {
 		n.Err = source.ErrMountGone
 	}
+}
+
+// wasEmptied reports whether a named folder has lost all that the parent had in it, and no missing mount accounts for that.
+func (r *run) wasEmptied(n *source.Node) bool {
+	return n.Deserted && n.Err == nil && !r.AllowEmpty && r.parent.hadContents(n.Path) &&
+		(r.review == nil || !r.review.LacksMount(n.Path, r.parent.coverage.GetMounts()))
 }
 
 // finishReview counts what the walk has missed, and notes in the manifest all that the backup lacks.

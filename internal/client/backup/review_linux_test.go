@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +57,54 @@ func TestR17_AFolderMovedDuringTheBackupIsSavedOrNamed(t *testing.T) {
 			}
 		}
 		require.Equal(t, want, strings.Join(missed, " "), script)
+	}
+}
+
+func TestR17_AFileMovedDuringTheBackupIsSavedOrNamed(t *testing.T) {
+	var st unix.Statx_t
+	if require.NoError(t, unix.Statx(unix.AT_FDCWD, t.TempDir(), 0, unix.STATX_BTIME, &st)); st.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("this file system records no births")
+	}
+	for script, want := range map[string]string{
+		"mv z/doc a":                          "a/doc",
+		"mv z/doc .":                          "doc",
+		"mv z/doc a/f":                        "", // read under that name
+		"mv z/link a":                         "a/link",
+		"mv z/doc a; echo more >>a/doc":       "a/doc",
+		"ln z/doc a; rm z/doc":                "a/doc",
+		"mkdir a/new; mv z/doc a/new":         "a/new",
+		"mv a b; mv z/doc b":                  "b",
+		"mv a/f a/f.1; echo new >a/f":         "a/f.1", // listed, but not read yet
+		"mv z/doc z/doc2":                     "",
+		"mv a/f z":                            "",
+		"mv z/doc a/doc.tmp":                  "",
+		"ln z/doc a":                          "",
+		"echo new >a/g; cp -a z/doc a":        "",
+		"echo new >a/g; mv a/g a/f; rm z/doc": "",
+	} {
+		for _, ignoreInode := range []bool{false, true} {
+			g, dir := newGateway(t, 1024), t.TempDir()
+			writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/doc": "333"})
+			require.NoError(t, os.Symlink("nowhere", dir+"/z/link"))
+			settle()
+			var missed []string
+			for _, note := range g.paths(source.Filter{Exclude: []string{"*.tmp"}}, func(job *Job, disk *source.Disk) {
+				var once sync.Once
+				disk.IgnoreInode, job.Tree = ignoreInode, listMeddler{disk, func(path string) {
+					if path == "m" {
+						once.Do(func() {
+							settle()
+							require.NoError(t, exec.CommandContext(t.Context(), "/bin/sh", "-c", "cd "+dir+" && "+script).Run())
+						})
+					}
+				}}
+			}, dir) {
+				if path, ok := strings.CutPrefix(note, "unreadable "+dir+"/"); ok {
+					missed = append(missed, path)
+				}
+			}
+			require.Equal(t, want, strings.Join(missed, " "), "%s, ignoring inodes: %v", script, ignoreInode)
+		}
 	}
 }
 

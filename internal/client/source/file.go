@@ -34,7 +34,7 @@ func (d *Disk) Reopen(file *Node) (File, error) {
 }
 
 func (d *Disk) prepare(h handle, n *Node) File {
-	h.cleanPages(d.mappingOf(n.Device, h))
+	n.Unstamped = !h.cleanPages(d.mappingOf(n.Device, h))
 	if d.Secrets == nil || d.places[n.Path] != nil {
 		return h
 	}
@@ -67,19 +67,7 @@ func (d *Disk) mappingOf(device uint64, on handle) mapping {
 	return how.(mapping)
 }
 
-// weighStamps sets how far a listed file's stamps can be trusted.
-func (d *Disk) weighStamps(n *Node) {
-	how, known := d.mappings.Load(n.Device)
-	if !known { // it was named, or is mounted by itself
-		if h, err := d.open(n, false); err == nil {
-			how = d.mappingOf(n.Device, h)
-			h.Close()
-		}
-	}
-	n.unstamped, n.anyInode = how == inMemory, d.IgnoreInode
-}
-
 // Unchanged reports whether a listed file's stamps show it to be as it was in an earlier backup.
 func (n *Node) Unchanged(old *tree.Entry) bool {
-	return !n.unstamped && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
+	return sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
 }

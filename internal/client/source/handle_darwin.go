@@ -2,6 +2,7 @@ package source
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +14,14 @@ const (
 
 func (handle) shortPath(_, osPath string) string { return osPath }
 func (handle) madeByKernel(string) bool          { return false }
+
+func (h handle) born(name string) time.Time {
+	var st unix.Stat_t
+	if unix.Fstatat(int(h), name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Btim.Sec <= 0 {
+		return time.Time{}
+	}
+	return time.Unix(st.Btim.Unix())
+}
 
 // WidenPipe does nothing on this system.
 func WidenPipe(*os.File) {}

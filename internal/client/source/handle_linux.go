@@ -3,6 +3,7 @@ package source
 import (
 	"os"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,6 +36,15 @@ func (h handle) madeByKernel(name string) bool {
 		return true
 	}
 	return false
+}
+
+// born returns when something in h was made, or zero if that is not recorded.
+func (h handle) born(name string) time.Time {
+	var st unix.Statx_t
+	if unix.Statx(int(h), name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &st) != nil || st.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}
+	}
+	return time.Unix(st.Btime.Sec, int64(st.Btime.Nsec))
 }
 
 // WidenPipe lets a pipe's writer run further ahead of its reader, where the system allows it.

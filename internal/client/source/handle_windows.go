@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -50,6 +52,14 @@ func (h handle) lstat(name string, n *Node) error {
 		n.Kind, n.Size = tree.Symlink, 0
 	}
 	return nil
+}
+
+func (h handle) born(name string) time.Time {
+	info, err := os.Lstat(h.path(name))
+	if err != nil {
+		return time.Time{}
+	}
+	return time.Unix(0, info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds())
 }
 
 func (n *Node) fill(info fs.FileInfo, err error) error {

@@ -74,7 +74,7 @@ func (l *diskListing) open(dir *Node, named bool) (found []string, err error) {
 		return nil, err
 	}
 	l.device, dir.empty, dir.Deserted = dir.Device, len(found) == 0, named && len(found) == 0
-	if d.mappingOf(dir.Device, l.handle); d.mountParents[realDir] {
+	if d.mountParents[realDir] {
 		l.realDir, l.subfolders = realDir+"/", sync.OnceValue(l.handle.subfolders)
 	}
 	tagged := func(name string, test func(io.Reader) bool) bool {
@@ -148,9 +148,7 @@ func (l *diskListing) Stat(from int, into []Node) {
 		case p != nil && n.Implied:
 			n.Entry = p.node.Entry
 		}
-		if n.Kind == tree.File && !n.excluded {
-			l.disk.weighStamps(n)
-		}
+		n.anyInode = l.disk.IgnoreInode
 		if n.Kind != 0 {
 			l.disk.owners.name(n, previous)
 			previous = n

@@ -37,15 +37,18 @@ type fiemap struct {
 	flags, mapped, count, _ uint32
 }
 
-// cleanPages starts to write a file's dirty pages out, so that the next write to any of them
-// moves its times. It flushes no disk. A failure is the writer's to hear of, and spoils no reading.
-func (h handle) cleanPages(how mapping) {
+// cleanPages starts to write a file's dirty pages out, so that the next write to any of them moves its times.
+// It flushes no disk, and reports false if the file system cannot do it.
+func (h handle) cleanPages(how mapping) bool {
 	switch how {
-	case writtenBack:
+	case writtenBack: // a failure is the writer's to hear of, and spoils no reading
 		_ = unix.SyncFileRange(int(h), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
-	case overlaid: // overlayfs passes this call down, but not that one
+	case overlaid: // overlayfs passes this call down, but not that one; the file's layer may lack it, as tmpfs does
 		request := fiemap{length: 1, flags: fiemapSync}
-		_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(h), fiemapRequest, uintptr(unsafe.Pointer(&request)))
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(h), fiemapRequest, uintptr(unsafe.Pointer(&request)))
+		return errno == 0
 	case inMemory:
+		return false
 	}
+	return true
 }

@@ -4,7 +4,5 @@ package source
 
 type mapping int
 
-const inMemory mapping = 1
-
-func (handle) mapping() mapping   { return 0 }
-func (handle) cleanPages(mapping) {}
+func (handle) mapping() mapping        { return 0 }
+func (handle) cleanPages(mapping) bool { return true }

@@ -14,16 +14,17 @@ import (
 )
 
 var (
-	errMoved   = errors.New("it was renamed or moved here during the backup, and its files were missed")
+	errMoved   = errors.New("it was renamed or moved here during the backup, and was missed")
 	errCovered = errors.New("a file system was mounted or unmounted here during the backup, and files were missed")
 )
 
-// folderLog remembers the folders that a walk has listed. A folder that is moved from ahead of
-// the walk to behind it raises no error, so only a second look at those behind can find it.
-type folderLog struct {
+// walkLog remembers what a walk has met. A file or folder that is moved from ahead of the walk
+// to behind it raises no error, so only a second look at the folders behind can find it.
+type walkLog struct {
 	began    time.Time
 	seed     maphash.Seed
 	anyInode bool
+	met      []uint64 // the keys of every file and folder
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
 	paths   []byte
 	last    string
@@ -33,10 +34,11 @@ type folderLog struct {
 
 type listedFolder struct {
 	// These are hashes.
-	id, path uint64 // the first, of its device and inode
-	changed  uint32
-	device   uint16
-	lacking  bool // something under it vanished
+	key     uint64
+	changed uint32
+	device  uint16
+	lacking bool // something under it vanished
+	recent  bool // a further change may have left its time as it was
 }
 
 type openFolder struct {
@@ -44,28 +46,46 @@ type openFolder struct {
 	index int
 }
 
-func newFolderLog(anyInode bool) folderLog {
-	return folderLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode}
+func newWalkLog(anyInode bool) walkLog {
+	return walkLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode}
 }
 
-func (l *folderLog) describe(n *Node) listedFolder {
-	f := listedFolder{
-		id:      maphash.Comparable(l.seed, [2]uint64{n.Device, n.Inode}),
-		path:    l.hash(n.Path),
+// keys returns what a node is known by: a folder only in its place, a file anywhere.
+// Without inode numbers, a file has its path, and its size and time in case it moves.
+func (l *walkLog) keys(n *Node) (key, other uint64) {
+	path := maphash.String(l.seed, n.Path)
+	switch numbered := !l.anyInode && n.Inode != 0; {
+	case n.Kind == tree.Dir && numbered:
+		key = maphash.Comparable(l.seed, [3]uint64{n.Device, n.Inode, path})
+	case n.Kind == tree.Dir:
+		key = path
+	case numbered:
+		key = maphash.Comparable(l.seed, [2]uint64{n.Device, n.Inode})
+	default:
+		return path, maphash.Comparable(l.seed, [2]int64{n.Size, n.ModTime.UnixNano()})
+	}
+	return key, key
+}
+
+func (l *walkLog) describe(n *Node) listedFolder {
+	key, _ := l.keys(n)
+	return listedFolder{
+		key:     key,
 		changed: uint32(maphash.Comparable(l.seed, n.ChangeTime.UnixNano())),
 		device:  uint16(maphash.Comparable(l.seed, n.Device)),
+		recent:  Settled(&n.Entry).After(l.began),
 	}
-	if l.anyInode || n.Inode == 0 {
-		f.id = f.path
-	}
-	return f
 }
 
-func (l *folderLog) hash(path string) uint64 { return maphash.String(l.seed, path) }
-
-func (l *folderLog) add(n *Node, vanished bool) {
-	if !vanished && (n.Kind != tree.Dir || n.waypoint || n.Err != nil || n.Skipped != "") {
-		return
+func (l *walkLog) add(n *Node, vanished bool) {
+	if !vanished {
+		key, other := l.keys(n)
+		if l.met = append(l.met, key); other != key {
+			l.met = append(l.met, other)
+		}
+		if n.Kind != tree.Dir || n.waypoint || n.Err != nil || n.Skipped != "" {
+			return
+		}
 	}
 	for len(l.open) > 0 && !tree.Within(n.Path, l.open[len(l.open)-1].path) {
 		l.open = l.open[:len(l.open)-1]
@@ -86,8 +106,8 @@ func (l *folderLog) add(n *Node, vanished bool) {
 	l.folders = append(l.folders, l.describe(n))
 }
 
-// recheck looks again at each folder, and searches those that have changed for folders that were missed.
-func (l *folderLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
+// recheck looks again at each folder, and searches those that have changed for what was missed.
+func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
 	var changed []string
 	path, rest := "", string(l.paths)
 	for _, was := range l.folders {
@@ -102,17 +122,17 @@ func (l *folderLog) recheck(ctx context.Context, d *Disk, missed func(path strin
 		switch now := l.describe(&n); {
 		case now.device != was.device && was.lacking:
 			missed(path, errCovered)
-		case now.id == was.id && now.changed != was.changed:
+		case now.key == was.key && (now.changed != was.changed || was.recent):
 			changed = append(changed, path)
 		}
 	}
 	if len(changed) == 0 {
 		return
 	}
-	byID := slices.SortedFunc(slices.Values(l.folders), func(a, b listedFolder) int { return cmp.Compare(a.id, b.id) })
+	slices.Sort(l.met)
 	for _, path := range changed {
-		d.anyChild(ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(n *Node) bool {
-			if n.Kind == tree.Dir && d.places[n.Path] == nil && l.wasMissed(ctx, d, byID, n) {
+		d.anyChild(ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
+			if d.places[n.Path] == nil && l.wasMissed(ctx, d, in, n) {
 				missed(n.Path, errMoved)
 			}
 			return false
@@ -120,20 +140,27 @@ func (l *folderLog) recheck(ctx context.Context, d *Disk, missed func(path strin
 	}
 }
 
-// wasMissed reports whether a node is or holds a file that is older than the backup, in a folder that the walk did not get.
-func (l *folderLog) wasMissed(ctx context.Context, d *Disk, byID []listedFolder, n *Node) bool {
-	if n.Kind != tree.Dir {
-		return n.ChangeTime.Before(l.began)
-	}
-	at, listed := slices.BinarySearchFunc(byID, l.describe(n).id, func(f listedFolder, id uint64) int { return cmp.Compare(f.id, id) })
-	if n.crossing || listed && (!byID[at].lacking || byID[at].path == l.hash(n.Path)) {
+func (l *walkLog) hasMet(key uint64) bool {
+	_, found := slices.BinarySearch(l.met, key)
+	return found
+}
+
+// wasMissed reports whether a node of a folder is or holds a file that is older than the backup, and that the walk did not meet.
+func (l *walkLog) wasMissed(ctx context.Context, d *Disk, in handle, n *Node) bool {
+	if key, other := l.keys(n); n.crossing || l.hasMet(key) || l.hasMet(other) {
 		return false
 	}
-	return d.anyChild(ctx, n, func(child *Node) bool { return l.wasMissed(ctx, d, byID, child) })
+	if n.Kind == tree.Dir {
+		return d.anyChild(ctx, n, func(in handle, child *Node) bool { return l.wasMissed(ctx, d, in, child) })
+	}
+	// A move sets the change time. Where no birth is recorded, a copy that keeps its modification time looks moved too.
+	_, name := tree.Split(n.Path)
+	born := cmp.Or(in.born(name), slices.MinFunc([]time.Time{n.ModTime, n.ChangeTime}, time.Time.Compare))
+	return Settled(&tree.Entry{ChangeTime: born}).Before(l.began)
 }
 
 // anyChild reports whether a folder holds something that a walk would save and that passes the test.
-func (d *Disk) anyChild(ctx context.Context, dir *Node, test func(*Node) bool) bool {
+func (d *Disk) anyChild(ctx context.Context, dir *Node, test func(in handle, n *Node) bool) bool {
 	listing, err := d.List(dir)
 	if err != nil {
 		return false
@@ -141,7 +168,7 @@ func (d *Disk) anyChild(ctx context.Context, dir *Node, test func(*Node) bool) b
 	defer listing.Close()
 	for i := 0; i < listing.Len() && dir.Skipped == "" && ctx.Err() == nil; i++ {
 		var one [1]Node
-		if listing.Stat(i, one[:]); one[0].Kind != 0 && !one[0].excluded && test(&one[0]) {
+		if listing.Stat(i, one[:]); one[0].Kind != 0 && !one[0].excluded && test(listing.(*diskListing).handle, &one[0]) {
 			return true
 		}
 	}

@@ -29,7 +29,7 @@ var ErrMountGone = errors.New("an earlier backup saved files from a file system 
 type Review struct {
 	disk    *Disk
 	leftOut pathList
-	folders folderLog
+	walked  walkLog
 
 	// mounts holds those that the walk was in, by their real paths.
 	mounts  map[string]*mountTally
@@ -49,7 +49,7 @@ type enteredMount struct {
 
 // Review implements Tree.
 func (d *Disk) Review() *Review {
-	return &Review{disk: d, folders: newFolderLog(d.IgnoreInode), mounts: map[string]*mountTally{}}
+	return &Review{disk: d, walked: newWalkLog(d.IgnoreInode), mounts: map[string]*mountTally{}}
 }
 
 // Add takes the walk's nodes in order, as they are saved.
@@ -60,13 +60,13 @@ func (r *Review) Add(n *Node) {
 			r.leftOut.fit(maxLeftOutBytes)
 		}
 	}
-	r.folders.add(n, vanished)
+	r.walked.add(n, vanished)
 
 	for len(r.entered) > 0 && !tree.Within(n.Path, r.entered[len(r.entered)-1].path) {
 		r.entered = r.entered[:len(r.entered)-1]
 	}
 	d := r.disk
-	if p := d.places[n.Path]; p != nil && p.named {
+	if p := d.places[n.Path]; p != nil && p.named && !errors.Is(n.Err, ErrMountGone) {
 		if point := d.mounts.holding(p.realPath); point != "" {
 			r.enter(n.Path, point, mountIdentity(d.mounts[point]))
 		}
@@ -88,8 +88,8 @@ func (r *Review) enter(path, point string, identity uint32) {
 	r.entered = append(r.entered, enteredMount{path, point})
 }
 
-// Finish is called once every file has been read. It tells missed of each folder whose files the backup
-// lacks though they were not deleted, and returns a record of about room bytes at most.
+// Finish is called once every file has been read. It tells missed of each file or folder that the backup
+// lacks though it was not deleted, and returns a record of about room bytes at most.
 // expected is the last backup's mounts.
 func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, missed func(osPath string, why error)) *api.Coverage {
 	d := r.disk
@@ -98,7 +98,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 	}
 	d.expected = expected
 	var late []string
-	r.folders.recheck(ctx, d, func(path string, why error) {
+	r.walked.recheck(ctx, d, func(path string, why error) {
 		late = append(late, path)
 		missed(d.Locate(path), why)
 	})
@@ -125,6 +125,19 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 	}
 	r.leftOut.set(append(r.leftOut.paths, late...))
 	return r.coverage(keep, room)
+}
+
+// LacksMount reports whether a named folder that is empty was on one of the expected mounts, and that is missing.
+// Finish then tells of it. This may be called during Add.
+func (r *Review) LacksMount(path string, expected []*api.Mount) bool {
+	mounts, realPath := r.disk.mounts, r.disk.realPath(path)
+	return len(mounts) > 0 && slices.ContainsFunc(expected, func(m *api.Mount) bool {
+		point := string(m.Point)
+		if now := mounts[point]; now != nil {
+			return point == realPath && mountIdentity(now) != m.Identity
+		}
+		return slices.ContainsFunc(r.disk.under(point), func(part string) bool { return tree.Within(part, path) })
+	})
 }
 
 // Slips is Disk.Slips.

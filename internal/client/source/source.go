@@ -32,6 +32,8 @@ type Node struct {
 	Skipped string
 	// Sparse marks a file that may have holes.
 	Sparse bool
+	// Unstamped marks a file that may change while its times do not. Opening it sets this.
+	Unstamped bool
 	// Deserted marks a folder that the caller named, and that holds nothing at all.
 	Deserted bool
 	// ListingBytes is about what a folder's names take in memory while it is walked.
@@ -43,8 +45,7 @@ type Node struct {
 	// empty marks a folder that holds nothing; crossing, one that is mounted or is on another device than its parent.
 	empty, crossing bool
 	mount           uint32 // the identity of the mount that starts at this folder, if any
-	// unstamped marks a file that may change while its times do not; anyInode, one whose inode number says nothing.
-	unstamped, anyInode bool
+	anyInode        bool   // its inode number says nothing
 }
 
 // Tree is a folder and all that is under it. It is safe for concurrent use.
