@@ -12,7 +12,7 @@ import (
 )
 
 func TestDataIsNotCalledLostBecauseTheTwinDoesNotAnswerInTime(t *testing.T) {
-	for _, how := range []string{"silent", "without a leader"} {
+	for _, how := range []string{"silent", "without a leader", "stopped"} {
 		t.Run(how, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, random := newSettledCluster(t), rand.New(rand.NewPCG(1, 1))
@@ -24,9 +24,13 @@ func TestDataIsNotCalledLostBecauseTheTwinDoesNotAnswerInTime(t *testing.T) {
 				}
 				c.prepare(east[:5])
 				undo := func() { join(east, west) }
-				if how == "silent" {
+				switch how {
+				case "silent":
 					split(east, west)
-				} else {
+				case "stopped":
+					c.cutPower(west, 100, random)
+					undo = func() { c.start(west) }
+				default:
 					c.cutPower(west[:4], 100, random)
 					undo = func() { c.start(west[:4]) }
 				}

@@ -41,8 +41,6 @@ type gatedCaller struct {
 
 func (c gatedCaller) Down() bool { return c.service.Stage() < Stage_OPEN || wire.Down(c.to) }
 
-func (c gatedCaller) Stopped() bool { return wire.Stopped(c.to) }
-
 func (c gatedCaller) Slow() bool { return wire.Slow(c.to) }
 
 func (c gatedCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {

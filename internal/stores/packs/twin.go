@@ -51,7 +51,7 @@ func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want) (slots refse
 }
 
 // awaitsRepair fails as Unavailable if the twin has slots that the wants lack. If the twin does not say, the
-// reader had better have the rest than nothing, but the others are lost only if no twin runs to repair them.
+// reader had better have the rest than nothing, and the others are not called lost: a twin that is stopped may start again.
 func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) (unsure bool, _ error) {
 	for _, w := range wants {
 		if w.Complete() {
@@ -65,7 +65,7 @@ func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) (unsure
 		case has:
 			return false, vault.Errorf(vault.Unavailable, "pack %s is being repaired from the other site", w.Pack)
 		case err != nil:
-			return !wire.Stopped(site.Twin(s.config.Peers)), nil
+			return true, nil
 		}
 	}
 	return false, nil

@@ -68,8 +68,6 @@ func (c farCaller) Down() bool {
 	return state.outbound || state.inbound || c.remote.Down()
 }
 
-func (c farCaller) Stopped() bool { return c.remote.Stopped() }
-
 func (c farCaller) Slow() bool { return c.remote.Slow() }
 
 func (c farCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
