@@ -21,7 +21,7 @@ func (a *app) auditCommand() *cobra.Command {
 }
 
 func (a *app) auditListCommand() *cobra.Command {
-	var backup, source string
+	var backup, source, by string
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List locks, holds, erasures, restores and refusals, oldest first",
@@ -38,7 +38,7 @@ func (a *app) auditListCommand() *cobra.Command {
 				return err
 			}
 			wanted := func(e *client.AuditEvent) bool {
-				return (source == "" || e.Source == source) && (backup == "" || e.Backup != nil && *e.Backup == id)
+				return (source == "" || e.Source == source) && (by == "" || e.By == by) && (backup == "" || e.Backup != nil && *e.Backup == id)
 			}
 			events := func(yield func(*client.AuditEvent, error) bool) {
 				for event, err := range c.Audit(command.Context()) {
@@ -53,6 +53,7 @@ func (a *app) auditListCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&backup, "backup", "", "list only the events of the backup with this `ID`")
 	command.Flags().StringVar(&source, "source", "", "list only the events of the source with this `NAME`")
+	command.Flags().StringVar(&by, "by", "", "list only what the credentials with this `NAME` did")
 	return command
 }
 

@@ -103,7 +103,7 @@ A source's credential sees only its own. Paths and labels are shown to those who
 				none = false
 				return listingAsJSON(l)
 			},
-				fmt.Sprintf(listingColumns, "ID", "CREATED", "SIZE", "LOCKED UNTIL", "KEPT UNTIL", "SOURCE", "TOP"), "No backups.")
+				fmt.Sprintf(listingColumns, "ID", "CREATED", "SIZE", "LOCKED UNTIL", "KEPT UNTIL", "SOURCE", "TOP, LABELS"), "No backups.")
 			if none && (err == nil || vault.KindOf(err) == vault.Denied) {
 				a.suggestSource(command.Context(), options.Source)
 			}

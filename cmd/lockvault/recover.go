@@ -76,7 +76,7 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 			}
 			return vault.Errorf(vault.Failed, "backup %s has no record of what it left out: see \"restore --delete --dry-run\", then give --yes", s.Backup.ID)
 		}
-		if options.Journal, err = journalOf(args[0], options.Only, restart); err != nil {
+		if options.Journal, err = journalOf(args[0], append([]string{c.OwnSource()}, options.Only...), restart); err != nil {
 			a.note("warning: this recovery cannot be carried on if it is interrupted: %v", err)
 		}
 		return a.recover(command.Context(), c, plan, options)
@@ -84,7 +84,8 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	return command
 }
 
-// journalOf returns where a recovery by this plan is remembered.
+// journalOf returns where a recovery of these sources' part of a plan is remembered. A run that finishes removes
+// its journal, so those with other parts, by flag or by credential, must not share it.
 func journalOf(plan string, only []string, restart bool) (string, error) {
 	plan, err := filepath.Abs(plan)
 	if err != nil {

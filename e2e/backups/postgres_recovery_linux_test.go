@@ -27,11 +27,12 @@ func TestPostgreSQLIsRecoveredToAMomentByTheManual(t *testing.T) {
 	}
 	page, err := os.ReadFile("../../docs/postgresql.md")
 	require.NoError(t, err)
-	blocks := regexp.MustCompile("(?s)```[a-z]+\n(.*?)```").FindAllStringSubmatch(strings.ReplaceAll(string(page), "/etc/lockvault/wal.json", home+"/client.json"), -1)
+	configs := strings.NewReplacer("/var/lib/postgresql/wal.json", home+"/client.json", "/var/lib/postgresql/db.json", home+"/client.json")
+	blocks := regexp.MustCompile("(?s)```[a-z]+\n(.*?)```").FindAllStringSubmatch(configs.Replace(string(page)), -1)
 	require.Len(t, blocks, 4)
 	archiving, baseBackup, unpacking, recovering := blocks[0][1], blocks[1][1], blocks[2][1], blocks[3][1]
 
-	env := []string{"PATH=" + home + ":" + bin + ":/usr/bin:/bin", "HOME=" + home, "LOCKVAULT_CONFIG=" + home + "/client.json", "PGHOST=" + home, "PGUSER=tester", "PGDATABASE=postgres"}
+	env := []string{"PATH=" + home + ":" + bin + ":/usr/bin:/bin", "HOME=" + home, "PGHOST=" + home, "PGUSER=tester", "PGDATABASE=postgres"}
 	shell := func(script string) *exec.Cmd {
 		command := unprivileged(exec.Command("/bin/sh", "-ec", script))
 		command.Dir, command.Env = home, env
@@ -76,6 +77,7 @@ func TestPostgreSQLIsRecoveredToAMomentByTheManual(t *testing.T) {
 	for _, segment := range segments {
 		require.NotContains(t, thinned, segment.ID)
 	}
+	require.NotContains(t, c.OK("list", "--source", "wal-records"), "shrunk", "that would raise an alert each night")
 
 	c.Dev("kill", "east")
 	run("mkdir new\n" + unpacking)

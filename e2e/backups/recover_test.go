@@ -105,6 +105,13 @@ func TestAnOutageIsRehearsedAndRecoveredFrom(t *testing.T) {
 	c.Fails(2, "recover", plan, "--only", "db")
 	c.As(vault.Identity{Name: "web2", Roles: vault.RoleSource, Source: "web2"}).OK("recover", plan)
 	requireBack("web2", "srv")
+
+	// One machine has two sources' credentials. The part that ends well leaves the other's journal alone.
+	e2e.WriteFile(t, plan, []byte("restore:\n- {sources: [web1, web2], to: '"+out+"/{source}'}\n- {sources: web1, to: '"+out+"/srv'}\n"))
+	first, second := c.As(vault.Identity{Name: "web1", Roles: vault.RoleSource, Source: "web1"}), c.As(vault.Identity{Name: "web2", Roles: vault.RoleSource, Source: "web2"})
+	require.Equal(t, 1, first.Run("recover", plan).Code)
+	first.OK("recover", plan, "--config", second.Config)
+	require.Contains(t, first.Run("recover", plan).Stderr, "Carrying on")
 }
 
 func must[T any](value T, err error) T {

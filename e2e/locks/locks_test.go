@@ -303,4 +303,10 @@ func auditTellsTheStory(c *e2e.Cluster, folder string) {
 	e2e.WriteFile(c.T, file, []byte(strings.Replace(earlier, `"hash": "`, `"hash": "0`, 1)))
 	c.Fails(1, "audit", "verify", "--since", file)
 	c.As(vault.Identity{Name: "operator", Roles: vault.RoleRestore}).Fails(8, "audit", "list")
+
+	c.As(vault.Identity{Name: "leaver", Roles: vault.RoleCompliance}).OK("lock", c.Backup(folder, "audited").ID, "--for", "1h")
+	var theirs []client.AuditEvent
+	c.JSON(&theirs, "audit", "list", "--by", "leaver")
+	require.Len(c.T, theirs, 1)
+	require.Equal(c.T, "lock", theirs[0].Action)
 }

@@ -19,7 +19,7 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 	human.Printf(w, "From %s to %s (%s)\n", human.Time(r.Window.From), human.Time(r.Window.To), Length(r.Window.Length()))
 	rehearsal := "none"
 	if r.Rehearsal != nil {
-		rehearsal = human.Time(r.Rehearsal.Finished) + ". " + r.Rehearsal.Verdict()
+		rehearsal = human.Time(r.Rehearsal.Finished) + ", from " + human.Name(r.Rehearsal.Site) + ". " + r.Rehearsal.Verdict()
 	}
 	human.Table(w, []string{"Sources", fmt.Sprintf("%s: %s missed, %s incomplete", comma(r.Sources), comma(len(r.Missed)), comma(len(r.Incomplete)))}, [][]string{
 		{"In the window", human.Count(r.Window.Backups, "backup") + " of " + human.Bytes(r.Window.LogicalBytes) + " in " + Length(r.Window.Used())},
