@@ -30,7 +30,7 @@ func (a *app) recoverCommand() *cobra.Command {
 		Long: `Restores all that PLAN names, the critical sources first, and ends with a table of what
 came back. If it is interrupted, the same command carries on. A plan is a YAML file:
 
-  at: 2027-01-04 18:00        # the newest backups up to then (default: the newest)
+  at: 2027-01-04 18:00+01:00  # the newest backups up to then (default: the newest)
   deadline: 1h                # for the critical sources
   restore:
     - sources: [records-db, 'pacs-*']
