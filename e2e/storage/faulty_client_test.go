@@ -144,6 +144,7 @@ func TestAFaultyClientLosesNoDataAndGainsNone(t *testing.T) {
 		require.ErrorIs(t, err, vault.Denied)
 		require.Empty(t, c.In(t).List("--source", "faulty"))
 	})
+	t.Run("R4_a draft is completed, and gains its upload no ref", func(t *testing.T) { checkDrafts(c.In(t), theirs, secret) })
 	t.Run("R2_the refset comes from the tree, not from the grants", func(t *testing.T) {
 		c := c.In(t)
 		u := beginRaw(c, "forgetful")

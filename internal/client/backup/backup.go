@@ -7,7 +7,8 @@
 // One goroutine walks the source beside the parent's tree and fills batches. Each
 // batch is read, cut and hashed by a goroutine of its own. A packer gathers the chunks
 // that the parent lacks into full queries and puts, and one more goroutine adds the batches
-// to the tree in order. A source that fits in one batch uses the caller's goroutine for all.
+// to the tree in order. The chunks that fill no put go last, with the tree's nodes that point
+// to them. A source that fits in one batch uses the caller's goroutine for all.
 package backup
 
 import (
@@ -117,6 +118,7 @@ type run struct {
 	draft      *draft // nil unless the attempt is small
 	parent     *parent
 	sender     sender
+	last       lastPut
 	telling    sync.Mutex // held during Progress and Note
 
 	// These belong to whichever goroutine adds batches to the tree.
@@ -158,11 +160,15 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	r.startReview()
 	r.parent = newParent(r, begun)
 	r.sender.init(r)
-	r.treeStore.run = r
+	r.treeStore.run, r.last.run = r, r
 	r.builder, r.content = tree.NewBuilder(&r.treeStore), tree.NewContentWriter(&r.treeStore)
 
 	result = &Result{ID: r.upload.id}
 	root, err := r.send(manifest)
+	var rootRef vault.Ref
+	if err == nil && !how.small {
+		root, rootRef, err = r.last.finish(root)
+	}
 	if err != nil {
 		r.fail(err)
 		_ = r.treeStore.Flush()
@@ -174,7 +180,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	if how.small {
 		reply, err = r.save(ctx, manifest, root)
 	} else {
-		reply, err = r.commit(ctx, manifest, root)
+		reply, err = r.commit(ctx, manifest, root, rootRef)
 	}
 	r.check(err) // a call that was given up may still read its buffer
 	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), reply.GetBackup()
@@ -207,10 +213,11 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 
 func (r *run) incomplete() bool { return r.counts.Unreadable+r.counts.Torn > 0 }
 
-func (r *run) commit(interrupt context.Context, manifest *api.Manifest, plain []byte) (*api.CommitReply, error) {
+// commit sends the root too, unless it has a ref or is the parent's.
+func (r *run) commit(interrupt context.Context, manifest *api.Manifest, plain []byte, ref vault.Ref) (*api.CommitReply, error) {
 	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.incomplete(), AllowEmpty: r.AllowEmpty}
 	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
-	if root.Ref = r.parent.treeRef(&root.Key); root.Ref.IsZero() {
+	if root.Ref = cmp.Or(ref, r.parent.treeRef(&root.Key)); root.Ref.IsZero() {
 		request.SealedRoot = r.Codec.SealRoot(&root.Key, plain)
 		r.Cache.Put(root.Key.ID(), request.SealedRoot)
 		r.sender.count(len(plain), len(request.SealedRoot))

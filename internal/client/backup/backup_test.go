@@ -175,7 +175,7 @@ func TestALongFileIsMatchedAgainstItsEarlierVersion(t *testing.T) {
 	old := f.data["file-000000"]
 	f.write("file-000000", old[:1<<20]+randomText(9, 10_000)+old[1<<20:50<<20]+old[51<<20:])
 	g.backUp(f)
-	require.Less(t, g.queried, 50)
+	require.Less(t, g.queried+g.drafts, 50)
 }
 
 func TestEqualChunksAreSentOnce(t *testing.T) {
@@ -184,9 +184,9 @@ func TestEqualChunksAreSentOnce(t *testing.T) {
 		f.write(fmt.Sprintf("copy-%04d", i), randomText(byte(i%3), 400))
 	}
 	g.backUp(f)
-	require.Equal(t, len(g.index), g.put)
+	require.Equal(t, len(g.index), g.put+g.drafts)
 	require.Equal(t, g.put, g.queried)
-	require.Less(t, g.put, 3+20)
+	require.Less(t, g.put+g.drafts, 3+20)
 }
 
 func TestStoredChunksAmongNewOnesAreNotSentAgain(t *testing.T) {
@@ -201,7 +201,7 @@ func TestStoredChunksAmongNewOnesAreNotSentAgain(t *testing.T) {
 	f := newFolder(0, 0)
 	f.write("mixed", strings.Join(parts, ""))
 	g.backUp(f)
-	require.Equal(t, len(g.index)-before, g.put)
+	require.Equal(t, len(g.index)-before, g.put+g.drafts)
 	require.Greater(t, g.queried, g.put+30)
 }
 
@@ -210,7 +210,7 @@ func TestOneMoreFileInALargeFolderAddsAFewChunks(t *testing.T) {
 	g.backUp(f)
 	f.write("file-012345-and-a-half", "new")
 	g.backUp(f)
-	require.LessOrEqual(t, g.queried, 4)
+	require.LessOrEqual(t, g.queried+g.drafts, 4+1, "with the root")
 
 	f.infos = f.infos[40_000:] // the join skips what is gone
 	_, err := g.tryFolder(f)

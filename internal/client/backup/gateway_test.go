@@ -38,6 +38,7 @@ type gateway struct {
 	around     func(ctx context.Context, node vault.NodeID, method string, serve func() error) error
 	renewEvery time.Duration
 	takesSaves bool // if not, every backup needs an upload
+	losesRaces bool // and so completes no drafts
 
 	mu             sync.Mutex // guards the rest
 	wantCheckpoint bool
@@ -51,6 +52,7 @@ type gateway struct {
 	serial         uint64
 	checkpoints    int
 	queried, put   int // chunks
+	drafts         int
 	running        int // queries and puts
 }
 
@@ -268,6 +270,20 @@ func (g *gateway) store(_ context.Context, _ *vault.Identity, request *api.PutRe
 		g.index[key.ID()], refs = ref, append(refs, ref)
 	}
 	g.put += len(refs)
+	if len(refs)+len(request.Drafts) > api.MaxBatchChunks || request.StoredBytes() > api.MaxDraftBytes {
+		return nil, vault.Errorf(vault.Invalid, "a put has too many drafts")
+	}
+	known := tree.Completion{Chunks: refs}
+	for i := 0; i < len(request.Drafts) && !g.losesRaces; i++ {
+		plain, err := known.Complete(request.Drafts[i])
+		if err != nil {
+			return nil, err
+		}
+		node := vault.Pointer{Ref: vault.Ref{Pack: refs[0].Pack, Slot: uint16(len(refs))}, Key: g.codec.Key(plain), Size: uint32(len(plain))}
+		g.sealed[node.Ref], g.index[node.Key.ID()] = g.codec.Seal(nil, &node.Key, plain), node.Ref
+		known.Nodes, refs = append(known.Nodes, node), append(refs, node.Ref)
+		g.drafts++
+	}
 	grant, err := g.grant(request.Upload, refs)
 	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: grant}, err
 }
@@ -374,4 +390,4 @@ func (g *gateway) files() map[string]string {
 }
 
 // reset forgets the counts.
-func (g *gateway) reset() { g.calls, g.queried, g.put = nil, 0, 0 }
+func (g *gateway) reset() { g.calls, g.queried, g.put, g.drafts = nil, 0, 0, 0 }

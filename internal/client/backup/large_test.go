@@ -67,8 +67,8 @@ func TestThinChangesAreGatheredIntoFewCalls(t *testing.T) {
 	}
 	f.write("file-000000", string(data))
 	g.backUp(f)
-	require.Equal(t, 2, g.count(api.Put.Name), "one for the data, and one for the tree")
-	require.Equal(t, 2, g.count(api.Query.Name))
+	require.Equal(t, 1, g.count(api.Put.Name), "the tree goes with the data")
+	require.Equal(t, 1, g.count(api.Query.Name))
 }
 
 func TestLongFilesShareAFlush(t *testing.T) {

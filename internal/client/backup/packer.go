@@ -50,10 +50,22 @@ func (p *packer) flush() {
 	p.sealed.flush()
 }
 
-// finish is flush, and returns when no call is under way.
+// finish settles all that was added, and returns when no call is under way. What fills no put is offered to the backup's last.
 func (p *packer) finish() {
-	p.flush()
+	p.plain.flush()
+	p.plain.running.Wait()
+	if rest := p.sealed.open; rest != nil && p.run.last.take(rest.wants) {
+		p.sealed.open = nil
+		p.free(rest)
+	}
+	p.sealed.flush()
 	p.sealed.running.Wait()
+}
+
+func (p *packer) free(g *group) {
+	size := len(g.buffer.Bytes)
+	p.run.release(g.buffer)
+	p.budget.add(-size)
 }
 
 // ask seals the chunks that the cluster lacks, each over its own plain bytes and its gap.
@@ -130,8 +142,6 @@ func (g *gatherer) dispatch() {
 	g.open = nil
 	g.running.Go(func() {
 		g.next(full)
-		size := len(full.buffer.Bytes)
-		g.run.release(full.buffer)
-		g.budget.add(-size)
+		g.free(full)
 	})
 }

@@ -214,6 +214,9 @@ func (p *pipeline) finish() error {
 		p.dispatch()
 		close(p.queue)
 		p.readers.Wait()
+		if p.readings == 0 {
+			p.last.open()
+		}
 		p.packer.finish()
 		p.recorder.Wait()
 	}

@@ -149,8 +149,12 @@ func (s *sender) lookUp(wants []want) ([]vault.Ref, error) {
 
 // put stores and settles the chunks, whose sealed bytes lie end to end.
 func (s *sender) put(sealed []byte, wants []want) {
-	s.run.check(s.store(putRequest(sealed, wants), wants))
-	for _, w := range wants {
+	refs, err := s.store(putRequest(sealed, wants), wants)
+	s.run.check(err)
+	for i, w := range wants {
+		if err == nil {
+			w.Ref = refs[i]
+		}
 		w.settled.Done()
 	}
 }
@@ -163,24 +167,25 @@ func putRequest(sealed []byte, wants []want) *api.PutRequest {
 	return request
 }
 
-func (s *sender) store(request *api.PutRequest, wants []want) error {
+// store returns a ref for each chunk, and then one for each draft or for none.
+func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, error) {
 	request.Upload = s.run.upload.id[:]
-	if err := s.pace(len(request.Sealed) + len(request.Keys)); err != nil {
-		return err
+	if err := s.pace(request.StoredBytes() + len(request.Keys)); err != nil {
+		return nil, err
 	}
 	refs, err := obtain(s.run.upload, s.lane(), api.Put, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(refs) != len(wants) || slices.Contains(refs, vault.Ref{}) {
-		return vault.Errorf(vault.Failed, "a node did not say where it stored all of %d chunks", len(wants))
+	if len(refs) != len(wants) && len(refs) != len(wants)+len(request.Drafts) || slices.Contains(refs, vault.Ref{}) {
+		return nil, vault.Errorf(vault.Failed, "a node did not say where it stored all of %d chunks", len(wants))
 	}
 	fresh := 0
-	for i, w := range wants {
-		w.Ref, fresh = refs[i], fresh+int(w.Size)
+	for _, w := range wants {
+		fresh += int(w.Size)
 	}
 	s.count(fresh, len(request.Sealed))
-	return nil
+	return refs, nil
 }
 
 // pace waits for the turn of this many bytes. Senders go one by one, so that

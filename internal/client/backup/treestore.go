@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 // treeBudget bounds the bytes of the tree's chunks that are on their way.
 const treeBudget = 12 << 20
 
-// treeStore sends the tree's chunks, in packs of their own. It is a tree.Store.
+// treeStore sends the tree's chunks. It is a tree.Store.
 type treeStore struct {
 	run     *run
 	packer  *packer // nil until it is needed
@@ -26,6 +27,13 @@ func (t *treeStore) Add(plain []byte, into *vault.Pointer) error {
 	if err := t.run.needUpload(); err != nil {
 		return err
 	}
+	if t.run.last.holds() && tree.IsDraft(plain) {
+		return t.run.last.addDraft(plain, into)
+	}
+	return t.addComplete(plain, into)
+}
+
+func (t *treeStore) addComplete(plain []byte, into *vault.Pointer) error {
 	*into = vault.Pointer{Key: t.run.Codec.Key(plain), Size: uint32(len(plain))}
 	if into.Ref = t.run.parent.treeRef(&into.Key); !into.Ref.IsZero() {
 		return nil

@@ -140,9 +140,7 @@ func (b *Builder) writeLevel(w *writer, children []*child, level int) ([]*child,
 			cuts.cut()
 		}
 		cuts.weight += weight
-		w.records++
-		w.nextPath(c.first)
-		w.pointer(&c.pointer)
+		w.child(c)
 	}
 	return nodes, nil
 }

@@ -109,17 +109,21 @@ func loadExtents(ctx context.Context, fetch Fetch, list []Extent, level int) ([]
 	}
 	parts := make([]Content, len(list))
 	for i := range parts {
-		p, err := newParser(raws[i], extentNode)
-		if err != nil {
+		if parts[i], err = parseExtents(raws[i]); err != nil {
 			return nil, err
 		}
-		parts[i] = Content{Level: p.level, Extents: p.extents(make([]Extent, 0, p.records), p.records, p.level)}
-		if err := p.finish(); err != nil {
-			return nil, err
-		}
-		if size, err := parts[i].size(); err != nil || size != list[i].Length || p.level != level-1 {
+		if size, err := parts[i].size(); err != nil || size != list[i].Length || parts[i].Level != level-1 {
 			return nil, damaged(errContent)
 		}
 	}
 	return parts, nil
+}
+
+func parseExtents(raw []byte) (Content, error) {
+	p, err := newParser(raw, extentNode)
+	if err != nil {
+		return Content{}, err
+	}
+	list := Content{Level: p.level, Extents: p.extents(make([]Extent, 0, p.records), p.records, p.level)}
+	return list, p.finish()
 }

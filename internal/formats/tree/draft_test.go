@@ -89,3 +89,66 @@ func FuzzDraft(f *testing.F) {
 		require.Equal(t, [2]uint64{d.Files, d.LogicalBytes}, [2]uint64{summary.Files, summary.LogicalBytes})
 	})
 }
+
+// draftStore keeps nodes as drafts, numbered as they come.
+type draftStore struct{ drafts [][]byte }
+
+func (s *draftStore) Add(plain []byte, into *vault.Pointer) error {
+	*into = vault.Pointer{Ref: tree.DraftNodeRef(len(s.drafts)), Size: uint32(len(plain))}
+	s.drafts = append(s.drafts, slices.Clone(plain))
+	return nil
+}
+
+func (*draftStore) Flush() error { return nil }
+
+func TestCompletingChangesNothingButDraftRefs(t *testing.T) {
+	raw, _, refs := drafted(t)
+	require.True(t, tree.IsDraft(raw))
+	whole, err := (&tree.Completion{Chunks: refs}).Complete(raw)
+	require.NoError(t, err)
+	require.Equal(t, rootOf(t, everyKind(t, newStore())), whole)
+	require.False(t, tree.IsDraft(whole))
+	_, err = (&tree.Completion{Chunks: refs[:len(refs)-1]}).Complete(raw)
+	require.ErrorIs(t, err, tree.ErrUnknownRef)
+}
+
+func TestDraftNodesAreCompletedFromTheLeavesUp(t *testing.T) {
+	s, drafts := newStore(), &draftStore{}
+	entries, builder := manyFiles(t, s, 3000), tree.NewBuilder(drafts)
+	for i := range entries {
+		require.NoError(t, builder.Add(&entries[i]))
+	}
+	root, err := builder.Finish()
+	require.NoError(t, err)
+	known := tree.Completion{Nodes: make([]vault.Pointer, len(drafts.drafts))}
+	_, err = known.Complete(root)
+	require.ErrorIs(t, err, tree.ErrUnknownRef)
+	want := build(t, s, entries)
+	for i, draft := range drafts.drafts {
+		plain, err := known.Complete(draft)
+		require.NoError(t, err)
+		require.NoError(t, s.Add(plain, &known.Nodes[i]))
+		require.NoError(t, s.Flush())
+	}
+	root, err = known.Complete(root)
+	require.NoError(t, err)
+	wanted, err := s.Fetch(t.Context(), []vault.Pointer{want})
+	require.NoError(t, err)
+	require.Equal(t, wanted[0], root)
+}
+
+// A completed node is sound, and needs nothing more.
+func FuzzComplete(f *testing.F) {
+	raw, _, refs := drafted(f)
+	f.Add(raw)
+	f.Add(rootOf(f, manyFiles(f, newStore(), 3000)))
+	f.Add([]byte{1, 'X', 0, 0, 1, 0, 9})
+	known := tree.Completion{Chunks: refs, Nodes: []vault.Pointer{{Ref: refs[0], Size: 9}}}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if whole, err := known.Complete(raw); err == nil {
+			again, err := new(tree.Completion).Complete(whole)
+			require.NoError(t, err)
+			require.Equal(t, whole, again)
+		}
+	})
+}

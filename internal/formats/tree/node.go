@@ -149,6 +149,12 @@ type child struct {
 	pointer vault.Pointer
 }
 
+func (w *writer) child(c *child) {
+	w.records++
+	w.nextPath(c.first)
+	w.pointer(&c.pointer)
+}
+
 // node is a decoded leaf, which has entries, or inner node, which has children.
 type node struct {
 	level    int

@@ -34,7 +34,7 @@ func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *
 	if g.Cleanup.MakingRoom() {
 		return nil, vault.Errorf(vault.Busy, "the cluster is full, and cleanup is making room")
 	}
-	if size := int64(min(len(request.Sealed), api.MaxBatchBytes)); size >= bulkPutBytes {
+	if size := int64(min(request.StoredBytes(), api.MaxBatchBytes)); size >= bulkPutBytes {
 		if !g.bulk.held.TryAcquire(size) {
 			return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
 		}

@@ -95,20 +95,32 @@ func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.Pu
 	if err != nil {
 		return nil, err
 	}
-	if err := g.Quotas.Admit(u.Upload, len(request.Sealed)); err != nil {
+	if err := g.Quotas.Admit(u.Upload, request.StoredBytes()); err != nil {
 		return nil, err
 	}
 	chunks, err := g.verifyAll(request)
 	if err != nil {
 		return nil, err
 	}
-	pending, err := g.appendFor(u, chunks)
+	sent := len(chunks)
+	var pending *packs.Pending
+	if len(request.Drafts) == 0 {
+		pending, err = g.appendFor(u, chunks)
+	} else {
+		id := g.Packs.NewPack()
+		if chunks, err = g.withDrafts(id, chunks, request); err == nil {
+			pending, err = g.Packs.AppendAs(id, chunks)
+		}
+	}
 	if err != nil {
 		return nil, vault.NoEffect(err)
 	}
 	refs, liveAfter, err := g.settle(ctx, u, chunkIDs(chunks), pending)
 	if err != nil {
 		return nil, err
+	}
+	if !slices.Equal(refs, pending.Refs) {
+		refs = refs[:sent] // the drafts were completed with copies that lost
 	}
 	return &api.PutReply{Refs: vault.AppendRefs(nil, refs), Grant: g.grants.issue(grantWritten, u.id, refset.Of(refs...), liveAfter)}, nil
 }

@@ -10,6 +10,8 @@ import (
 const (
 	MaxBatchChunks = vault.MaxSlots
 	MaxBatchBytes  = 8 << 20
+	// MaxDraftBytes bounds a Put's drafts together, and MaxSaveTreeBytes each.
+	MaxDraftBytes = 1 << 20
 )
 
 // Limits of one Save.

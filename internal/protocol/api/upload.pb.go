@@ -339,7 +339,10 @@ type PutRequest struct {
 	// The length of each sealed chunk.
 	Lengths []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	// The sealed chunks, end to end; MaxBatchBytes at most.
-	Sealed        []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Plain nodes of the tree, in which draft refs stand for these chunks and for earlier drafts. The gateway
+	// completes them and stores them in the chunks' pack. They count towards MaxBatchChunks.
+	Drafts        [][]byte `protobuf:"bytes,7,rep,name=drafts,proto3" json:"drafts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,11 +405,19 @@ func (x *PutRequest) GetSealed() []byte {
 	return nil
 }
 
+func (x *PutRequest) GetDrafts() [][]byte {
+	if x != nil {
+		return x.Drafts
+	}
+	return nil
+}
+
 // PutReply comes once the chunks are durable at both sites.
 type PutReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          []byte                 `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
-	Grant         []byte                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chunks' refs, and then the drafts'. Those are left out if another upload had stored one of the chunks first.
+	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	Grant         []byte `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,13 +961,14 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
 	"QueryReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"v\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"\x8e\x01\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x16\n" +
-	"\x06sealed\x18\x04 \x01(\fR\x06sealedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
+	"\x06sealed\x18\x04 \x01(\fR\x06sealed\x12\x16\n" +
+	"\x06drafts\x18\a \x03(\fR\x06draftsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
 	"\bPutReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\fR\x05grantJ\x04\b\x03\x10\x04\"^\n" +

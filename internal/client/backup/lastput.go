@@ -1,0 +1,181 @@
+package backup
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/base/buf"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// lastPutBytes has room for what is left of the files' chunks, and for some of the tree's.
+const lastPutBytes = putBytes + 1<<20
+
+// lastPut holds back the chunks that fill no put when the walk ends, under draft refs. The nodes that point to
+// them become drafts, which the gateway completes and stores in the same pack. Otherwise each level of
+// the tree would wait for the one below, and make a tiny pack of its own.
+type lastPut struct {
+	run *run
+
+	mu      sync.Mutex // guards this group until taking is false for good
+	taking  bool
+	wants   []want
+	buffer  *buf.Buffer
+	request api.PutRequest // its Sealed and Drafts
+
+	// These belong to whichever goroutine adds to the tree.
+	places map[vault.ChunkKey]int // in Drafts
+	known  *tree.Completion       // nil until it has been sent
+}
+
+// open is called when the walk has ended.
+func (l *lastPut) open() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.taking = true
+}
+
+// take copies sealed chunks and settles them, if it is open and has room for all.
+func (l *lastPut) take(wants []want) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.taking || len(l.request.Sealed)+totalBytes(wants) > lastPutBytes || l.slots()+len(wants) > api.MaxBatchChunks {
+		return false
+	}
+	if l.buffer == nil {
+		l.buffer = buf.Take(lastPutBytes)
+		l.request.Sealed = l.buffer.Bytes[:0]
+	}
+	for _, w := range wants {
+		start := len(l.request.Sealed)
+		l.request.Sealed = append(l.request.Sealed, w.bytes...)
+		w.Ref = tree.DraftRef(len(l.wants))
+		l.wants = append(l.wants, want{w.pending, l.request.Sealed[start:]})
+		w.settled.Done()
+	}
+	return true
+}
+
+func (l *lastPut) slots() int { return len(l.wants) + len(l.request.Drafts) }
+
+// keep returns a draft's place, if the put is yet to be sent and has room for it.
+func (l *lastPut) keep(key vault.ChunkKey, draft []byte) (place int, kept bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if place, kept = l.places[key]; kept {
+		return place, true
+	}
+	if !l.taking || l.slots() == api.MaxBatchChunks || len(draft) > api.MaxSaveTreeBytes ||
+		l.request.StoredBytes()-len(l.request.Sealed)+len(draft) > api.MaxDraftBytes {
+		return 0, false
+	}
+	if l.places == nil {
+		l.places = map[vault.ChunkKey]int{}
+	}
+	l.places[key], l.request.Drafts = len(l.request.Drafts), append(l.request.Drafts, slices.Clone(draft))
+	return l.places[key], true
+}
+
+// holds reports whether it has given out any draft ref.
+func (l *lastPut) holds() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.wants) > 0
+}
+
+// addDraft is tree.Store's Add. A draft that does not fit sends the put off early, and is then completed here.
+func (l *lastPut) addDraft(draft []byte, into *vault.Pointer) error {
+	key := l.run.Codec.Key(draft)
+	if place, kept := l.keep(key, draft); kept {
+		*into = vault.Pointer{Ref: tree.DraftNodeRef(place), Key: key, Size: uint32(len(draft))}
+		return nil
+	}
+	if err := l.send(false); err != nil {
+		return err
+	}
+	plain, err := l.known.Complete(draft)
+	if err != nil {
+		return err
+	}
+	return l.run.treeStore.addComplete(plain, into)
+}
+
+// finish stores all that the root points to. It returns the complete root, and its ref if it was stored too.
+func (l *lastPut) finish(root []byte) (plain []byte, ref vault.Ref, err error) {
+	if !l.holds() || !tree.IsDraft(root) {
+		return root, ref, nil
+	}
+	place, kept := l.keep(l.run.Codec.Key(root), root)
+	if err := l.send(kept); err != nil {
+		return nil, ref, err
+	}
+	if kept {
+		ref = l.known.Nodes[place].Ref
+	}
+	plain, err = l.known.Complete(root)
+	return plain, ref, err
+}
+
+// send makes the put, once, and learns what each draft ref stands for. A root that the gateway did not store is left to the commit.
+func (l *lastPut) send(endsWithRoot bool) error {
+	if l.known != nil {
+		return nil
+	}
+	l.mu.Lock()
+	l.taking = false
+	l.mu.Unlock()
+	request := putRequest(l.request.Sealed, l.wants)
+	request.Drafts = l.request.Drafts
+	refs, err := l.run.sender.store(request, l.wants)
+	if err != nil {
+		return err
+	}
+	l.run.release(l.buffer)
+	l.known = &tree.Completion{Chunks: refs[:len(l.wants)], Nodes: make([]vault.Pointer, len(request.Drafts))}
+	if refs = refs[len(l.wants):]; len(refs) > 0 {
+		return l.noteStored(request.Drafts, refs)
+	}
+	if endsWithRoot {
+		request.Drafts = request.Drafts[:len(request.Drafts)-1]
+	}
+	return l.storeApart(request.Drafts)
+}
+
+// noteStored completes the drafts as the gateway did, for their keys and for the next backup to read.
+func (l *lastPut) noteStored(drafts [][]byte, refs []vault.Ref) error {
+	for i, draft := range drafts {
+		plain, err := l.known.Complete(draft)
+		if err != nil {
+			return err
+		}
+		node := &l.known.Nodes[i]
+		*node = vault.Pointer{Ref: refs[i], Key: l.run.Codec.Key(plain), Size: uint32(len(plain))}
+		sealed := l.run.Codec.SealRoot(&node.Key, plain)
+		l.run.Cache.Put(node.Key.ID(), sealed)
+		l.run.sender.count(len(plain), len(sealed))
+	}
+	return nil
+}
+
+// storeApart is for drafts that the gateway could not complete, since another upload had stored one of the chunks first.
+func (l *lastPut) storeApart(drafts [][]byte) error {
+	store := &l.run.treeStore
+	for i, draft := range drafts {
+		plain, err := l.known.Complete(draft)
+		if errors.Is(err, tree.ErrUnknownRef) {
+			if err = store.Flush(); err == nil {
+				plain, err = l.known.Complete(draft)
+			}
+		}
+		if err == nil {
+			err = store.addComplete(plain, &l.known.Nodes[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return store.Flush()
+}

@@ -1,0 +1,20 @@
+package packs
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+)
+
+// NewPack names a pack whose chunks hold refs to each other.
+func (s *Service) NewPack() vault.PackID { return s.newPack(s.chooseCell()).id }
+
+// AppendAs is Append for the chunks of exactly one pack, under a name that is used once.
+func (s *Service) AppendAs(id vault.PackID, chunks []pack.Chunk) (*Pending, error) {
+	if _, err := s.admit(chunks); err != nil {
+		return nil, err
+	}
+	p, pending := &newPack{id: id, done: make(chan struct{})}, new(Pending)
+	p.add(chunks, pending)
+	go s.flush(p)
+	return pending, nil
+}
