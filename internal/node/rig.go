@@ -28,7 +28,7 @@ type Peers interface {
 	site.Peers
 	Afresh(vault.NodeID) (to wire.Caller, done func())
 	Demoted() bool
-	WatchDisk() (done func() bool)
+	WatchDisk() (done func())
 	SetMap(*site.Map)
 	SetLinkRTT(time.Duration)
 	SetOneWayCut(outbound, inbound bool)

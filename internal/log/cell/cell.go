@@ -43,7 +43,7 @@ type Config struct {
 	Uses []rsm.Use
 
 	// WatchDisk, if set, is called as a write to the log begins, and its result when that ends.
-	WatchDisk func() (done func() bool)
+	WatchDisk func() (done func())
 	// MayAbandon, if set, is asked when every member answers and together they can never
 	// have a leader again. If it agrees, they drop their history and found the cell anew.
 	MayAbandon func(ctx context.Context) error

@@ -27,7 +27,7 @@ type PoolConfig struct {
 	Identify Identify
 	// Patience replaces DefaultPatience. It grows by itself for a remote that has been slow lately.
 	Patience time.Duration
-	// OnSuspect, if set, is told of a node that has been silent for SuspectAfter, or longer if it is often slow.
+	// OnSuspect, if set, is told of a node that has stopped, or been silent for SuspectAfter, or longer if it is often slow.
 	OnSuspect func(vault.NodeID)
 }
 

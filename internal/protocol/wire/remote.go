@@ -209,6 +209,9 @@ func (r *Remote) failed(end ending) {
 	}
 	if health(r.state.Swap(int32(end.state))) == healthy {
 		r.wanted, r.probePause = r.pool.now(), firstProbePause
+		if tell := r.pool.config.OnSuspect; tell != nil && end.state == refusing && r.lastHeard.Load() != 0 {
+			go tell(r.node)
+		}
 	}
 	r.cause = end.cause
 	pause := r.probePause

@@ -19,8 +19,9 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// freshFor is how long a sign of life spares a node from being pinged.
-const freshFor = 2 * time.Second
+// freshFor is how long a sign of life spares a node from being pinged. The leader's heartbeats find a failure
+// far sooner, and whoever finds one tells the cell. The ping is for a node that missed that word.
+const freshFor = 30 * time.Second
 
 var ping = wire.NewMethod[Ping, Ping]("peers.ping", vault.RoleNode, wire.AnyStage)
 
@@ -69,8 +70,10 @@ type Peers struct {
 	health        site.Health
 	lateness      lateness
 	probeRequests rate.Sometimes
-	overloaded    atomic.Pointer[time.Time] // when a round of probes last found all nodes late
-	counting      sync.Mutex                // orders the counts of votes
+	suspicions    *rate.Limiter // of slowness
+	overload      timing        // of the controls that found nobody slow
+	disk          timing        // of this node's log
+	counting      sync.Mutex    // orders the counts of votes
 }
 
 // view is what follows from one map. Routes are worked out when first used.
@@ -91,8 +94,10 @@ type node struct {
 	remote     *wire.Remote
 	caller     wire.Caller // remote, behind the link if it is at the other site
 	pinging    atomic.Bool
+	screening  atomic.Bool
 	probing    atomic.Bool
-	mate       bool // of this node's cell, at its site
+	mate       bool   // of this node's cell, at its site
+	calls      timing // the prompt ones, to a cellmate
 	suspicions rate.Sometimes
 }
 
@@ -102,8 +107,9 @@ func New(config Config) *Peers {
 	p.life, p.stop = context.WithCancel(context.Background())
 	if p.slowness = config.Slowness; p.slowness != nil {
 		p.probeRequests.Interval = probeGap
+		p.suspicions = rate.NewLimiter(rate.Every(voteLife), suspicionBurst)
 		askForProbe.Handle(config.Server, p.serveProbeRequest)
-		p.slowVotes.lagged, p.slowVotes.asked, p.slowVotes.voters = recent{}, recent{}, map[vault.NodeID]recent{}
+		p.slowVotes.asked, p.slowVotes.voters = recent{}, map[vault.NodeID]recent{}
 		p.serveProbes(p.slowness.TryDisk)
 		joinProbing.Handle(config.Server, p.serveJoinProbing)
 		voteSlow.Handle(config.Server, p.serveVote)
@@ -177,7 +183,7 @@ func (p *Peers) node(id vault.NodeID) *node {
 		if listed.Site != v.self.Site {
 			n.caller = farCaller{&p.link, remote}
 		} else if listed.Cell == v.self.Cell && p.slowness != nil {
-			n.mate, n.caller = true, &mateCaller{remote, func() { p.lagged(id) }}
+			n.mate, n.caller = true, &mateCaller{remote, func() func() { return p.timed(id, &n.calls) }}
 		}
 		found, _ = v.nodes.LoadOrStore(id, n)
 	}
@@ -225,7 +231,7 @@ func (p *Peers) alive(id vault.NodeID, fresh time.Duration) bool {
 	if !n.remote.HeardWithin(fresh) && n.pinging.CompareAndSwap(false, true) {
 		go func() {
 			defer n.pinging.Store(false)
-			_, _ = ping.Call(context.Background(), n.caller, &Ping{}) // the remote remembers the outcome
+			_, _ = ping.Call(p.life, n.caller, &Ping{}) // the remote remembers the outcome
 		}()
 	}
 	return true

@@ -15,16 +15,11 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// A call that lags proves little, since it may be large or its node busy. It only starts a round of probes,
-// in which the suspect and a few cellmates get the same small probes at the same time.
+// A call that lags proves little, since it may be large or its node busy. One that stands out (see lag.go) only starts
+// a round of probes, in which the suspect and a few cellmates get the same small probes at the same time.
 const (
-	// More than maxSlow nodes that lag within lagMemory of each other have a common cause.
-	lagMemory = time.Second
 	// probeGap is the least time between two rounds for one node.
 	probeGap = 500 * time.Millisecond
-	// When all nodes are overloaded every call lags, and probes would add to the load. So after a round that
-	// finds the controls late too, a node starts no other for overloadRest, unless a cellmate has voted.
-	overloadRest = 15 * time.Second
 
 	// Twelve probes meet a loss of 30% in 99 rounds of 100. The first also tries the disk.
 	probesPerRound = 12
@@ -54,28 +49,27 @@ func (p *Peers) serveProbes(tryDisk func()) {
 	})
 }
 
-// mateCaller reaches a cellmate, and notices when a call that should be prompt lags.
-type mateCaller struct {
-	*wire.Remote
-	lagged func()
-}
-
-func (c *mateCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
-	if method.Is(wire.Prompt) {
-		defer time.AfterFunc(site.LagAfter, c.lagged).Stop()
+// lateAlone is a first, cheap round, in which this node is the suspect or the only control.
+// If the control is late too, no later lag that is not far longer is worth a probe.
+func (p *Peers) lateAlone(suspect, control wire.Caller) bool {
+	if !p.suspicions.Allow() {
+		return false
 	}
-	return c.Remote.Call(ctx, method, request, reply)
-}
-
-func (p *Peers) lagged(id vault.NodeID) {
-	if wire.Slow(p.Node(id)) || p.Demoted() {
-		return
+	ctx, cancel := context.WithTimeout(p.life, probeTimeout)
+	defer cancel()
+	one, other := startProbing(ctx, suspect, probesPerRound), startProbing(ctx, control, 1)
+	for pace.Sleep(ctx, probeTick) {
+		if !other.over.Load() {
+			continue
+		}
+		if over := one.over.Load(); one.worst() > site.Allowance(other.worst(), p.lateness.read()) {
+			return true
+		} else if over {
+			break
+		}
 	}
-	// The fault may be this node's own. If what it sends is lost, the others wait for nothing and notice nothing.
-	p.askForProbe()
-	if p.slowVotes.standsOut(p.slowVotes.lagged, id) && !p.resting() {
-		p.watchSlowness(id, sync.OnceFunc(func() { p.askOthersToProbe(id) }))
-	}
+	p.overload.note(other.worst())
+	return false
 }
 
 // askOthersToProbe does not wait for this node's verdict, which may be stuck behind a lost packet for seconds.
@@ -86,7 +80,7 @@ func (p *Peers) askOthersToProbe(id vault.NodeID) {
 }
 
 func (p *Peers) serveJoinProbing(_ context.Context, _ *vault.Identity, request *SlowVote) (*Ping, error) {
-	if id := vault.NodeID(request.Node); id != p.identity.Node && !p.resting() {
+	if id := vault.NodeID(request.Node); id != p.identity.Node {
 		if n := p.node(id); n != nil && n.mate {
 			go p.watchSlowness(id, func() {})
 		}
@@ -94,16 +88,7 @@ func (p *Peers) serveJoinProbing(_ context.Context, _ *vault.Identity, request *
 	return &Ping{}, nil
 }
 
-// WatchDisk asks for this node to be probed unless the returned function is called promptly. A node
-// that serves all of its cell's clients gets no calls that would show its disk to the others.
-func (p *Peers) WatchDisk() (done func() bool) {
-	return time.AfterFunc(site.LagAfter, p.askForProbe).Stop
-}
-
 func (p *Peers) askForProbe() {
-	if p.Demoted() {
-		return
-	}
 	p.probeRequests.Do(func() {
 		for _, member := range p.membersBut(0, p.Self().SiteID(), p.Self().CellID()) {
 			go func() { _, _ = askForProbe.Call(p.life, member, &Ping{}) }()
@@ -112,15 +97,10 @@ func (p *Peers) askForProbe() {
 }
 
 func (p *Peers) serveProbeRequest(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
-	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.standsOut(p.slowVotes.asked, from.Node) && !p.resting() {
+	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.fewAsk(from.Node) {
 		go p.watchSlowness(from.Node, func() {})
 	}
 	return &Ping{}, nil
-}
-
-func (p *Peers) resting() bool {
-	last := p.overloaded.Load()
-	return last != nil && time.Since(*last) < overloadRest
 }
 
 // watchSlowness probes a cellmate, and votes it slow if it fails. It goes on while the node is demoted.
@@ -141,19 +121,25 @@ func (p *Peers) watchSlowness(id vault.NodeID, failing func()) {
 	}
 }
 
+// controlsFor returns, in random order, the other cellmates with which a suspect can be compared.
+func (p *Peers) controlsFor(id vault.NodeID) []wire.Caller {
+	others := slices.DeleteFunc(p.membersBut(id, p.Self().SiteID(), p.Self().CellID()), func(c wire.Caller) bool { return wire.Down(c) || wire.Slow(c) })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
+}
+
 func (p *Peers) failsProbes(id vault.NodeID, onFailing func()) bool {
-	self := p.Self()
-	others := slices.DeleteFunc(p.membersBut(id, self.SiteID(), self.CellID()), func(c wire.Caller) bool { return wire.Down(c) || wire.Slow(c) })
+	others := p.controlsFor(id)
 	if len(others) < controls {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(p.life, probeTimeout)
 	defer cancel()
 	p.lateness.read()
-	suspect := startProbing(ctx, p.Node(id))
+	suspect := startProbing(ctx, p.Node(id), probesPerRound)
 	var fellows []*probing
-	for _, i := range rand.Perm(len(others))[:controls] {
-		fellows = append(fellows, startProbing(ctx, others[i]))
+	for _, other := range others[:controls] {
+		fellows = append(fellows, startProbing(ctx, other, probesPerRound))
 	}
 	// Time that either end spent waiting for a processor is no evidence.
 	var late time.Duration
@@ -170,9 +156,6 @@ func (p *Peers) failsProbes(id vault.NodeID, onFailing func()) bool {
 		slices.Sort(worsts)
 		switch failing := suspect.worst() > site.Allowance(worsts[controls/2], late); {
 		case !failing && over:
-			if max(worsts[controls/2], late) > site.LagAfter/2 {
-				p.overloaded.Store(new(time.Now()))
-			}
 			return false
 		case !failing || finished <= controls/2:
 			heard = false
@@ -199,12 +182,12 @@ type probing struct {
 	longest time.Duration
 }
 
-func startProbing(ctx context.Context, node wire.Caller) *probing {
+func startProbing(ctx context.Context, node wire.Caller, probes int) *probing {
 	b := &probing{sent: time.Now()}
 	go func() {
 		defer b.over.Store(true)
 		var err error
-		for i := 1; i <= probesPerRound && err == nil; i++ {
+		for i := 1; i <= probes && err == nil; i++ {
 			_, err = probe.Call(ctx, node, &Probe{Disk: i == 1})
 			b.mu.Lock()
 			b.longest, b.sent = max(b.longest, time.Since(b.sent)), time.Now()

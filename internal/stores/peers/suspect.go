@@ -15,7 +15,7 @@ const suspectGap = 2 * time.Second
 // A backup passes through several nodes, and would wait at each for the same silent one. So the
 // first to notice tells the others, and they wait side by side. None takes its word: each pings.
 
-// spreadSuspicion acts on a silence that this node has seen itself.
+// spreadSuspicion acts on a silence or a refusal that this node has seen itself.
 func (p *Peers) spreadSuspicion(id vault.NodeID) {
 	p.suspect(&api.SuspectRequest{Node: uint32(id), Silence: int64(wire.SuspectAfter), Spread: api.SuspectRequest_CELLS}, false)
 }
@@ -28,7 +28,7 @@ func (p *Peers) serveSuspicion(_ context.Context, _ *vault.Identity, request *ap
 func (p *Peers) suspect(request *api.SuspectRequest, reported bool) {
 	id, v := vault.NodeID(request.Node), p.view.Load()
 	suspect, n := v.siteMap.Node(id), p.node(id)
-	if id == p.identity.Node || suspect == nil || n == nil || wire.Down(n.caller) {
+	if id == p.identity.Node || suspect == nil || n == nil || reported && wire.Down(n.caller) {
 		return
 	}
 	// Among very many starved nodes, forty handshakes for each suspicion of a stranger would starve them further.
@@ -49,7 +49,7 @@ func (p *Peers) suspect(request *api.SuspectRequest, reported bool) {
 	}
 	tell := func(to wire.Caller, spread api.SuspectRequest_Spread) {
 		go func() {
-			_, _ = api.Suspect.Call(context.Background(), to, &api.SuspectRequest{Node: request.Node, Silence: int64(silence), Spread: spread})
+			_, _ = api.Suspect.Call(p.life, to, &api.SuspectRequest{Node: request.Node, Silence: int64(silence), Spread: spread})
 		}()
 	}
 	if request.Spread >= api.SuspectRequest_CELL {

@@ -25,11 +25,11 @@ var voteSlow = wire.NewMethod[SlowVote, Ping]("peers.voteSlow", vault.RoleNode, 
 
 // slowVotes holds what this node has seen and been told of slow nodes.
 type slowVotes struct {
-	mu            sync.Mutex
-	lagged, asked recent
-	voters        map[vault.NodeID]recent
-	toldSlow      time.Time // when this node was last told that it is demoted itself
-	demoted       [vault.Sites][]vault.NodeID
+	mu       sync.Mutex
+	asked    recent
+	voters   map[vault.NodeID]recent
+	toldSlow time.Time // when this node was last told that it is demoted itself
+	demoted  [vault.Sites][]vault.NodeID
 }
 
 // recent is when each node last did something.
@@ -40,12 +40,12 @@ func (r recent) within(life time.Duration) int {
 	return len(r)
 }
 
-// standsOut adds a node to those that are under one kind of suspicion, and reports whether they are few.
-func (c *slowVotes) standsOut(among recent, id vault.NodeID) bool {
+// fewAsk notes that a node has asked to be probed. If more than maxSlow do, they have a common cause.
+func (c *slowVotes) fewAsk(id vault.NodeID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	among[id] = time.Now()
-	return among.within(lagMemory) <= maxSlow
+	c.asked[id] = time.Now()
+	return c.asked.within(lagMemory) <= maxSlow
 }
 
 func (p *Peers) voteSlow(id vault.NodeID) {
