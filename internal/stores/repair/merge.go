@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// A pack is small if it has under a quarter of the bytes and of the slots that it could.
-	smallBytes, smallSlots = packs.FullBytes / 4, vault.MaxSlots / 4
+	// Sizes are weights. A tiny pack is always merged, and a small one only while the cell's packs weigh less than meanBytes on average.
+	tinyBytes, smallBytes, meanBytes = packs.FullBytes / 32, packs.FullBytes / 4, packs.FullBytes * 5 / 8
 	// leastMerged packs are worth a merge even if the result is still small.
 	leastMerged = 16
 	// planWeight makes a round wait out a rush of clients, since nobody is waiting for it.
@@ -48,16 +48,7 @@ func (s *Service) keepMerged(ctx context.Context, _ uint64) {
 func (s *Service) planMerges() (groups [][]*packdir.Pack) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	var small []*packdir.Pack
-	cycle := uint64(packdir.Cycle(state))
-	for p := range packdir.Stored(state) {
-		// One that no cycle has judged may be garbage.
-		if p.Bytes < smallBytes && p.Registered < cycle && p.KeptSlots().Len() < smallSlots && isSettled(p) {
-			if small = append(small, p); len(small) == maxSmallPacks {
-				break
-			}
-		}
-	}
+	small := toMerge(state)
 	if len(small) < 2 || !packdir.SiteWhole(state) {
 		return nil
 	}
@@ -69,10 +60,45 @@ func (s *Service) planMerges() (groups [][]*packdir.Pack) {
 		}
 		group, bytes, slots = append(group, p), bytes+p.Bytes, slots+p.KeptSlots().Len()
 	}
-	if len(group) >= leastMerged || bytes >= 2*smallBytes || slots >= 2*smallSlots {
+	if len(group) >= leastMerged || weight(bytes, uint64(slots)) >= 2*smallBytes {
 		groups = append(groups, group)
 	}
 	return groups
+}
+
+// weight is bytes, unless the chunks are so small that they fill a pack's slots first.
+func weight(bytes, slots uint64) uint64 { return max(bytes, slots*(packs.FullBytes/vault.MaxSlots)) }
+
+func weightOf(p *packdir.Pack) uint64 { return weight(p.Bytes, uint64(p.KeptSlots().Len())) }
+
+// toMerge returns the packs that are worth merging, oldest first. A merge frees nothing, so it takes the lightest, and no more than it must.
+func toMerge(state rsm.Reader) (small []*packdir.Pack) {
+	totals, cycle := packdir.Sum(state), uint64(packdir.Cycle(state))
+	// How far the cell is from its mean, in bytes. A merged pack takes the place of FullBytes of others.
+	short, limit := int64(totals.Packs*meanBytes)-int64(weight(totals.ChunkBytes, totals.Chunks)), uint64(tinyBytes)
+	if short > 0 {
+		limit = smallBytes
+	}
+	for p := range packdir.Stored(state) {
+		// One that no cycle has judged may be garbage.
+		if p.Bytes < limit && p.Registered < cycle && weightOf(p) < limit && isSettled(p) {
+			if small = append(small, p); len(small) == maxSmallPacks {
+				break
+			}
+		}
+	}
+	weights := make([]uint64, len(small))
+	for i, p := range small {
+		weights[i] = weightOf(p)
+	}
+	slices.Sort(weights)
+	most := uint64(tinyBytes - 1)
+	for _, w := range weights {
+		if short > 0 {
+			most, short = max(most, w), short-int64(meanBytes-w*meanBytes/packs.FullBytes)
+		}
+	}
+	return slices.DeleteFunc(small, func(p *packdir.Pack) bool { return weightOf(p) > most })
 }
 
 // isSettled reports whether a pack has no slot that is on its way out, or damaged.

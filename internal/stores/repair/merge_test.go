@@ -74,6 +74,27 @@ func TestSmallPacksBecomeOneAndKeepTheirRefs(t *testing.T) {
 	})
 }
 
+func TestSmallPacksAreMergedOnlyWhileTheMeanIsLow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const full, small = 8, 4
+		c := packstest.New(t, 1)
+		store := func(many, count int) (all packstest.Stored) {
+			for range many {
+				all = all.With(c.Store(0, count, 4))
+			}
+			return all
+		}
+		large, rest := store(full, vault.MaxSlots), store(small, vault.MaxSlots/6).With(store(repair.LeastMerged, 1))
+		c.Reclaim(large.With(rest).Refs...)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, full+small+1, c.Report(0).Cell.Packs, "only the tiny ones")
+		c.Reclaim(rest.Refs...)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, c.Report(0).Cell.Packs)
+		c.MustBeWhole(0, rest)
+	})
+}
+
 func TestAMergedPackIsThinnedMergedAgainAndRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := packstest.New(t, 1, func(n *packstest.Node) { n.Peer.Map().Settings.CompactionDeadline = int64(time.Hour) })
