@@ -51,7 +51,7 @@ func startSeated(t testing.TB, flags ...string) *Cluster {
 	require.NoError(t, err)
 	c := &Cluster{NewUser(t, filepath.Join(dir, "client.json")), dir}
 	t.Cleanup(c.destroy)
-	c.Dev("up", flags...)
+	c.Dev("up", append([]string{"--catalog-cells", "2"}, flags...)...) // so that a test with several cells has several catalogs
 	return c
 }
 

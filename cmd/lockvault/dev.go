@@ -115,6 +115,7 @@ func (d *devApp) up() *cobra.Command {
 	flags, settings := command.Flags(), &options.Settings
 	flags.IntVar(&options.Nodes, "nodes", 0, "the `NUMBER` of nodes in both sites together (default 16)")
 	flags.Var(&chunkSize, "chunk-size", "the average chunk `SIZE`: a power of two from 1KiB to 1MiB (default 64KiB)")
+	flags.Uint16Var(&settings.CatalogCells, "catalog-cells", 0, "at least this `NUMBER` of cells take backups, if there are as many (default: by the cluster's size)")
 	flags.Var((*human.Duration)(&settings.MaxSkew), "max-skew", "how wrong a clock may be before it could end a lock early (default 15m)")
 	flags.Var((*human.Duration)(&settings.UploadTimeout), "upload-timeout", "end an upload that is silent for this long (default 5m)")
 	flags.Var((*human.Duration)(&settings.MaxLock), "max-lock", "the longest lock to accept (default 30y)")
@@ -132,7 +133,7 @@ func (d *devApp) up() *cobra.Command {
 			"nodes": int64(options.Nodes), "chunk-size": int64(chunkSize), "capacity": int64(capacity),
 			"max-skew": int64(settings.MaxSkew), "upload-timeout": int64(settings.UploadTimeout), "max-lock": int64(settings.MaxLock),
 			"compaction-deadline": int64(settings.CompactionDeadline), "cleanup-interval": int64(settings.CleanupInterval),
-			"policy-delay": int64(settings.PolicyDelay),
+			"policy-delay": int64(settings.PolicyDelay), "catalog-cells": int64(settings.CatalogCells),
 		} {
 			if value == 0 && flags.Changed(name) {
 				return vault.Errorf(vault.Invalid, "--%s cannot be zero", name)

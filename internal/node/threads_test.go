@@ -13,7 +13,7 @@ func TestNodesShareTheirHostsCores(t *testing.T) {
 	for _, want := range []struct{ nodes, hosts, cores, catalog, other int }{
 		{nodes: 16, hosts: 16, cores: 8, catalog: 8, other: 8},
 		{nodes: 16, hosts: 1, cores: 32, catalog: 8, other: 8},
-		{nodes: 800, hosts: 1, cores: 32, catalog: 4, other: 1},
+		{nodes: 800, hosts: 1, cores: 32, catalog: 8, other: 1},
 		{nodes: 800, hosts: 32, cores: 8, catalog: 8, other: 2},
 	} {
 		m := &site.Map{}

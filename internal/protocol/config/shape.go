@@ -30,6 +30,7 @@ func CellsFor(nodes int) int {
 // Settings are the settings that someone chose. A zero field is not chosen.
 type Settings struct {
 	ChunkSize          uint64
+	CatalogCells       uint16
 	MaxSkew            time.Duration
 	UploadTimeout      time.Duration
 	MaxLock            time.Duration
@@ -77,6 +78,7 @@ func (s *Settings) Check() error {
 func (s *Settings) Over(base *site.Settings) *site.Settings {
 	result := base.CloneVT()
 	result.ChunkSize = cmp.Or(uint32(s.ChunkSize), base.ChunkSize)
+	result.CatalogCells = cmp.Or(uint32(s.CatalogCells), base.CatalogCells)
 	for _, d := range s.durations(result) {
 		*d.field = cmp.Or(int64(d.chosen), *d.field)
 	}
@@ -87,6 +89,9 @@ func (s *Settings) Over(base *site.Settings) *site.Settings {
 func (s *Settings) Differs(other *site.Settings) string {
 	if s.ChunkSize != 0 && s.ChunkSize != uint64(other.ChunkSize) {
 		return "chunk-size"
+	}
+	if s.CatalogCells != 0 && uint32(s.CatalogCells) != other.CatalogCells {
+		return "catalog-cells"
 	}
 	for _, d := range s.durations(other) {
 		if d.chosen != 0 && int64(d.chosen) != *d.field {

@@ -13,9 +13,9 @@ import (
 const (
 	// Two catalog cells on the same hosts would only halve each other's batches.
 	hostsPerCatalog = 8
-	// There are leastCatalogs to mostCatalogs of them, unless the cells are so many that this
+	// There are up to mostCatalogs of them, unless the cells are so many that this
 	// would be fewer than one in sparsestCatalogs, or one in densestCatalogs is more.
-	leastCatalogs, mostCatalogs       = 2, 8
+	mostCatalogs                      = 8
 	sparsestCatalogs, densestCatalogs = 32, 8
 )
 
@@ -40,11 +40,15 @@ func (m *Map) catalogsNeeded() int {
 			hosts[n.Site][n.Host()] = true
 		}
 	}
-	least, most := max(leastCatalogs, len(m.Cells)/sparsestCatalogs), max(mostCatalogs, len(m.Cells)/densestCatalogs)
-	return min(max(min(len(hosts[0]), len(hosts[1]))/hostsPerCatalog, least), most)
+	count, least := min(len(hosts[0]), len(hosts[1])), 1
+	if count > hostsPerCatalog { // one cell might leave some hosts without a gateway
+		least = 2
+	}
+	byHosts := min(count/hostsPerCatalog, max(mostCatalogs, len(m.Cells)/densestCatalogs))
+	return max(byHosts, least, len(m.Cells)/sparsestCatalogs, int(m.Settings.GetCatalogCells()))
 }
 
-// FoundCells gives a new map, which lists its nodes already, that many cells.
+// FoundCells gives a new map, which has its nodes and settings already, that many cells.
 func (m *Map) FoundCells(count int) {
 	m.Cells = make([]*Cell, count)
 	for id := range m.Cells {

@@ -23,7 +23,7 @@ func founded(cells, hosts int) *Map {
 
 func TestCatalogCellsFollowTheClustersSize(t *testing.T) {
 	for _, want := range []struct{ cells, hosts, catalogs int }{
-		{1, 8, 1}, {2, 1, 2}, {8, 64, 8}, {50, 1, 2}, {50, 40, 5}, {50, 400, 8}, {128, 1, 4}, {128, 1024, 16},
+		{1, 8, 1}, {2, 1, 1}, {2, 9, 2}, {8, 64, 8}, {50, 1, 1}, {50, 40, 5}, {50, 400, 8}, {128, 1, 4}, {128, 1024, 16},
 	} {
 		m := founded(want.cells, want.hosts)
 		require.Len(t, m.OpenCells(), want.catalogs, "%+v", want)
@@ -42,6 +42,12 @@ func TestCatalogCellsFollowTheClustersSize(t *testing.T) {
 		}
 	}
 	require.Len(t, m.OpenCells(), 4)
+
+	for chosen, want := range map[uint32]int{1: 4, 5: 5, 100: 6} {
+		m.Settings = &Settings{CatalogCells: chosen}
+		m.FoundCells(6)
+		require.Len(t, m.OpenCells(), want)
+	}
 }
 
 func TestCatalogCellsShareNoHostIfTheyNeedNot(t *testing.T) {

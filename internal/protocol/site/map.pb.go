@@ -390,7 +390,9 @@ type Settings struct {
 	// The longest lock that a source may ask for without the compliance role.
 	MaxSourceLock int64 `protobuf:"varint,15,opt,name=max_source_lock,json=maxSourceLock,proto3" json:"max_source_lock,omitempty"`
 	// A change to a retention policy can be undone for this long (R17).
-	PolicyDelay   int64 `protobuf:"varint,14,opt,name=policy_delay,json=policyDelay,proto3" json:"policy_delay,omitempty"`
+	PolicyDelay int64 `protobuf:"varint,14,opt,name=policy_delay,json=policyDelay,proto3" json:"policy_delay,omitempty"`
+	// The least number of catalog cells, if the cluster has as many cells.
+	CatalogCells  uint32 `protobuf:"varint,16,opt,name=catalog_cells,json=catalogCells,proto3" json:"catalog_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +479,13 @@ func (x *Settings) GetMaxSourceLock() int64 {
 func (x *Settings) GetPolicyDelay() int64 {
 	if x != nil {
 		return x.PolicyDelay
+	}
+	return 0
+}
+
+func (x *Settings) GetCatalogCells() uint32 {
+	if x != nil {
+		return x.CatalogCells
 	}
 	return 0
 }
@@ -687,7 +696,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x04cell\x18\x04 \x01(\rR\x04cell\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\"\xad\x02\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\"\xd2\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -697,7 +706,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x13compaction_deadline\x18\x05 \x01(\x03R\x12compactionDeadline\x12)\n" +
 	"\x10cleanup_interval\x18\x06 \x01(\x03R\x0fcleanupInterval\x12&\n" +
 	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLock\x12!\n" +
-	"\fpolicy_delay\x18\x0e \x01(\x03R\vpolicyDelay\"W\n" +
+	"\fpolicy_delay\x18\x0e \x01(\x03R\vpolicyDelay\x12#\n" +
+	"\rcatalog_cells\x18\x10 \x01(\rR\fcatalogCells\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"R\n" +

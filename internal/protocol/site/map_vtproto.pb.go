@@ -160,6 +160,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.CleanupInterval = m.CleanupInterval
 	r.MaxSourceLock = m.MaxSourceLock
 	r.PolicyDelay = m.PolicyDelay
+	r.CatalogCells = m.CatalogCells
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -602,6 +603,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CatalogCells != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogCells))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MaxSourceLock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSourceLock))
 		i--
@@ -958,6 +966,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.MaxSourceLock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSourceLock))
+	}
+	if m.CatalogCells != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogCells))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2060,6 +2071,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxSourceLock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogCells", wireType)
+			}
+			m.CatalogCells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogCells |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3464,6 +3494,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxSourceLock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogCells", wireType)
+			}
+			m.CatalogCells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogCells |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

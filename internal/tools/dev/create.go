@@ -97,8 +97,7 @@ func (c *Cluster) create(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	m := layOut(addresses)
-	m.Settings = options.Settings.Over(site.DefaultSettings())
+	m := layOut(addresses, options.Settings.Over(site.DefaultSettings()))
 	if c.Secrets, err = config.NewCluster(m); err != nil {
 		return err
 	}
@@ -139,10 +138,10 @@ func (c *Cluster) reopen(ctx context.Context, options Options) (err error) {
 }
 
 // layOut gives half of the addresses to each site.
-func layOut(addresses []string) *site.Map {
+func layOut(addresses []string, settings *site.Settings) *site.Map {
 	perSite := len(addresses) / vault.Sites
 	cells := config.CellsFor(perSite)
-	m := &site.Map{Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}}
+	m := &site.Map{Version: 1, Settings: settings, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}}
 	for i, address := range addresses {
 		s, number := i/perSite, i%perSite
 		m.Nodes = append(m.Nodes, &site.Node{

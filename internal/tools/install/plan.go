@@ -74,6 +74,7 @@ func (p *parser) parse(raw []byte) (*Plan, error) {
 		"port":                readPort(&p.port),
 		"metrics-port":        readPort(&p.metricsPort),
 		"chunk-size":          p.readChunkSize,
+		"catalog-cells":       p.readCatalogCells,
 		"max-skew":            p.readDuration(&p.settings.MaxSkew),
 		"upload-timeout":      p.readDuration(&p.settings.UploadTimeout),
 		"max-lock":            p.readSpan(&p.settings.MaxLock),
@@ -247,6 +248,14 @@ func (p *parser) readChunkSize(n *yaml.Node) error {
 	}
 	if err != nil {
 		return planfile.Wrong(n, "%q: %v", n.Value, err)
+	}
+	return nil
+}
+
+func (p *parser) readCatalogCells(n *yaml.Node) error {
+	count, err := strconv.ParseUint(n.Value, 10, 16)
+	if p.settings.CatalogCells = uint16(count); err != nil || count == 0 {
+		return planfile.Wrong(n, "catalog-cells is a number of cells, from 1 up, not %q", n.Value)
 	}
 	return nil
 }

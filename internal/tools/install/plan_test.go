@@ -23,6 +23,7 @@ func TestMistakesAreNamedByLine(t *testing.T) {
 	for _, c := range []struct{ from, to, want string }{
 		{"sites:", "site:", `line 2: unknown key "site"`},
 		{"sites:", "chunk-size: 3KiB\nsites:", "line 2: \"3KiB\": the chunk size must be a power of two"},
+		{"sites:", "catalog-cells: 0\nsites:", "line 2: catalog-cells is a number of cells"},
 		{"sites:", "max-skew: 15\nsites:", `line 2: "15"`},
 		{"sites:", "max-skew: 0s\nsites:", "line 2: \"0s\": it cannot be zero"},
 		{"sites:", "port: 80\nsites:", "line 2: a port is a number"},
