@@ -45,6 +45,7 @@ them before the time is up.`,
 	flags.IntVar(&options.Faults, "faults", 50, "faults to deal")
 	flags.StringVar(&options.Only, "only", "", "deal only the faults with this in their names, such as leader")
 	flags.BoolVar(&options.NoGrowth, "no-growth", false, "never add a cell")
+	flags.BoolVar(&options.RoutineCleanup, "routine-cleanup", false, "never run gc during the load, and have cleanup start by itself every second")
 	flags.Var(&length, "for", "end the load after this long")
 	record := flags.String("record", "", "write every request and answer to this new file")
 	check := flags.String("check", "", "only check this record")
@@ -60,6 +61,9 @@ them before the time is up.`,
 		}
 		if options.Clients < 2 || options.Machines < 0 || options.Faults < 0 || options.Faults == 0 && options.For == 0 {
 			return vault.Errorf(vault.Invalid, "the check needs two clients or more, and --faults or --for")
+		}
+		if options.RoutineCleanup {
+			target.settings.CleanupInterval = time.Second
 		}
 		if *record != "" {
 			file, openErr := os.OpenFile(*record, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

@@ -75,6 +75,12 @@ func (r *run) list(ctx context.Context, u user, source string) ([]Listed, error)
 	return e.Listed, nil
 }
 
+// gc waits for cleanup, unless the run leaves that to the cluster. It says whether cleanup has finished.
+func (r *run) gc(ctx context.Context, u user) bool {
+	return !r.options.RoutineCleanup &&
+		r.call(ctx, &Event{Verb: verbGC, Site: u.site}, func(ctx context.Context) error { return errorOf(u.GC(ctx)) }) == nil
+}
+
 // read restores a backup in memory, with a pause after its first bytes.
 func (r *run) read(ctx context.Context, u user, id client.BackupID, pause time.Duration) error {
 	e := &Event{Verb: verbRestore, Site: u.site, ID: id, Slow: pause > 0}

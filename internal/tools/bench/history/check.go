@@ -173,6 +173,10 @@ func (c *checker) file(e *Event) {
 		c.violate(workResumes, e, nil, "%s hung", e.Verb)
 	case e.BadReceipt != "":
 		c.violate(trueAnswers, e, nil, "the receipt for %s is not valid", e.ID)
+	case e.Wrong != "":
+		c.violate(trueAnswers, e, nil, "%s: %s", e.What, e.Wrong)
+	case e.Verb == verbTrespass && e.Answer == done:
+		c.violate(trueAnswers, e, nil, "nothing stopped this: %s", e.What)
 	case e.Verb == verbOverstep:
 		if e.Answer == done || e.Answer == locked {
 			c.violate(accessHolds, e, nil, "nothing stopped this: %s", e.What)

@@ -43,6 +43,8 @@ func script(t *testing.T, text string) (events []*Event) {
 				e.LosesLog, e.LostAt, e.ID = true, e.Start, vault.BackupID{}
 			case "unsigned":
 				e.BadReceipt = "unsigned"
+			case "untrue":
+				e.Wrong = "untrue"
 			case "elsewhere":
 				e.Cell = 1
 			case "site":
@@ -112,6 +114,7 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 		"0-1 backup done; 2-3 hold-source done; 4-5 erase locked; 6-7 release-source done; 8-9 erase done",
 		"0-1 backup done policy=4 second; 2-3 backup done policy=4; 4-5 backup done policy=4 third; 7-8 list done others",
 		"0-1 backup done policy=4; 2-3 erase locked",
+		"2-3 bad-backup failed; 4-5 bad-backup full; 6-7 ask done",
 		"0-9 backup done; 1-2 list done first-try; 3-20 fault done wipe; 10-11 list done committed",
 		"0-1 backup done; 2-9 redact done; 3-8 fault done wipe twin; 4-5 list done twin copy; 7-10 erase done of-copy; 11-12 list done",
 		"0-1 backup done keep=1 held; 2-3 erase locked; 4-5 erase unknown; 8-9 list done committed",
@@ -152,6 +155,8 @@ func TestTheCheckNamesThePromiseThatIsBroken(t *testing.T) {
 		"0-1 backup done; 2-3 lock done lock=5 committed=5; 4-5 list done twin committed=4":                                        listingsAgree,
 		"0-1 backup done; 2-3 erase locked":                                                                                        trueAnswers,
 		"0-1 backup done; 2-3 erase done unsigned":                                                                                 trueAnswers,
+		"0-1 backup done; 2-3 ask done untrue":                                                                                     trueAnswers,
+		"0-1 backup done; 2-3 bad-backup done":                                                                                     trueAnswers,
 		"0-1 backup done; 2-3 overstep done":                                                                                       accessHolds,
 		"0-1 backup done; 2-400 restore hung":                                                                                      workResumes,
 	} {

@@ -42,6 +42,11 @@ func (r *run) finish(ctx context.Context) (err error) {
 	})
 	_ = r.demand(ctx, "both sites know every case", func(ctx context.Context) error { return r.showCases(ctx, sites) })
 	_ = r.demand(ctx, "both sites refuse every revoked credential", r.refuseRevoked)
+	_ = r.demand(ctx, "a revocation stops open and resumed connections", r.refuseOusted)
+	_ = r.demand(ctx, "both sites give each erasure's receipt again", func(ctx context.Context) error { return r.showReceipts(ctx, sites) })
+	if r.dev != nil {
+		_ = r.demand(ctx, "cleanup leaves both sites with the same chunks", r.sameChunks)
+	}
 	_ = r.demand(ctx, "no backup is damaged", r.whole)
 	_ = r.demand(ctx, "the audit trail is whole", func(ctx context.Context) error {
 		_, err := r.admin.VerifyAudit(ctx, nil)
@@ -111,6 +116,7 @@ func (r *run) alone(ctx context.Context, u user, other string) error {
 	if r.simulation != nil {
 		r.simulation.Cut(true)
 	}
+	_ = r.demand(ctx, r.siteName(u.site)+" lets a replacement server restore", func(ctx context.Context) error { return r.recoverAt(ctx, u) }) // its answer is in the record
 	sources, ids := r.known.sources, slices.Clone(r.known.ids)
 	_ = r.demand(ctx, r.siteName(u.site)+" answers for every backup by itself", func(ctx context.Context) error { // its answer is in the record
 		return errors.Join(each(ctx, sources, func(source string) error {

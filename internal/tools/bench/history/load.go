@@ -63,6 +63,8 @@ type worker struct {
 	prefix    string            // ends the fixed part of its sources' names
 	contents  map[uint64]folder // of the source's attempts by size, if the worker redacts them
 	crowd     []*worker
+	earlier   []client.BackupID // the source's backups, if the worker asks for its latest
+	last      *saved            // the worker's last backup, if it compares the next with that
 }
 
 func (w *worker) between(least, most time.Duration) time.Duration {
@@ -85,6 +87,7 @@ func specialists() []func(*worker, context.Context) error {
 	return []func(*worker, context.Context) error{
 		(*worker).crowdIn, (*worker).crowdIn, (*worker).answerCase, (*worker).answerCase, (*worker).answerCase,
 		(*worker).backUpUnderPolicy, (*worker).backUpLarge, (*worker).tryRoles, (*worker).backUpHeld,
+		(*worker).backUpWide, (*worker).backUpHoard, (*worker).backUpInterrupted, (*worker).backUpGuarded, (*worker).probeCleanup, (*worker).revokeInUse,
 	}
 }
 
@@ -125,11 +128,7 @@ func (w *worker) work(ctx, stop context.Context) (err error) {
 			err = specialists()[special](w, ctx)
 			sleep(stop, w.between(0, 8*w.options.Pause+1))
 		case w.number == 0:
-			u := w.user()
-			_ = w.call(ctx, &Event{Verb: verbGC, Site: u.site}, func(ctx context.Context) error { // its answer is in the record
-				_, err := u.GC(ctx)
-				return err
-			})
+			w.gc(ctx, w.user())
 		case w.number >= w.options.Clients:
 			err = w.nightly(ctx)
 		default:
@@ -327,7 +326,7 @@ func (w *worker) backUp(ctx context.Context, u user, e *Event, input client.Inpu
 	_ = w.call(life, e, func(ctx context.Context) error { // its answer is in the record
 		saved, err := u.Backup(ctx, input, options)
 		if err == nil {
-			e.ID = saved.ID
+			e.ID, e.NewBytes, e.Retries = saved.ID, saved.NewBytes, saved.Retries
 		}
 		return err
 	})

@@ -35,6 +35,9 @@ const (
 	verbShowCase      = "show case"
 	// verbOverstep is a request that its credential does not allow.
 	verbOverstep = "overstep"
+	// verbAsk is a request whose client knows the right answer, and verbTrespass a backup that must be refused.
+	verbAsk      = "ask"
+	verbTrespass = "bad backup"
 	// verbFault lasts from the first blow until the cluster is healthy again.
 	verbFault = "fault"
 	// verbDemand is something that must succeed whatever came before, such as healing.
@@ -81,6 +84,9 @@ type Event struct {
 	// Bytes is a backup's size. No two attempts of a source have the same, so it
 	// tells whose backup is listed when the client never learnt the ID.
 	Bytes uint64 `json:"bytes,omitzero"`
+	// NewBytes is how much of a backup had to be sent, and Retries how many of its calls were repeated.
+	NewBytes uint64 `json:"new_bytes,omitzero"`
+	Retries  uint64 `json:"retries,omitzero"`
 	// Digest covers every name and byte that was backed up or restored.
 	Digest string        `json:"digest,omitzero"`
 	Lock   time.Duration `json:"lock,omitzero"`
@@ -94,6 +100,8 @@ type Event struct {
 	Error  string `json:"error,omitzero"`
 	// BadReceipt says why an erasure's receipt is not both sites' word for it.
 	BadReceipt string `json:"bad_receipt,omitzero"`
+	// Wrong says how an answer differs from the one that its client knew to be right.
+	Wrong string `json:"wrong,omitzero"`
 	// LastRead is when a restore was last asked for bytes, and gave some.
 	LastRead time.Duration `json:"last_read,omitzero"`
 	Listed   []Listed      `json:"listed,omitzero"`
@@ -168,7 +176,7 @@ func (r *recorder) now() time.Duration { return time.Since(r.began) }
 // begin starts an event. It writes a change at once, so that a record is true wherever it ends.
 func (r *recorder) begin(e *Event) {
 	e.Start = r.now()
-	if e.Verb != verbRestore && e.Verb != verbList && e.Verb != verbShowCase && e.Verb != verbDemand {
+	if e.Verb != verbRestore && e.Verb != verbList && e.Verb != verbShowCase && e.Verb != verbAsk && e.Verb != verbDemand {
 		e.Number = r.changes.Add(1)
 		asked := *e
 		asked.End, asked.Answer = e.Start, unknown

@@ -42,7 +42,8 @@ func (r *Result) Err() error {
 
 // isRefusal says whether an error is the right answer to some requests of its kind.
 func isRefusal(e *Event) bool {
-	return e.Answer == locked || e.Answer == notFound || e.Verb == verbOverstep && e.Answer == denied || e.Verb == verbCloseCase && e.Answer == failed
+	return e.Answer == locked || e.Answer == notFound || e.Verb == verbOverstep && e.Answer == denied || e.Verb == verbCloseCase && e.Answer == failed ||
+		e.Verb == verbTrespass && (e.Answer == failed || e.Answer == "full")
 }
 
 // summarize counts events, which are in the order of their ends.

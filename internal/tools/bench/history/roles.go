@@ -9,10 +9,12 @@ import (
 	"github.com/lockvault/lockvault/client"
 )
 
-// staff are credentials with one role each. Only one worker uses them.
+// staff are credentials with one role each. Only one worker uses each field.
 type staff struct {
 	configs []*client.Config // as in staffRoles
 	revoked []*client.Config
+	// ousted are clients that were at work when their credentials were revoked.
+	ousted []ousted
 }
 
 func staffRoles() []client.Roles {
@@ -118,10 +120,7 @@ func (r *run) refuseRevoked(ctx context.Context) error {
 				return err
 			}
 			err = r.call(ctx, &Event{Verb: verbOverstep, Site: site, What: "a revoked credential lists"}, func(ctx context.Context) error {
-				for _, err := range u.List(ctx, r.sourcesOf("none")) {
-					return err
-				}
-				return nil
+				return r.listNothing(ctx, u)
 			})
 			u.Close()
 			if err != nil && !errors.Is(err, client.Denied) {

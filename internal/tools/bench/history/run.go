@@ -32,7 +32,9 @@ type Options struct {
 	Only string
 	// NoGrowth keeps the number of cells as it is.
 	NoGrowth bool
-	For      time.Duration
+	// RoutineCleanup means that no client asks for cleanup during the load. Only then does it spare what interrupted backups wrote.
+	RoutineCleanup bool
+	For            time.Duration
 	// Record gets each Event as a line of JSON.
 	Record io.Writer
 	// Simulation is nil unless the cluster runs in this process. It then deals the faults itself.
@@ -52,6 +54,8 @@ type run struct {
 	dev *dev.Cluster
 	// shape is the map in clients' configs. It lags one change behind, so that they have to find the new nodes.
 	shape atomic.Pointer[client.Shape]
+	// replaced counts the cells and sites that have been replaced.
+	replaced atomic.Int64
 	// logs are those of every node that there has been.
 	logs  map[string]bool
 	staff staff
@@ -76,8 +80,9 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (result *
 		return nil, err
 	}
 	defer r.admin.Close()
+	defer r.staff.disconnect()
 
-	if err = errors.Join(r.hire(ctx), r.setPolicy(ctx), r.holdForGood(ctx)); err == nil {
+	if err = errors.Join(r.hire(ctx), r.setPolicy(ctx), r.holdForGood(ctx), r.setQuota(ctx)); err == nil {
 		err = r.load(ctx)
 	}
 	if err == nil {

@@ -86,6 +86,7 @@ func (s *striker) replaceThenStrikeTwin(wholeSite bool) {
 		}
 	}
 	names := s.lose(site, lost)
+	defer s.replaced.Add(1)
 	s.doom()
 	s.blow("destroy", fmt.Sprint(places), func(ctx context.Context, _ string) error { return s.dev.KillTogether(ctx, names) })
 	for _, name := range names {
