@@ -74,7 +74,7 @@ func (h handle) at(call func(fd int) error) (err error) {
 		if fd, err = h.pool.pin(h.pooled); err != nil {
 			return err
 		}
-		defer h.pool.unpin(h.pooled)
+		defer h.pooled.unpin()
 	}
 	return uninterrupted(func() error { return call(fd) })
 }

@@ -6,53 +6,82 @@ import (
 	"container/list"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxIdleFolders is how many folders stay open while no call uses them.
-const maxIdleFolders = 128
+// maxOpenFolders is how many folders stay open, unless calls are using more.
+const maxOpenFolders = 128
 
 // pool lets a restore hold any number of folders under an ordinary limit on open files. It
-// closes those that have been idle longest, and opens them again name by name, through no link.
+// closes those that have been open longest, and opens them again name by name, through no link.
+// Using an open one takes no lock, since every worker does so for every file.
 type pool struct {
-	mu   sync.Mutex
-	idle list.List // of *pooled, the longest idle first
+	mu   sync.Mutex // held to open or close
+	open list.List  // of *pooled, the oldest first
 }
 
 type pooled struct {
 	in   handle
 	name string
-	fd   int // -1 while it is closed
-	pins int
-	idle *list.Element
+	// uses is 0 while it is closed, and otherwise one more than the calls that use it.
+	uses  atomic.Int32
+	fd    int
+	place *list.Element
 }
 
 func (p *pool) add(in handle, name string, fd int) *pooled {
-	f := &pooled{in: in, name: name, fd: fd, pins: 1}
-	p.unpin(f)
+	f := &pooled{in: in, name: name}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.addPinned(f, fd)
+	f.unpin()
 	return f
+}
+
+func (f *pooled) pinIfOpen() bool {
+	for uses := f.uses.Load(); uses > 0; uses = f.uses.Load() {
+		if f.uses.CompareAndSwap(uses, uses+1) {
+			return true
+		}
+	}
+	return false
 }
 
 // pin keeps a folder open until unpin.
 func (p *pool) pin(f *pooled) (fd int, err error) {
+	if f.pinIfOpen() {
+		return f.fd, nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err := p.reopen(f); err != nil {
-		return -1, err
+	var closed []*pooled
+	for ; f != nil && !f.pinIfOpen(); f = f.in.pooled {
+		closed = append(closed, f)
 	}
-	p.wake(f)
-	f.pins++
+	for _, next := range slices.Backward(closed) {
+		in := next.in.fd
+		if f != nil {
+			in = f.fd
+		}
+		err := uninterrupted(func() (err error) {
+			fd, err = unix.Openat(in, next.name, folderFlags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+			return err
+		})
+		if f != nil {
+			f.unpin()
+		}
+		if err != nil {
+			return -1, err
+		}
+		f = next
+		p.addPinned(f, fd)
+	}
 	return f.fd, nil
 }
 
-func (p *pool) unpin(f *pooled) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if f.pins--; f.pins == 0 {
-		p.rest(f)
-	}
-}
+func (f *pooled) unpin() { f.uses.Add(-1) }
 
 // drop closes a folder, unless a call is using it. It may be opened again.
 func (p *pool) drop(f *pooled) error {
@@ -61,7 +90,7 @@ func (p *pool) drop(f *pooled) error {
 	return p.shut(f)
 }
 
-// empty closes every idle folder.
+// empty closes every folder that is not in use.
 func (p *pool) empty() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -70,53 +99,24 @@ func (p *pool) empty() {
 
 // The callers of the rest hold mu.
 
-func (p *pool) reopen(f *pooled) error {
-	var closed []*pooled
-	for ; f != nil && f.fd < 0; f = f.in.pooled {
-		closed = append(closed, f)
-	}
-	for _, f := range slices.Backward(closed) {
-		in := f.in.fd
-		if f.in.pooled != nil {
-			in = f.in.pooled.fd
-		}
-		err := uninterrupted(func() (err error) {
-			f.fd, err = unix.Openat(in, f.name, folderFlags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-			return err
-		})
-		if err != nil {
-			f.fd = -1
-			return err
-		}
-		p.rest(f)
-	}
-	return nil
-}
-
-func (p *pool) wake(f *pooled) {
-	if f.idle != nil {
-		p.idle.Remove(f.idle)
-		f.idle = nil
-	}
-}
-
-func (p *pool) rest(f *pooled) {
-	f.idle = p.idle.PushBack(f)
-	p.shrink(maxIdleFolders)
+func (p *pool) addPinned(f *pooled, fd int) {
+	f.fd, f.place = fd, p.open.PushBack(f)
+	f.uses.Store(2)
+	p.shrink(maxOpenFolders)
 }
 
 func (p *pool) shrink(left int) {
-	for p.idle.Len() > left {
-		_ = p.shut(p.idle.Front().Value.(*pooled)) // nothing is written through a folder's descriptor
+	for at := p.open.Front(); at != nil && p.open.Len() > left; {
+		f := at.Value.(*pooled)
+		at = at.Next()
+		_ = p.shut(f) // nothing is written through a folder's descriptor
 	}
 }
 
 func (p *pool) shut(f *pooled) error {
-	if f.idle == nil {
+	if !f.uses.CompareAndSwap(1, 0) {
 		return nil
 	}
-	fd := f.fd
-	p.wake(f)
-	f.fd = -1
-	return unix.Close(fd)
+	p.open.Remove(f.place)
+	return unix.Close(f.fd)
 }
