@@ -94,3 +94,9 @@ Revocations and the date are in the map, which needs both sites. A second, one-s
 since the date stands still and clocks are not trusted. So the issuing site's record is the only authority: its leader counts the time down in the log,
 and every node reads it under a three-second lease. Revoking waits that out. The other site asks the same record across the link, so there is nothing to merge.
 The price is that such a credential needs that site's cell 0, and dies with that site. A call's screen may not wait, so the first call at each node is answered "busy", and repeated.
+
+## A fast clock beside the secrets file
+
+A name's revocation ended what was made before it, and a credential from the secrets file took that time from its maker's clock. Sending the administrator's clock with the revocation helped only if it was the same machine.
+Such a credential now has no time at all: it takes the least value that its name's revocations so far allow, or zero if the cluster does not answer, and each revocation raises that value.
+The price is that a revoked name cannot be given out again from the secrets file while the cluster is down, and that the listing shows no date for such credentials.

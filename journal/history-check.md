@@ -203,7 +203,7 @@ By reading, it found [a key that stayed missing for an hour](key-slots.md).
 
 **A twin on old disks still answers for a commit whose data it is fetching.** It could hold that answer back until it is whole. But after a site's replacement
 that takes weeks, and the open intent would block the backup's locks and erasure all that time. The data was on both sites' disks once, so the risk is that of any backup saved
-a moment before the rollback. It stays a known limit.
+a moment before the rollback. It has been [closed since](old-disks.md#what-was-under-way-during-a-rollback).
 
 ### The last runs
 
@@ -215,7 +215,7 @@ a moment before the rollback. It stays a known limit.
 
 Seeds that end in 99 had 208 nodes. The last batch shared 32 cores with the simulation and the race detector, at a load average of up to 1,200. It had one needless error.
 Under that load, another test made eight backups of 32 MiB at once while nodes were killed in turn, and they failed with "the node is overloaded" or "fewer than 6 of the cell's nodes take shards".
-It had passed at 6afcc28 under less load. The cause was not traced.
+It had passed at 6afcc28 under less load. The cause was [found later](stalls-and-overload.md#slow-is-not-down).
 
 ## The runs of 0.3.0
 

@@ -125,3 +125,31 @@ and `site replace` took a cell that needed over 3 s to answer for lost.
 Followers do not tick. One that needs the leader counts 100 ms ticks of silence, asks after it at two, tells the voters, and gives up at nine, or at once if its calls are refused. Ticks, not time, so that a node starved of CPU does not blame its leader. An idle cell of eight makes 3.5 calls a second.
 
 On 16 real processes, with the machine shared (load average about 100 on 32 cores), a backup begun right after the leader was killed took 558 ms, and 1,175 ms after a pause. It took about 80 ms otherwise.
+
+## What was under way during a rollback
+
+Two holes were known only by reasoning. Whole-node tests (`node/catchup_test.go`) then showed both.
+
+**A held command.** A paused node of the twin woke with a Decide from the home's lost history. The first test held a commit, and passed: the home ends
+every upload that it has forgotten, and that abort reached the twin first. A held erasure removed the backup at the twin alone.
+
+| Option | Verdict |
+| --- | --- |
+| The twin's node checks before it proposes | It can be paused after the check, so only the log can judge. |
+| A counter in the home's log, raised by each comparison | It goes back with the disks, and a deposed leader's late raise would shut the living home out. |
+| Fence only decisions | A held Join would open an upload that no home ever ends, and cleanup would wait for it. |
+| A random token in the twin's log, which the home's nodes keep only in memory | Built. Probes carry it. A living node that is refused asks again, and a dead one cannot. |
+
+**A commit whose data the twin has lost.** With the home cut off at the instant it said `committed`, the twin had none of the key's shards, or lacked the pack.
+
+| Option | Verdict |
+| --- | --- |
+| Hold decisions until the site is whole | Weeks after a replacement, and the open intent blocks that backup's locks and erasure. |
+| End every open upload at a comparison | A mere power cut would fail every running stream. It misses commits that are logged already, and packs in other cells. |
+| Check every commit | One more crossing for each, all night. |
+| Check those that were under way at a comparison, or are decided while a site copies packs | Built. Rounds already marked undecided changes, and now mark uploads and commits too. Each site copies what that backup lacks ahead of its backfill, and the home then settles. |
+
+The twin lists such a backup as it does all that it has adopted, before it has the data. A backup whose key is lost at both sites before it is settled stays `unconfirmed`.
+
+**Erased refs that went with the log.** An adopted tombstone has no refset, so other cells could not know that some of their chunks must meet the deadline. The twin keeps those refs for only
+three cycles, and a replacement takes longer. So the cell's marks say for a while that any slot may have been reached. That costs the zeroing of bytes that could have waited, for the packs that exist then.

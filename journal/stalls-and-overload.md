@@ -123,3 +123,20 @@ Four generators ran 5,120 backups at once each, on twelve cores that they shared
 Run 5 also left out of a client's minute the time that a node had spent on a call before it broke. That did not help, and was dropped.
 
 [Floods of handshakes](floods.md) has the causes, and the runs that passed.
+
+## Slow is not down
+
+Eight backups of one 32 MiB file failed while four nodes were restarted in turn, at a load average of 1,200. One core shared with six busy loops did not reproduce it in ten tries,
+and nor did `nice`. Stopping each node for half a second on average, after every 15 ms of running, did, at once: two of eight failed, after 19 and 48 s.
+
+The causes were "fewer than 6 of the cell's nodes take shards: east-1 is catching up", since nodes that are restarted in turn then all catch up together, and a call to the twin that ran out of its 20 s.
+Either way the upload gave up after ten seconds of failures, as it should for a cluster that is down. "The node is overloaded" was not reproduced. It too ended a backup by a fixed patience, of a minute.
+
+| Option | Verdict |
+| --- | --- |
+| More patience for every upload | A backup to a cluster with a dead site would take minutes to say so. |
+| Call these errors "busy" | Many paths give them, and a client stays with a busy node, where it must leave a failing one at once. |
+| Before giving up, ask whether all but two nodes answer at each site | Built. If so the call starts afresh, for up to five minutes. It adds 4 s to the failure when a site is down. |
+
+The first version asked for six nodes, which in a cell of eleven can be no quorum. With the same starvation all eight backups were then saved, in 87 to 149 s.
+They left 86 second copies among 622 chunks, which `duplicate_chunks` gave exactly. One night later, with those backups erased, it gave 0, and the site held 0.4% more than after a single backup: the eight sources' own trees.

@@ -117,19 +117,32 @@ func call[Request, Reply any](
 }
 
 // do is route.Do that counts its retries. A cluster that stays busy counts as unavailable.
-func (u *upload) do(ctx context.Context, route remote.Route, try func(vault.Site, wire.Caller) error) error {
+// A call that the backup depends on starts afresh for as long as the cluster is only slow, up to mostPatience.
+func (u *upload) do(ctx context.Context, route remote.Route, try func(vault.Site, wire.Caller) error) (err error) {
 	again := false
-	err := route.Do(ctx, func(at vault.Site, node wire.Caller) error {
-		if again {
-			u.retries.Add(1)
+	for began := time.Now(); ; {
+		reached := false
+		err = route.Do(ctx, func(at vault.Site, node wire.Caller) error {
+			if again {
+				u.retries.Add(1)
+			}
+			again, reached = true, true
+			return try(at, node)
+		})
+		if !vault.Transient(err) || !reached || route.Retry.WhileSilent == 0 || time.Since(began) >= mostPatience || !onlySlow(ctx, route) {
+			break
 		}
-		again = true
-		return try(at, node)
-	})
+	}
 	if vault.KindOf(err) == vault.Busy {
 		return vault.Rekind(vault.Unavailable, err)
 	}
 	return err
+}
+
+// onlySlow reports whether enough nodes are running at both sites. Some may be starting, or starved of time.
+func onlySlow(ctx context.Context, route remote.Route) bool {
+	count, _ := api.CountNodes.Call(ctx, route.With(remote.Query), new(api.Empty))
+	return count.GetEnough()
 }
 
 // patient is the route for calls whose failure would lose the work so far.

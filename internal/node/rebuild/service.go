@@ -75,13 +75,14 @@ type Service struct {
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
 	looks   *batch.Batcher[struct{}, uint64]
+	counts  *batch.Batcher[struct{}, bool]
 	changed pace.Broadcast // the stage has
 }
 
 // New registers the service's calls, which a node admits from its start.
 func New(config Config) *Service {
 	s := &Service{Config: config, twinCame: pace.NewBell(), lacks: pace.NewBell()}
-	s.looks = batch.New(lookLimits, s.look)
+	s.looks, s.counts = batch.New(lookLimits, s.look), batch.New(lookLimits, s.count)
 	s.register()
 	s.Log.Watch(rsm.Packdir, func(event []byte) {
 		if len(event) == 0 || event[0] == packdir.LackChanged {

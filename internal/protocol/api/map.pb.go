@@ -103,6 +103,50 @@ func (x *GetMapReply) GetMap() *site.Map {
 	return nil
 }
 
+type NodeCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enough        bool                   `protobuf:"varint,1,opt,name=enough,proto3" json:"enough,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCount) Reset() {
+	*x = NodeCount{}
+	mi := &file_internal_protocol_api_map_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCount) ProtoMessage() {}
+
+func (x *NodeCount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_map_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCount.ProtoReflect.Descriptor instead.
+func (*NodeCount) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_map_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeCount) GetEnough() bool {
+	if x != nil {
+		return x.Enough
+	}
+	return false
+}
+
 var File_internal_protocol_api_map_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_map_proto_rawDesc = "" +
@@ -110,7 +154,9 @@ const file_internal_protocol_api_map_proto_rawDesc = "" +
 	"\x1finternal/protocol/api/map.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\x0f\n" +
 	"\rGetMapRequest\"4\n" +
 	"\vGetMapReply\x12%\n" +
-	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03mapB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"#\n" +
+	"\tNodeCount\x12\x16\n" +
+	"\x06enough\x18\x01 \x01(\bR\x06enoughB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_map_proto_rawDescOnce sync.Once
@@ -124,14 +170,15 @@ func file_internal_protocol_api_map_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_map_proto_rawDescData
 }
 
-var file_internal_protocol_api_map_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_api_map_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_api_map_proto_goTypes = []any{
 	(*GetMapRequest)(nil), // 0: lockvault.api.GetMapRequest
 	(*GetMapReply)(nil),   // 1: lockvault.api.GetMapReply
-	(*site.Map)(nil),      // 2: lockvault.site.Map
+	(*NodeCount)(nil),     // 2: lockvault.api.NodeCount
+	(*site.Map)(nil),      // 3: lockvault.site.Map
 }
 var file_internal_protocol_api_map_proto_depIdxs = []int32{
-	2, // 0: lockvault.api.GetMapReply.map:type_name -> lockvault.site.Map
+	3, // 0: lockvault.api.GetMapReply.map:type_name -> lockvault.site.Map
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -150,7 +197,7 @@ func file_internal_protocol_api_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_map_proto_rawDesc), len(file_internal_protocol_api_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
