@@ -96,6 +96,7 @@ func (r *replica) do(f func()) bool {
 	}
 	defer r.stopOnPanic()
 	f()
+	r.dropStoppedLeader()
 	for r.startRound(); r.raft.HasReady(); r.startRound() {
 		r.dispatch(r.raft.Ready())
 	}

@@ -2,10 +2,13 @@ package cell
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // Ticks are fast only while something waits. Silence is counted in ticks, not in time, so
@@ -17,10 +20,12 @@ const (
 	// idleSilence is how long a follower that needs nothing goes without its leader.
 	idleSilence = 5 * time.Second
 
-	// A follower that needs its leader asks after it at askTicks of silence, and gives
-	// up on it at giveUpTicks. If its calls are refused, it asks at once and gives up at askTicks.
+	// A follower that needs its leader asks after it at askTicks of silence, and gives up on it at giveUpTicks,
+	// or at askTicks if the transport has. It gives up at once on one that refuses its calls.
 	askTicks    = 2
 	giveUpTicks = 9
+	// turnsPerTick voters stand in the tick after that. A turn is long enough for an election on quick disks.
+	turnsPerTick = 4
 	// quorumTicks is how long a leader goes without a majority before it steps down.
 	quorumTicks = 20
 	// The pause between campaigns grows up to maxCampaignTicks, for slow disks.
@@ -61,6 +66,19 @@ func (r *replica) begin(leader uint64) {
 func (r *replica) heardLeader() {
 	r.lastHeard, r.silentTicks, r.leaderMissed = time.Now(), 0, false
 	r.campaigns, r.campaignTicks = 0, 0
+}
+
+// dropStoppedLeader gives up on a leader that has refused a call, which unlike silence does not come of being slow.
+// The voters then stand in turn, so that they do not split the vote.
+func (r *replica) dropStoppedLeader() {
+	if r.lead == 0 || r.leading() || !r.linkTo(nodeOf(r.lead)).refused || wire.Silent(r.config.Peers.Node(nodeOf(r.lead))) {
+		return
+	}
+	r.tellVoters()
+	others := slices.DeleteFunc(slices.Clone(r.roster.GetVoters()), func(id uint64) bool { return id == r.lead })
+	r.linkTo(nodeOf(r.lead)).refused, r.ticking = false, true
+	r.tickTimer.Reset(time.Duration(slices.Index(others, r.id)+1) * busyTick / turnsPerTick)
+	_ = r.raft.ForgetLeader() // it cannot fail on a follower
 }
 
 // schedule speeds the ticks up when something starts to wait.
@@ -135,9 +153,12 @@ func (r *replica) askAfterLeader() {
 		return
 	}
 	l.open().LeaderMissed = true
-	if r.silentTicks != askTicks && !l.refused {
-		return
+	if r.silentTicks == askTicks || l.refused {
+		r.tellVoters()
 	}
+}
+
+func (r *replica) tellVoters() {
 	for _, id := range r.roster.GetVoters() {
 		if id != r.id {
 			r.linkTo(nodeOf(id)).open().LeaderMissed = true
@@ -146,6 +167,9 @@ func (r *replica) askAfterLeader() {
 }
 
 func (r *replica) noteLeaderMissed() {
+	if !r.leaderMissed && r.lead != 0 && !r.leading() {
+		r.linkTo(nodeOf(r.lead)).open().LeaderMissed = true
+	}
 	r.leaderMissed = true
 	if r.leading() && time.Since(r.lastBeat) > busyTick/2 {
 		r.tickLeader()
