@@ -16,9 +16,8 @@ type Limits struct {
 	InFlight    int // batches that run at once
 	BatchWeight int // a batch takes no further request past this
 	QueueWeight int // requests past this are refused as Busy
-	// Enough is how many requests a batch that is not full needs to start beside another.
-	// One with fewer waits until none is running.
-	Enough int
+	// FullBeside says that only a full batch starts beside another. Any other waits until none is running.
+	FullBeside bool
 }
 
 // Batcher runs requests in batches. It has no goroutine while idle.
@@ -106,7 +105,7 @@ func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 func (b *Batcher[In, Out]) start() {
 	for len(b.queue) > 0 && b.running < b.limits.InFlight {
 		g := b.queue[0]
-		if full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight; b.running > 0 && !full && len(g.ins) < b.limits.Enough {
+		if full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight; b.limits.FullBeside && b.running > 0 && !full {
 			return
 		}
 		b.queue[0] = nil

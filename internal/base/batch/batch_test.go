@@ -42,10 +42,10 @@ func TestAShortAnswerFailsTheBatch(t *testing.T) {
 	require.ErrorIs(t, err, vault.Unknown)
 }
 
-func TestABatchWaitsForTheOneAheadUnlessItHasEnough(t *testing.T) {
+func TestABatchWaitsForTheOneAheadUnlessItIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		b := batch.New(batch.Limits{InFlight: 4, BatchWeight: 100, QueueWeight: 100, Enough: 3}, func(ins []int) ([]time.Duration, error) {
+		b := batch.New(batch.Limits{InFlight: 4, BatchWeight: 3, QueueWeight: 100, FullBeside: true}, func(ins []int) ([]time.Duration, error) {
 			started := slices.Repeat([]time.Duration{time.Since(began)}, len(ins))
 			time.Sleep(time.Second)
 			return started, nil

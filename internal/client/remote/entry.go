@@ -7,11 +7,8 @@ import (
 )
 
 // A few of a cell's nodes take its small backups: the fewer share them, the larger every group is. They follow
-// the first node, which tends to lead. More on one host would bring no more cores, but two halve what a failure delays.
-const (
-	entryNodes          = 4
-	entryNodesOnOneHost = 2
-)
+// the first node, which tends to lead. If they share a host there is one, since more would bring no more cores.
+const entryNodes = 4
 
 const largePurpose = "large source v1 "
 
@@ -34,7 +31,7 @@ func (r Route) start(nodes []*site.Node) int {
 	}
 	count := min(entryNodes, len(nodes)-1)
 	if nodes[1].Host() == nodes[count].Host() {
-		count = min(count, entryNodesOnOneHost)
+		return 1
 	}
 	return 1 + r.cluster.spread%count
 }

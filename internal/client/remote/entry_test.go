@@ -37,7 +37,7 @@ func TestSmallBackupsMeetAtTheEntryNodes(t *testing.T) {
 	for _, n := range m.Nodes {
 		n.Address = fmt.Sprint("host:", n.Id)
 	}
-	require.Len(t, starts(0), entryNodesOnOneHost)
+	require.Len(t, starts(0), 1)
 
 	c.spread = 0
 	c.shunNode(m.Nodes[1])

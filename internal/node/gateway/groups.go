@@ -20,8 +20,8 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
-// A group leaves when the one ahead is prepared, or when it has enough members to share its forty or so syncs.
-var groupLimits = batch.Limits{InFlight: 16, BatchWeight: 4 << 20, QueueWeight: 512 << 20, Enough: 200}
+// A group leaves when the one ahead is prepared, or when it is full.
+var groupLimits = batch.Limits{InFlight: 16, BatchWeight: 4 << 20, QueueWeight: 512 << 20, FullBeside: true}
 
 const (
 	// groupClaimTimeout is how long a whole group waits for the cell of a chunk that one member could store again.
