@@ -73,6 +73,10 @@ read again in full; with 90% of the backups locked that is under a tenth of the 
 (`TestLockedGenerationsAreNotTracedAgain`). Splitting the young generation by age would cut that further. It was
 not built: about a second of one core is under 1% of the nightly window's 160 core-seconds.
 
+The first row's 1,704 and 102 entries were a mistake, found when a later run logged 852 and 852. The first cycle condemns and the second reclaims, so both list every pack that has garbage, and 1,704 is twice 852.
+The build that gave the figures (453f9e0) sometimes ran two cycles in its first timing, which left the second with nothing to sweep: at 150 million slots, two of four runs logged 304 and 102, and the others 152 and 152.
+2c308be logged 152 and 152 in four of four. So nothing has grown, and that row's times are for two cycles and for an idle one.
+
 ### Real against generated
 
 A real store of small backups once cost 400 to 770 ns a slot, and the generated one 7.5. The suspicion was that logs in memory flatter. But marking reads (backup, pack) pairs, not slots,

@@ -74,6 +74,22 @@ The aim was four bytes written for each byte freed. Against the bytes reclaimed,
 it is at 10, since only 265 MiB did: after 30 nights a tenth of the store is dead, and hardly a segment a third. Nearly all of the writing is merges, each of which copies a small pack once and frees nothing. So the ratio
 follows the share of new bytes that arrive in small packs, which is all of them in the smaller run. A budget that ties merges to freed bytes would hold the ratio, but a store that only grows would then never merge. The full size was not run.
 
+## Merging no more than is needed
+
+At full size the 30 nights wrote 2.6 GiB and freed 501 MiB, or 5.3 to 1, and ended with packs of 3.2 MiB where the aim was 2. So merging did more than was asked. Most of its bytes were in packs just under
+1 MiB. Their old shards lie among full ones, in segments that do not get a third dead, so the copy took space and gave none back.
+
+Now only packs under 128 KiB are always merged. Others are while the cell's mean is under 2.5 MiB, lightest first. A budget of freed bytes would not have held the mean in a store that only grows.
+
+A smaller `--scale` makes smaller packs, and so is no guide. These runs have every tenth machine at its full size instead, which gave the full run's ratio.
+
+| Seven machines, 30 nights | Written | Freed | Ratio | Mean pack |
+| --- | --- | --- | --- | --- |
+| Merge all under 1 MiB | 273 MiB | 53 MiB | 5.2 | 3.4 MiB |
+| Merge for the mean | 88 MiB | 58 MiB | 1.5 | 2.8 MiB |
+
+Restores from slow disks were not measured again. A source whose nights bring 128 KiB to 1 MiB each now keeps a pack for each night, unless most of the cell is like it.
+
 ## Reclaiming beside other tools
 
 Erasing the first backup of a 2 GiB image with 3% of its pages changed, then `gc --wait`, with a last `sync`. Alternating runs on an idle 32-core machine:

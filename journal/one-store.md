@@ -87,6 +87,34 @@ No whole night was run at this size. There a new chunk of the default size costs
 An earlier run had 3.4 GB, four keys to a word of the filter, and no room to spare in its first level. The first flush then added a quarter to the filter,
 the heap's live part reached 276 of the 308 MB allowed, and the collector ran without pause: 15,000 chunks a second with one hit in eight. Five keys to a word and an eighth of room cost 1.8 bytes a key.
 
+### Three more designs, and the floor
+
+The benchmark now also has hits that come in runs from one pack, whose record a claim reads once, and a node with one request at a time. That is nearer to a real node, since senders gather their rows into few calls.
+These are single runs on eight quiet threads, with a disk that others used too. The stores had grown to between 4.3 and 4.9 GB, and the last column's peak was 445 MB.
+
+| Chunks a second | Cached, before | A tenth, before | Cached | A tenth |
+| --- | --- | --- | --- | --- |
+| All new, during the survey | 16,100 | 2,990 | 91,400 | 94,200 |
+| All new | 361,000 | 328,000 | 403,000 | 399,000 |
+| One in 8 found | 144,000 | 61,500 | 164,000 | 61,300 |
+| The same, in runs | | | 292,000 | 111,000 |
+| All found | 30,100 | 13,200 | 62,400 | 13,900 |
+| The same, in runs | | | 96,800 | 27,000 |
+| The same, one request at a time | | 4,450 | 50,100 | 18,000 |
+
+- **The tables' own Bloom filters, until the survey is over.** They were on disk all along, but Pebble's `Get` skips those of the last level, and they did not fit its cache. The cache is now
+  larger by a fortieth of the store for that time. Reads for each new chunk fell from 2.9 to 0.08. Saving our own filter would have needed a format, and a way to tell which tables it covers. Kept.
+- **Reading a request's entries side by side.** A node read them one by one, and for a publish or a drop it held the writer's lock meanwhile. This is the last row's gain, of four times. Kept.
+- **A cache that holds every index block.** The third column has it. With a tenth of the memory it took reads for a hit from 1.09 to 1.07, and left the collector no room: 26,400 chunks a second with one in 8 found. Removed.
+
+With hits the aim is still missed: 37% remains with one in eight, and 22 to 28% with all. The floor is the disk. Thirty-two readers got 32,000 random blocks a second from it (`BeyondMemory/floor`), and both rows of "all found" read
+29,000. An ID says nothing of its neighbours, so a hit is one block, and half of the cached rate would take 48,000.
+
+Only reading a pack's table after its first hit would go below that, as Data Domain does. It was not built. It has to be done at the gateway, since an owner holds less than one entry of each pack at the sizing page's size. There it trades
+up to 120 reads of flash for four seeks of the shards' disks. And a table also lists second copies and reclaimed slots, which the index exists to steer uploads away from.
+
+### Cleanup
+
 Cleanup on the same store (`bench cycle --cells 1 --dir D`) peaked at 332 MiB with 392,000 packs and at 697 MiB with 3.9 million. Its cold cycles took 1.9 and 14 s.
 
 Not measured: the index's own comparison with the other site after a start, and its purge. Each scans the node's whole share in the background.

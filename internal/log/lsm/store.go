@@ -76,9 +76,12 @@ type Store struct {
 
 	halted    pace.Bell
 	surveying atomic.Bool
+	fetching  atomic.Int64
 
 	disk   chan struct{} // held while the state on disk moves on. It guards frozen
 	frozen *Version      // the start of a flush that has not succeeded yet
+	// lentBytes of Pebble's cache stand in for the filter. disk guards it too.
+	lentBytes int64
 
 	// The writer's own.
 	logBytes, commits int
@@ -149,6 +152,7 @@ func (s *Store) create() (err error) {
 }
 
 func (s *Store) open() (err error) {
+	defer s.sizeCache()()
 	if s.db, err = openPebble(s.config.Dir, s.options); err != nil {
 		return err
 	}
@@ -209,7 +213,7 @@ func (s *Store) newLayer() *layer { return &layer{layout: s.layout} }
 func (s *Store) newBase(space byte, keys *filter, kept []*layer) *base {
 	b := &base{store: s, space: space, filter: keys, kept: kept}
 	if s.db != nil {
-		b.snapshot = s.db.NewSnapshot()
+		b.snapshot, b.large = s.db.NewSnapshot(), s.isLarge()
 	}
 	b.refs.Store(1)
 	s.users.Add(1)

@@ -110,6 +110,7 @@ func (s *Store) unreadOrInstall(fresh *filter, results map[string]error) (names 
 	}
 	if b := s.current.Load().base; len(names) == 0 {
 		s.rebase(b.space, fresh, b.kept, func(*Version) {})
+		s.shrinkCache()
 	}
 	return names, nil
 }

@@ -21,6 +21,7 @@ type base struct {
 	store    *Store
 	snapshot *pebble.Snapshot // nil before the store has files, and once it has closed
 	space    byte             // the first byte of its keys on disk
+	large    bool
 	filter   *filter
 	kept     []*layer // the last ones flushed, newest first
 	refs     atomic.Int64
@@ -59,7 +60,7 @@ func (b *base) get(s *sought) ([]byte, error) {
 	if !b.filter.passes(s) {
 		return nil, nil
 	}
-	if b.store.config.Hashes {
+	if b.store.config.Hashes && !b.large {
 		return b.read(s.key)
 	}
 	if value, ok := b.cache.Load(string(s.key)); ok {
@@ -81,15 +82,26 @@ func (b *base) read(key []byte) ([]byte, error) {
 	if b.snapshot == nil {
 		return nil, errClosed
 	}
-	value, closer, err := b.snapshot.Get(diskKey(b.space, key))
-	if err == nil {
-		value = bytes.Clone(value)
-		err = closer.Close()
+	read := b.readAnyway
+	if b.filter == nil && b.store.config.Hashes {
+		read = b.readFiltered
 	}
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+	value, err := read(key)
+	if err != nil {
 		return nil, b.store.report(err)
 	}
 	return value, nil
+}
+
+func (b *base) readAnyway(key []byte) ([]byte, error) {
+	value, closer, err := b.snapshot.Get(diskKey(b.space, key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
 }
 
 func (b *base) scan(from, to []byte, yield func(key, value []byte) bool) error {

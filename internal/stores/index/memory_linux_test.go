@@ -92,9 +92,21 @@ func (n *nodeStores) generate() {
 	}
 }
 
+// load is a kind of night.
+type load struct {
+	name             string
+	chunks, hitsIn64 int
+	// inRuns has the hits of a batch lie in one pack, whose record a claim reads once.
+	inRuns bool
+	// senders is how many requests the node has at once.
+	senders int
+	// inTurn reads a request's entries one after the other.
+	inTurn bool
+}
+
 // night has uploads look up chunks, claim those that are found, and store the others. Every answer is checked.
-func (n *nodeStores) night(disk *disktest.Scarce, name string, chunks, hitsIn64 int) {
-	const uploads = 32
+func (n *nodeStores) night(disk *disktest.Scarce, l load) {
+	name, chunks, hitsIn64, uploads := l.name, l.chunks, l.hitsIn64, l.senders
 	var before, after syscall.Rusage
 	require.NoError(n.b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	began, reads, bytes := time.Now(), disk.Reads.Load(), disk.Bytes.Load()
@@ -108,13 +120,20 @@ func (n *nodeStores) night(disk *disktest.Scarce, name string, chunks, hitsIn64 
 						ids[i] = oldID(rand.N(*oldEntries))
 					}
 				}
+				if !l.inTurn {
+					n.index.prefetch(encodeRows(ids), idBytes)
+				}
 				require.Equal(n.b, hitsIn64, lookUp(n.b, n.index, ids))
-				version := n.packs.Acquire()
-				for range hitsIn64 {
+				version, records := n.packs.Acquire(), hitsIn64
+				if l.inRuns {
+					records = min(records, 1)
+				}
+				for range records {
 					require.NotNil(n.b, packdir.Get(version, oldPack(rand.N(*oldEntries/4))))
 				}
 				version.Release()
 				if hitsIn64 < len(ids) {
+					n.index.prefetch(encodeRows(ids[hitsIn64:]), idBytes)
 					put(n.b, n.index, ids[hitsIn64:])
 					n.register(vault.NewPackID(0, time.Now().UnixMilli(), rand.Uint64()))
 				}
@@ -128,6 +147,30 @@ func (n *nodeStores) night(disk *disktest.Scarce, name string, chunks, hitsIn64 
 	each := func(total int64) float64 { return float64(total) / float64(chunks) }
 	fmt.Printf("  %-26s %8.0f chunks/s; for each %6.1f µs of CPU, %.3f disk reads, %6.0f bytes read\n", name,
 		float64(chunks)/time.Since(began).Seconds(), each(cpu)/1000, each(disk.Reads.Load()-reads), each(disk.Bytes.Load()-bytes))
+}
+
+// readAtRandom times what each hit needs at the least: one block from the disk.
+func readAtRandom(b *testing.B, tables []string) {
+	const readers, reads, block = 32, 2000, 4 << 10
+	disk := disktest.NewScarce(0)
+	var all sync.WaitGroup
+	began := time.Now()
+	for _, name := range tables[:min(len(tables), readers)] {
+		all.Go(func() {
+			file, err := disk.Open(name)
+			require.NoError(b, err)
+			defer file.Close()
+			info, err := file.Stat()
+			require.NoError(b, err)
+			into := make([]byte, min(block, info.Size()))
+			for range reads {
+				_, err := file.ReadAt(into, rand.N(info.Size()-int64(len(into))+1))
+				require.NoError(b, err)
+			}
+		})
+	}
+	all.Wait()
+	fmt.Printf("\n  the disk gives %.0f blocks/s\n", float64(disk.Reads.Load())/time.Since(began).Seconds())
 }
 
 // BenchmarkBeyondMemory runs nights on generated stores, with all of them in the page cache and then with a
@@ -159,20 +202,26 @@ func BenchmarkBeyondMemory(b *testing.B) {
 			n := openNodeStores(b, fs, dir)
 			require.Equal(b, 1, lookUp(b, n.index, []vault.ChunkID{oldID(0)}))
 			fmt.Printf("\n  %d MB stored; first answer after %v\n", stored/1e6, time.Since(began))
-			n.night(disk, "new, just after the start", 1<<16, 0)
+			n.night(disk, load{"new, just after the start", 1 << 16, 0, false, 32, false})
 			for slices.ContainsFunc([]*lsm.Store{n.packs, n.index.db.Load()}, (*lsm.Store).Surveying) {
 				time.Sleep(100 * time.Millisecond)
 			}
 			fmt.Println("  surveyed after", time.Since(began))
-			n.night(disk, "all new", 1<<20, 0)
-			n.night(disk, "one in 8 found", 1<<19, 8)
-			n.night(disk, "all found", 1<<16, 64)
+			for _, l := range []load{
+				{"all new", 1 << 20, 0, false, 32, false},
+				{"one in 8 found", 1 << 19, 8, false, 32, false}, {"the same, in runs", 1 << 19, 8, true, 32, false},
+				{"all found", 1 << 16, 64, false, 32, false}, {"the same, in runs", 1 << 16, 64, true, 32, false},
+				{"the same, one request", 1 << 14, 64, true, 1, false}, {"the same, no prefetch", 1 << 13, 64, true, 1, true},
+			} {
+				n.night(disk, l)
+			}
 			status, err := os.ReadFile("/proc/self/status")
 			require.NoError(b, err)
 			fmt.Printf("  peak memory %s\n", regexp.MustCompile(`VmHWM:\s*(.*)`).FindSubmatch(status)[1])
 			n.close()
 		})
 	}
+	b.Run("floor", func(b *testing.B) { readAtRandom(b, tables) })
 	run("cached", vfs.Default, disktest.NewScarce(0), math.MaxInt64)
 	scarce := disktest.NewScarce(stored / 100)
 	run("tenth", scarce, scarce, int64(stored/10*9/10)) // the program's own pages take the rest

@@ -110,6 +110,7 @@ func (s *Service) apply(o op, rows []byte) answers {
 		}
 		return nil
 	}
+	s.store.prefetch(rows, size)
 	// After an error the rest of the rows stay unreached, which is all that a caller can use.
 	if o == opLookup || o == opNudge {
 		_ = s.store.view(run)
@@ -141,4 +142,15 @@ func (o op) change(e entry, columns []byte, touched refset.Set) entry {
 		touched.Add(ref)
 	}
 	return e
+}
+
+// prefetch has the disk read the entries of rows side by side, and not one by one under the writer's lock.
+func (s *store) prefetch(rows []byte, rowBytes int) {
+	if db := s.db.Load(); db != nil {
+		db.Prefetch(func(yield func([]byte) bool) {
+			for len(rows) > 0 && yield(rows[:idBytes]) {
+				rows = rows[rowBytes:]
+			}
+		})
+	}
 }
