@@ -2,7 +2,9 @@ package twin
 
 import (
 	"context"
+	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -41,10 +43,22 @@ func (s *Service) shred(ctx context.Context, id vault.BackupID) error {
 	)
 }
 
+// outlastEarlierLeases returns once the leases from before this node started have ended. A cell on old
+// disks takes over removals that its twin has finished, or of backups that it has forgotten, with no drain (R15, R16).
+func (s *Service) outlastEarlierLeases(ctx context.Context) error {
+	if left := leaseHeld - time.Since(s.began); left > 0 && !pace.Sleep(ctx, left) {
+		return vault.Errorf(vault.Unavailable, "gave up waiting for earlier restores to stop")
+	}
+	return nil
+}
+
 func (s *Service) tombstone(ctx context.Context, id vault.BackupID) (*catalog.Tombstone, error) {
 	gone, err := find(ctx, s, id, catalog.GetTombstone)
 	if gone == nil && err == nil {
 		err = vault.Errorf(vault.Unavailable, "this site has not logged the removal of backup %s", id)
+	}
+	if err == nil && gone.Shred == nil {
+		err = s.outlastEarlierLeases(ctx)
 	}
 	return gone, err
 }
@@ -54,11 +68,15 @@ func (s *Service) serveShred(ctx context.Context, _ *vault.Identity, request *Su
 	if err != nil {
 		return nil, err
 	}
+	return &api.Empty{}, s.finishAtTwin(ctx, id)
+}
+
+func (s *Service) finishAtTwin(ctx context.Context, id vault.BackupID) error {
 	if err := s.shred(ctx, id); err != nil {
-		return nil, err
+		return err
 	}
-	_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Shredded{Shredded: &catalog.Shredded{}}})
-	return &api.Empty{}, err
+	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Shredded{Shredded: &catalog.Shredded{}}})
+	return err
 }
 
 // signed returns the receipt with this site's signature. A site signs only what its own log says it has done.
@@ -68,6 +86,10 @@ func (s *Service) signed(ctx context.Context, id vault.BackupID) (*api.Receipt, 
 		if err = s.config.Log.Barrier(ctx); err == nil {
 			gone, err = s.tombstone(ctx, id)
 		}
+	}
+	// A twin on old disks may have forgotten that it finished, and then its home will never ask again (R16).
+	if err == nil && gone.Shred != nil && id.Home() != s.site && s.finishAtTwin(ctx, id) == nil {
+		gone, err = s.tombstone(ctx, id)
 	}
 	if err != nil {
 		return nil, err

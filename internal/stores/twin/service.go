@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"time"
+
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
@@ -70,6 +72,7 @@ type Service struct {
 	config Config
 	site   vault.Site
 	cell   vault.CellID
+	began  time.Time
 
 	relays      *batch.Batcher[*catalog.Command, *catalog.Result]
 	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]
@@ -87,7 +90,7 @@ type Service struct {
 // New registers the service's calls and its work as leader.
 func New(config Config) (*Service, error) {
 	self := config.Peers.Self()
-	s := &Service{config: config, site: self.SiteID(), cell: self.CellID()}
+	s := &Service{config: config, site: self.SiteID(), cell: self.CellID(), began: time.Now()}
 	s.Steps = Steps{Log: config.Log, Site: s.site, Conclude: s.RollForward, Fetch: config.Fetch, Nonce: rand.Uint64, PartBytes: catalog.PartBytes}
 	s.Relay = func(ctx context.Context, commands ...*catalog.Command) ([]byte, error) {
 		return s.relay(ctx, s.relays, commands...)
