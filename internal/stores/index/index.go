@@ -129,6 +129,12 @@ func (s *Service) layout() *layout {
 	if old != nil && old.siteMap == m {
 		return old
 	}
+	if old != nil && sameOwners(old.siteMap, m) { // as after most changes, which are to credentials or policies
+		l := *old
+		l.siteMap, l.self = m, s.peers.Self()
+		s.current.Store(&l)
+		return &l
+	}
 	l := newLayout(m, s.peers.Self())
 	if old != nil && l.gains(old) {
 		s.gaps.open(gap{since: 0})

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -77,6 +78,13 @@ func newLayout(m *site.Map, self *site.Node) *layout {
 		l.owned[p] = l.owner(self.SiteID(), p) == self.NodeID()
 	}
 	return l
+}
+
+// sameOwners reports whether two maps agree in all that newLayout reads.
+func sameOwners(a, b *site.Map) bool {
+	return slices.Equal(a.OpenCells(), b.OpenCells()) && slices.EqualFunc(a.Nodes, b.Nodes, func(a, b *site.Node) bool {
+		return a.Id == b.Id && a.Site == b.Site && a.Cell == b.Cell && a.Leaving == b.Leaving
+	})
 }
 
 // owner returns 0 if the partition's cell has no node at the site.

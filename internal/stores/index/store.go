@@ -196,18 +196,22 @@ type span struct{ from, to []byte }
 
 var everything = span{from: partition(0).first()}
 
+// seekAfter is about how many steps of an iterator cost as much as a new one.
+const seekAfter = 32
+
 // scan visits the entries of ascending spans in order, until visit returns false.
-// It seeks only past an entry that lies between two spans, so thousands of empty ones cost nothing.
+// It seeks only past many entries that lie between two spans, so thousands of empty ones cost nothing.
 func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
 	for len(spans) > 0 {
-		var between, bad bool
+		between, bad := 0, false
 		err := s.view(func(t txn) error {
 			return t.version.Each(spans[0].from, spans[len(spans)-1].to, func(id, refs []byte) bool {
 				for len(spans) > 1 && spans[0].to != nil && bytes.Compare(id, spans[0].to) >= 0 {
-					spans = spans[1:]
+					spans, between = spans[1:], 0
 				}
-				if between = bytes.Compare(id, spans[0].from) < 0; between {
-					return false
+				if bytes.Compare(id, spans[0].from) < 0 {
+					between++
+					return between < seekAfter
 				}
 				bad = len(id) != idBytes || len(refs) == 0 || len(refs)%vault.RefSize != 0
 				return !bad && visit(id, refs)
@@ -219,7 +223,7 @@ func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
 		if err != nil && !errors.Is(err, vault.Unavailable) {
 			s.damaged(err)
 		}
-		if err != nil || !between {
+		if err != nil || between < seekAfter {
 			return err
 		}
 	}
