@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -33,3 +34,22 @@ func (l *Lock) RLock() { l.acquire(1) }
 
 // RUnlock undoes RLock.
 func (l *Lock) RUnlock() { l.shares.Release(1) }
+
+// Once is a sync.Once for a function that waits for another node, for the same reason as Lock.
+type Once struct {
+	lock Lock
+	done atomic.Bool
+}
+
+// Do calls do if it is the first call, and otherwise waits for that one.
+func (o *Once) Do(do func()) {
+	if o.done.Load() {
+		return
+	}
+	o.lock.Lock()
+	defer o.lock.Unlock()
+	if !o.done.Load() {
+		do()
+		o.done.Store(true)
+	}
+}

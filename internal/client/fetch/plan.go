@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -37,7 +38,7 @@ type Step struct {
 	givers []*Step
 	early  int64 // of what it is given
 
-	fetching sync.Once
+	fetching pace.Once
 	fetched  *Batch
 	err      error
 

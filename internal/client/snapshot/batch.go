@@ -3,9 +3,9 @@ package snapshot
 import (
 	"context"
 	"iter"
-	"sync"
 	"sync/atomic"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/fetch"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -55,7 +55,7 @@ type group[T any] struct {
 	step     *fetch.Step
 	batches  []*Batch[T]
 	records  int
-	fetching sync.Once
+	fetching pace.Once
 	chunks   *fetch.Batch
 	err      error
 	users    atomic.Int32 // batches that are not done
