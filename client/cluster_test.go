@@ -39,7 +39,7 @@ var environment = os.Environ() // before TestMain moves the caches, Go's own amo
 var configPath = sync.OnceValue(func() string {
 	program, dir := filepath.Join(scratch, "lockvault"), filepath.Join(scratch, "cluster")
 	for _, line := range [][]string{
-		{"go", "build", "-buildvcs=false", "-o", program, "../cmd/lockvault"},
+		{"go", "build", "-buildvcs=false", "-ldflags=-w", "-o", program, "../cmd/lockvault"},
 		{program, "dev", "up", "--dir", dir},
 	} {
 		command := exec.Command(line[0], line[1:]...)

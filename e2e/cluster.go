@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -22,8 +23,11 @@ import (
 )
 
 // seats bounds one package's clusters; go test runs as many packages at once as there are cores.
-// A test takes one seat, so it starts one cluster at a time.
-var seats = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/12, 1), 3))
+// A test sits down once, so it starts one cluster at a time.
+var seats = semaphore.NewWeighted(busySeats * int64(min(max(runtime.GOMAXPROCS(0)/12, 1), 3)))
+
+// busySeats is what a test takes that keeps its cluster under load. The others mostly wait, and take one.
+const busySeats = 2
 
 // Cluster is a development cluster, and a user of it who has every role.
 type Cluster struct {
@@ -32,9 +36,18 @@ type Cluster struct {
 }
 
 // TakeSeat waits for room to run a cluster, and holds it until the test ends.
-func TakeSeat(t testing.TB) {
-	seats <- struct{}{}
-	t.Cleanup(func() { <-seats })
+func TakeSeat(t testing.TB) { takeSeats(t, 1) }
+
+func takeSeats(t testing.TB, count int64) {
+	require.NoError(t, seats.Acquire(t.Context(), count))
+	t.Cleanup(func() { seats.Release(count) })
+}
+
+// StartBusyCluster is StartCluster for a test that keeps the processors busy.
+func StartBusyCluster(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	takeSeats(t, busySeats)
+	return startSeated(t, flags...)
 }
 
 // StartCluster runs "dev up" with the flags. The test fails if any node crashes.

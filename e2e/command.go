@@ -68,7 +68,7 @@ var build = sync.OnceValues(func() (string, error) {
 		}
 	}
 	path := filepath.Join(scratch, "lockvault")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "../../cmd/lockvault").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "../../cmd/lockvault").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build: %w\n%s", err, output)
 	}
 	return path, nil

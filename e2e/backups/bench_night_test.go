@@ -13,7 +13,7 @@ import (
 
 func TestASmallNightPassesItsChecksWhileALeaderIsKilled(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t, "--chunk-size", "1KiB", "--wan-rtt", "20ms")
+	c := e2e.StartBusyCluster(t, "--chunk-size", "1KiB", "--wan-rtt", "20ms")
 	var result night.Result
 	c.JSON(&result, "bench", "night", "--scale", "0.01", "--at-once", "64", "--kill-leader")
 	require.Len(t, result.Nights, night.Nights)

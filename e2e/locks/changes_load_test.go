@@ -88,7 +88,7 @@ func listAll(ctx context.Context, site *client.Client) (all map[client.BackupID]
 
 func TestPromises2And3_ChangesUnderLoadWhileNodesAndTheLinkFail(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t, "--max-skew", "1s", "--wan-rtt", "10ms")
+	c := e2e.StartBusyCluster(t, "--max-skew", "1s", "--wan-rtt", "10ms")
 	var sites []*client.Client
 	for _, name := range e2e.BothSites {
 		site, err := client.Open(c.Config, client.Options{Site: name, Cache: client.NoCache{}})

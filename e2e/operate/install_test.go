@@ -143,7 +143,7 @@ func TestDebianPackage(t *testing.T) {
 	run := func(name string, args ...string) string {
 		command := exec.CommandContext(t.Context(), name, args...)
 		var stderr strings.Builder
-		command.Env, command.Stderr = append(os.Environ(), "VERSION=0.0test", "GOFLAGS=-buildvcs=false"), &stderr
+		command.Env, command.Stderr = append(os.Environ(), "VERSION=0.0test", "AS_GO_TEST_BUILDS=1", "GOFLAGS=-buildvcs=false"), &stderr
 		output, err := command.Output()
 		require.NoError(t, err, stderr.String())
 		return strings.TrimSpace(string(output))

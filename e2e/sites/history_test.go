@@ -14,7 +14,7 @@ import (
 
 func TestEveryPromiseHoldsInAShortHistoryOfFaults(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t, "--chunk-size", "1KiB", "--wan-rtt", "20ms", "--max-skew", "2s", "--upload-timeout", "5s", "--policy-delay", "1s")
+	c := e2e.StartBusyCluster(t, "--chunk-size", "1KiB", "--wan-rtt", "20ms", "--max-skew", "2s", "--upload-timeout", "5s", "--policy-delay", "1s")
 	record := filepath.Join(t.TempDir(), "history.jsonl")
 	var ran, checked history.Result
 	c.JSON(&ran, "bench", "history", "--faults", "6", "--clients", "10", "--record", record)
