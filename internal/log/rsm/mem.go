@@ -7,7 +7,7 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// Mem is a Writer in memory, for tests and the simulator. The zero value is empty.
+// Mem is a Writer in memory, for tests. The zero value is empty.
 type Mem struct{ tree btree.Map[string, []byte] }
 
 // Get implements Reader.

@@ -5,7 +5,7 @@
 // when all chunks and keys are durable at both. One member's trouble never fails another.
 //
 // The package has no goroutine, clock or I/O of its own. All of that is behind Cluster, so the
-// simulator runs this very code.
+// protocol can be read, and tested, by itself.
 package group
 
 import (

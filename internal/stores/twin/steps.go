@@ -12,7 +12,7 @@ import (
 )
 
 // Steps takes an upload through the logs of both sites. It has no goroutine, clock or
-// chance of its own, so the simulator runs this very code.
+// chance of its own, so it can be tested by itself.
 type Steps struct {
 	Log  rsm.Log
 	Site vault.Site

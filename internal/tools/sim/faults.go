@@ -1,135 +1,197 @@
 package sim
 
 import (
+	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/bench/history"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
-// weather is what befalls messages, commands and clocks. The zero value is calm.
-type weather struct {
-	lost, repeated, late float64
-	muted                [vault.Sites]bool // nothing that this site sends reaches the other
-	wild                 [vault.Sites]bool // its clocks may be wrong by more than maxSkew
-}
-
-func (w *world) startStorm() {
-	w.weather = weather{lost: pick(w, 0, 0.003, 0.02), repeated: pick(w, 0.01, 0.05, 0.15), late: pick(w, 0.002, 0.01, 0.04)}
-	for s := range w.weather.wild {
-		w.weather.wild[s] = w.chance(0.6)
-	}
-	gap := pick(w, time.Second, 3*time.Second, 8*time.Second)
-	w.spawn(nil, func(t *task) {
-		for t.sleep(t.upTo(gap)); t.now < stormFor; t.sleep(t.upTo(gap)) {
-			t.strike()
-		}
-	})
-	if w.Night || w.chance(0.4) {
-		w.spawn(nil, func(t *task) { t.rollBack(t.anySite()) })
-	}
-	w.after(stormFor, func() {
-		w.trace("the faults stop")
-		w.weather = weather{wild: w.weather.wild}
-		for s := range vault.Site(vault.Sites) {
-			w.eachNode(s, func(n *node) { n.offset = 0 })
-		}
-	})
-}
-
-func (w *world) eachNode(s vault.Site, do func(*node)) {
-	for _, c := range w.cells[s] {
-		for _, n := range c.nodes {
-			do(n)
+// Strike implements history.Simulation. Faults pile up, without waiting for the cluster to heal.
+func (w *world) Strike(stop context.Context, began time.Time, record func(*history.Event)) {
+	r := rand.New(rand.NewPCG(w.seed, 2))
+	upTo := func(d time.Duration) time.Duration { return time.Duration(r.Int64N(int64(d))) }
+	w.note("the storm begins; the record's times count from %v", began.Sub(w.began))
+	w.storm.Store(true)
+	context.AfterFunc(stop, func() { w.storm.Store(false) })
+	deal := func(until context.Context) {
+		for pace.Sleep(until, upTo(w.gap)) {
+			w.strike(r, upTo(pick(r, time.Second, time.Second, 6*time.Second)))
 		}
 	}
+	if w.oldDisks {
+		at := vault.Site(r.IntN(vault.Sites))
+		before, cancel := context.WithTimeout(stop, upTo(stormFor/2))
+		deal(before)
+		cancel()
+		after := upTo(pick(r, 200*time.Millisecond, 2*time.Second, 6*time.Second))
+		wait := func() { time.Sleep(after) }
+		if w.churn > 0 && r.IntN(2) == 0 { // the site is to forget the closing of a case
+			next(stop, w.opened)
+			wait = func() { next(stop, w.closed) }
+		}
+		record(w.rollBack(at, began, wait))
+	}
+	deal(stop)
+	w.note("the storm ends")
+	w.skew(0, w.machines...)
+	w.Cut(false)
+	w.start(w.machines...)
 }
 
-func (w *world) strike() {
-	c, lasts := pick(w, w.cells[w.anySite()]...), w.upTo(pick(w, time.Second, time.Second, 10*time.Second))
-	note := func(fault string) {
-		w.Counts["faults: "+fault]++
-		w.trace("%v: %s, for %v", c, fault, lasts)
-	}
-	switch w.random.IntN(12) {
-	case 0, 1, 2:
-		note("node crashes")
-		w.crash(c.anyNode(), lasts)
-	case 3:
-		note("site power cuts")
-		w.eachNode(c.site, func(n *node) { w.crash(n, lasts) })
-	case 4, 5, 6:
-		note("elections")
-		c.elect(lasts)
-	case 7, 8:
-		note("one-way cuts")
-		w.weather.muted[c.site] = true
-		w.after(lasts, func() { w.weather.muted[c.site] = false })
-	case 9:
-		note("lagging replicas")
-		c.anyNode().lagsUntil = w.now + 3*lasts
+func next(stop context.Context, bell pace.Bell) {
+	select {
+	case <-bell: // from before
 	default:
-		note("clock jumps")
-		reach := maxSkew
-		if w.weather.wild[c.site] {
-			reach = pick(w, time.Minute, 48*time.Hour, 10*site.Year)
-		}
-		offset := w.upTo(reach)
-		if slow := pick(w, false, false, true); slow {
-			offset = -offset
-		}
-		w.eachNode(c.site, func(n *node) {
-			if w.chance(0.8) {
-				n.offset = offset
+	}
+	select {
+	case <-bell:
+	case <-stop.Done():
+	}
+}
+
+func (w *world) strike(r *rand.Rand, lasts time.Duration) {
+	c := pick(r, w.cells[r.IntN(vault.Sites)]...)
+	some := pick(r, c.machines...)
+	note := func(fault string, at ...*machine) {
+		w.count("faults: " + fault)
+		w.note("%s: %v, for %v", fault, at, lasts)
+	}
+	lag := func(m *machine, lasts time.Duration) { m.lagsUntil.Store(int64(time.Since(w.began) + lasts)) }
+	switch r.IntN(12) {
+	case 0:
+		note("node crashes", some)
+		w.crash(lasts, some)
+	case 1, 2:
+		note("leader crashes", c.leader())
+		w.crash(lasts, c.leader())
+	case 3:
+		note("site's power fails", w.site(c.site)...)
+		w.crash(lasts, w.site(c.site)...)
+	case 4, 5:
+		note("leader is cut off from its log", c.leader())
+		lag(c.leader(), lasts+time.Second)
+	case 6, 7:
+		note("replica lags", some)
+		lag(some, 3*lasts)
+	case 8, 9:
+		note("link is cut one way, from the site of", some)
+		w.muted[c.site].Store(true)
+		w.background.Go(func() {
+			if time.Sleep(lasts); w.storm.Load() {
+				w.muted[c.site].Store(false)
 			}
 		})
+	default:
+		reach, wrong := maxSkew, w.site(c.site)
+		if w.wildClocks {
+			reach, wrong = pick(r, time.Minute, 48*time.Hour, 10*site.Year), pick(r, wrong, w.machines)
+		}
+		note("clocks jump", wrong...)
+		w.skew(time.Duration(r.Int64N(int64(reach)))*pick[time.Duration](r, 1, 1, -1), wrong...)
 	}
 }
 
-// crash drops all that a node holds in memory. It returns having caught up, as R16 demands.
-func (w *world) crash(n *node, lasts time.Duration) {
-	if n.down {
-		return
-	}
-	n.life++
-	n.down, n.tenure, n.sessions = true, nil, map[vault.BackupID]session{}
-	n.waiting, n.twinEpoch = nil, 0
-	replace := func() {
-		if n.cell.leader.tenure == nil {
-			n.cell.elect(0)
+func (w *world) site(at vault.Site) []*machine {
+	count := len(w.machines) / vault.Sites
+	return w.machines[int(at)*count:][:count]
+}
+
+// leader returns the first node if none is known.
+func (c *cell) leader() *machine {
+	for _, m := range c.machines {
+		if p := m.serving(); p != nil {
+			if id, _ := p.log.Leader(); id == m.config.ID {
+				return m
+			}
 		}
 	}
-	w.after(w.upTo(time.Second), replace)
-	w.after(lasts, func() {
-		n.down = false
-		n.catchUp(n.cell.newest)
-		replace()
-	})
+	return c.machines[0]
 }
 
-func (w *world) delay() time.Duration {
-	if w.chance(w.weather.late) {
-		w.Counts["late messages"]++
-		return w.upTo(pick(w, time.Second, time.Second, latest))
-	}
-	return w.upTo(10 * time.Millisecond)
-}
-
-// send delivers a message any number of times, in any order. A client, or a cell's log, is nil.
-func (w *world) send(from, to *node, arrive func()) {
-	era := w.era
-	deliver := func() {
-		if w.era == era {
-			arrive()
+func (w *world) skew(offset time.Duration, machines ...*machine) {
+	w.note("clocks are wrong by %v", offset)
+	for _, m := range machines {
+		m.offset.Store(int64(offset))
+		if p := m.serving(); p != nil {
+			p.clock.SetOffset(offset)
 		}
 	}
-	if from != nil && to != nil && from.cell.site != to.cell.site && w.weather.muted[from.cell.site] || w.chance(w.weather.lost) {
-		w.Counts["lost messages"]++
-		return
+}
+
+// Cut implements history.Simulation.
+func (w *world) Cut(cut bool) {
+	w.muted[0].Store(cut)
+	w.muted[1].Store(cut)
+}
+
+// rollBack copies a site's disks, and puts the copies back after a while. The state folders stay as they are.
+// It returns once the site serves again. Its twin is in reach until then, since the manual promises less without that.
+func (w *world) rollBack(at vault.Site, began time.Time, wait func()) *history.Event {
+	start, machines := time.Since(began), w.site(at)
+	var copies []*disktest.Disk
+	time.Sleep(time.Nanosecond) // nothing else runs at this instant
+	for _, m := range machines {
+		copies = append(copies, m.disk.CrashClone(vfs.CrashCloneCfg{}))
 	}
-	w.after(w.delay(), deliver)
-	if w.chance(w.weather.repeated) {
-		w.Counts["repeated messages"]++
-		w.after(w.upTo(pick(w, 20*time.Millisecond, time.Second, latest)), deliver)
+	w.note("site %d's disks are copied", at)
+	wait()
+	w.Cut(false)
+	w.start(w.site(at.Other())...)
+	for _, c := range w.cells[at.Other()] {
+		c.closed.Store(true) // it may have restarted lately
 	}
+	w.awaitOpen(at.Other())
+
+	lostAt := time.Since(began)
+	w.count("faults: old disks")
+	w.note("site %d is put back on old disks", at)
+	w.forget(at)
+	w.kill(0, machines...)
+	for i, m := range machines {
+		<-m.process.Load().ended
+		must(0, copies[i].RemoveAll(stateDir))
+		must(vfs.Clone(m.disk, copies[i], stateDir, stateDir, vfs.CloneSync))
+		m.disk = copies[i]
+	}
+	time.Sleep(time.Second)
+	for _, c := range w.cells[at] {
+		c.applied.Store(0)
+	}
+	w.start(w.machines...)
+	w.awaitOpen(at)
+	w.note("site %d serves again", at)
+	return history.Loss("old disks", int(at)+1, start, lostAt, time.Since(began))
+}
+
+// awaitOpen returns once each of a site's cells answers the other site's nodes, which it does only when it is level with its twin (R16).
+func (w *world) awaitOpen(at vault.Site) {
+	for limit := time.Now().Add(patience); slices.ContainsFunc(w.cells[at], func(c *cell) bool { return c.closed.Load() }); time.Sleep(lookGap) {
+		for _, m := range w.site(at) {
+			if p := m.serving(); p != nil && m.cell.closed.Load() && p.answers(must(w.site(at.Other())[0].config.Identity())) {
+				w.reopen(m.cell)
+			}
+		}
+		if time.Now().After(limit) {
+			w.fail(history.WorkResumes, "site %d does not come to serve", at)
+			return
+		}
+	}
+}
+
+func (p *process) answers(from *vault.Identity) bool {
+	if !p.admit() {
+		return false
+	}
+	defer p.handlers.Done()
+	return p.server.Local(from).Call(p.life, wire.Spec{Name: "twin.clock"}, new(raw), new(raw)) == nil
 }

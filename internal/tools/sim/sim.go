@@ -1,222 +1,201 @@
-// Package sim plays both sites from a seed, on the real state machines, and checks
-// the five promises after each step. Only tests import it.
+// Package sim runs both sites as whole nodes on simulated time, under the history check's clients
+// and a seed's faults. It restates none of the product: it only carries calls between nodes, deals
+// faults, and watches the cells' states. Only tests use it.
 //
-// One thing runs at a time and every choice comes from the seed, so a seed replays
-// exactly. Drivers are coroutines that may be stopped wherever they wait.
+// A seed fixes the shape, the weather, the faults and the clients' choices, but not the order of goroutines.
 package sim
 
 import (
+	"bytes"
+	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/node/gateway"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/bench/history"
+	"github.com/lockvault/lockvault/internal/tools/bench/stage"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 const (
-	// Faults strike for stormFor. Nothing is later than latest, and calmFor outlasts that and every timeout.
-	stormFor = 60 * time.Second
-	latest   = 30 * time.Second
-	calmFor  = 80 * time.Second
-
-	uploadTimeout = 8 * time.Second
-	maxSkew       = 2 * time.Second
-	sources       = 4
-	officers      = 2
-	readers       = 2
-	crowds        = 2
+	stormFor = 12 * time.Second
+	// latest is how late a call or a command may be. It outlasts an upload's timeout and many cycles of cleanup.
+	latest = 8 * time.Second
+	// patience outlasts every timeout.
+	patience = 3 * time.Minute
 )
 
-var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-
-// Promise names what a run can find broken.
-type Promise string
-
-// The five promises, then R5's word on refusals, and progress after the faults.
-const (
-	SavedTwice    Promise = "saved means saved twice"
-	LocksHold     Promise = "locks hold"
-	ErasedIsGone  Promise = "erased means gone"
-	CleanupIsSafe Promise = "cleanup is safe"
-	ListingsAgree Promise = "listings agree"
-	RefusalsStand Promise = "a refused request never takes effect"
-	WorkResumes   Promise = "work resumes"
-)
-
-// A Bug is a mistake that a run makes on purpose, to show that the checks notice.
-type Bug int
-
-// The planted bugs.
-const (
-	NoBug            Bug = iota
-	EarlyAck             // a commit is acknowledged before the twin has decided it
-	WallClockTicks       // run time is measured by the wall clock
-	ForgottenLeases      // a new leader does not wait out the leases of the last
-	NoRescue             // a claim takes a condemned slot for live
-	HomeDecidesAlone     // the home takes the twin's silence for consent to a removal
-
-	GuessTrusted        // a group keeps claims that it made under too low a guess at the twin's epoch
-	PackTrusted         // a group does not claim a pack that was registered before its epoch
-	ParentAssumed       // a member builds on the parent that its client read, whatever the opening chose
-	TwinsPinAssumed     // a member takes the home's pin for the twin's too
-	ShardsBeforeOpening // the twin stores a group's shards before it has logged the group
-	TwinLetsGo          // the twin ends a group before it has decided the members
-	WithdrawalUnlogged  // a save that no log knows of yet is withdrawn without a tombstone
-	CutOffIgnored       // a save is dated by its arrival, and not by when its client began to read
-	CutOffForgotten     // a cell on old disks takes saves that began before it restarted
-)
-
-// Config chooses a run.
-type Config struct {
-	Seed uint64
-	Bug  Bug
-	// Harsh adds what chance seldom brings: claims meet replicas that are many cycles behind, and
-	// some requests have a second driver that gives up on it.
-	Harsh bool
-	// Night has only small backups, so that no long upload holds cleanup up. Many of one site's groups
-	// are slow to reach the twin, and a site is put on old disks just after a review.
-	Night bool
-	// Trace, if set, is told of every logged command and every fault.
-	Trace io.Writer
-}
-
-// Violation is a broken promise.
-type Violation struct {
-	Promise Promise
-	At      time.Duration
-	Detail  string
-}
-
-func (v *Violation) Error() string {
-	return fmt.Sprintf("at %v, %q is broken: %s", v.At, v.Promise, v.Detail)
-}
-
-// Result is how a run went.
-type Result struct {
-	// Violation is the first, or nil.
-	Violation *Violation
+// result is how a run went.
+type result struct {
+	Violations []history.Violation
 	// Counts says how often each thing happened.
 	Counts map[string]int
-	// Digest covers every logged command, with its time and place.
-	Digest uint32
 }
 
 type world struct {
-	Config
-	Result
-	scheduler
-	random  *rand.Rand
-	weather weather
+	plan
+	bug     bug
+	began   time.Time
+	secrets *config.Cluster
+	admin   *config.Client
+	network testnet.Memory
+	cache   cache
 	cells   [vault.Sites][]*cell
-	grants  *gateway.GrantSigner
-	serial  uint64
-	// partBytes is small in some runs, so that small refsets travel as large ones do.
-	partBytes int
+	// machines[i] runs node i+1.
+	machines []*machine
 
-	// What lies on disks outside the logs.
-	index  map[content]vault.Ref
-	chunks [vault.Sites]map[vault.Ref]stored
-	shards [vault.Sites]map[vault.BackupID][]uint64
-	// packsOf has the group that wrote each pack, if one did.
-	packsOf map[vault.PackID]vault.BackupID
+	storm atomic.Bool
+	// muted says that nothing which a site sends reaches the other.
+	muted [vault.Sites]atomic.Bool
+	// background is all that ends by itself once the storm has.
+	background sync.WaitGroup
+	jobs       chan func()
+	watcher
+	// opened and closed ring when a case has been.
+	opened, closed pace.Bell
+	trace          trace
+	record         bytes.Buffer
 
-	stages [vault.Sites]stage
-	era    int // counts the restarts on old disks
-
-	stories []*story
-	byID    map[vault.BackupID]*story
+	mu sync.Mutex
+	result
+	random *rand.Rand
 }
 
-// Run plays one seed: faults under load, a calm, and then work that must succeed.
-func Run(config Config) Result {
-	w := &world{
-		Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), grants: gateway.NewGrantSigner([32]byte{}),
-		index: map[content]vault.Ref{}, byID: map[vault.BackupID]*story{}, packsOf: map[vault.PackID]vault.BackupID{},
+// run plays one seed: faults under load, a calm, and then work that must succeed. Call it in a synctest bubble.
+func run(ctx context.Context, seed uint64, planted bug) *world {
+	w := &world{plan: drawPlan(seed), bug: planted, began: time.Now(), random: rand.New(rand.NewPCG(seed, 1))}
+	w.Counts, w.opened, w.closed = map[string]int{}, pace.NewBell(), pace.NewBell()
+	w.jobs = make(chan func())
+	defer close(w.jobs)
+	w.note("plan: %+v", w.plan)
+	w.found()
+	w.start(w.machines...)
+	watching, stopWatching := context.WithCancel(ctx)
+	go w.watch(watching)
+
+	verdict := must(history.Run(ctx, &stage.Cluster{Config: w.admin, Issue: w.issue}, history.Options{
+		Seed: seed, Clients: w.people, Machines: w.nightly, Churn: w.churn, Pause: w.pause, For: stormFor, Record: &w.record, Simulation: w,
+	}))
+	for _, v := range verdict.Violations {
+		w.violate(v)
 	}
-	defer w.stopTasks()
-	w.Counts, w.partBytes = map[string]int{}, pick(w, 1, 48, 1<<16)
-	cells := pick(w, 2, 2, 3)
-	for s := range vault.Site(vault.Sites) {
-		w.chunks[s], w.shards[s] = map[vault.Ref]stored{}, map[vault.BackupID][]uint64{}
-		for id := range vault.CellID(cells) {
-			w.cells[s] = append(w.cells[s], w.newCell(s, id))
+	for verb, answers := range verdict.Answers {
+		for answer, count := range answers {
+			w.add("answers: "+verb+", "+answer, count)
 		}
 	}
-	w.startStorm()
-	for i := 0; i < sources && !w.Night; i++ {
-		w.keepDoing(func(t *task) { t.backUp(t.planBackup(i)) })
+	if !w.failed() {
+		w.checkCalm(ctx)
 	}
-	for range crowds {
-		w.keepDoing((*task).crowd)
-	}
-	w.keepDoing(func(t *task) {
-		t.sleep(t.upTo(10 * time.Second))
-		t.review(pick(w, w.cells[w.anySite()]...))
-	})
-	for range officers {
-		w.keepDoing((*task).changeSomething)
-	}
-	for range readers {
-		w.keepDoing((*task).restoreSomething)
-	}
-	done := false
-	w.spawn(nil, func(t *task) {
-		t.sleep(stormFor + calmFor)
-		t.checkSettled()
-		t.checkFreshWork()
-		done = true
-	})
-	for !done && w.Violation == nil {
-		w.step()
-		w.Counts["steps"]++
-	}
-	return w.Result
+	stopWatching()
+	w.add("seconds", int(time.Since(w.began).Seconds()))
+	w.kill(100, w.machines...)
+	time.Sleep(patience) // simulated time stops with the test, and the nodes' last timeouts must run out
+	return w
 }
 
-// keepDoing runs a client for as long as the storm lasts.
-func (w *world) keepDoing(work func(*task)) {
-	w.spawn(nil, func(t *task) {
-		for t.now < stormFor {
-			t.sleep(t.upTo(2 * time.Second))
-			work(t)
+func (w *world) found() {
+	chosen := config.Settings{ChunkSize: 4 << 10, MaxSkew: maxSkew, UploadTimeout: 5 * time.Second, PolicyDelay: time.Second, CleanupInterval: w.cleanupGap}
+	m := &site.Map{Version: 1, Settings: chosen.Over(site.DefaultSettings())}
+	for range w.cellCount {
+		m.Cells = append(m.Cells, &site.Cell{})
+	}
+	if w.packCell {
+		m.Cells[w.cellCount-1] = &site.Cell{Joining: true, HoldsPacks: true}
+	}
+	for s, name := range []string{"east", "west"} {
+		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})
+		for id := range w.cellCount {
+			c := &cell{site: vault.Site(s), id: vault.CellID(id)}
+			for range config.MinCellNodes {
+				host := fmt.Sprint(name, "-", len(m.Nodes)+1)
+				m.Nodes = append(m.Nodes, &site.Node{Id: uint32(len(m.Nodes) + 1), Name: host, Site: uint32(s), Cell: uint32(id), Address: host + ":1"})
+				c.machines = append(c.machines, &machine{cell: c, disk: disktest.New()})
+			}
+			w.cells[s], w.machines = append(w.cells[s], c), append(w.machines, c.machines...)
 		}
-	})
-}
-
-func (w *world) fail(promise Promise, format string, args ...any) {
-	if w.Violation == nil {
-		w.Violation = &Violation{promise, w.now, fmt.Sprintf(format, args...)}
+	}
+	w.secrets = must(config.NewCluster(m))
+	w.admin = must(w.secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource}))
+	for i, machine := range w.machines {
+		machine.config = must(w.secrets.Node(vault.NodeID(i+1), "/data"))
+		machine.config.StateDir = stateDir
 	}
 }
 
-func (w *world) trace(format string, args ...any) {
-	if w.Trace != nil {
-		fmt.Fprintf(w.Trace, "%12v %s\n", w.now, fmt.Sprintf(format, args...))
+func (w *world) issue(_ context.Context, source string) (*config.Client, error) {
+	return w.secrets.Client(vault.Identity{Name: source, Roles: vault.RoleSource, Source: source})
+}
+
+func (w *world) violate(v history.Violation) {
+	w.note("BROKEN: %s: %s", v.Promise, v.Why)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.Violations = append(w.Violations, v)
+}
+
+func (w *world) fail(promise, format string, args ...any) {
+	w.mu.Lock()
+	known := slices.ContainsFunc(w.Violations, func(v history.Violation) bool { return v.Promise == promise })
+	w.mu.Unlock()
+	if !known { // a broken state stays, and would be reported at every look
+		w.violate(history.Violation{Promise: promise, Why: fmt.Sprintf(format, args...)})
 	}
 }
 
-func (w *world) unique() uint64 {
-	w.serial++
-	return w.serial
+func (w *world) failed() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.Violations) > 0
 }
 
-func (w *world) chance(p float64) bool { return w.random.Float64() < p }
+func (w *world) count(what string) { w.add(what, 1) }
 
-func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
+func (w *world) add(what string, count int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.Counts[what] += count
+}
 
-func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
+func (w *world) intN(n int64) int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.random.Int64N(n)
+}
 
-func (w *world) anySite() vault.Site { return vault.Site(w.random.IntN(vault.Sites)) }
+// befalls draws for something that happens only in the storm.
+func (w *world) befalls(chance float64) bool {
+	const grain = 1 << 30
+	return chance > 0 && w.storm.Load() && float64(w.intN(grain)) < chance*grain
+}
 
-// date is the true one, which no node knows.
-func (w *world) date() int64 { return dawn.Add(w.now).UnixMilli() }
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.intN(int64(d))) }
 
-// must is for calls that fail only if the simulator itself is wrong.
+// lateness is mostly within a caller's patience, and at times far beyond.
+func (w *world) lateness() time.Duration {
+	return w.upTo([]time.Duration{100 * time.Millisecond, time.Second, latest}[w.intN(3)])
+}
+
+// must is for calls that fail only if the simulation itself is wrong.
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}
 	return value
+}
+
+// A bug is a mistake that a run makes on purpose, to show that the checks notice. It stands between
+// a node and its peers or its log, and passes on what it likes. The zero value is none.
+type bug struct {
+	call    func(p *process, method string, request []byte, send func([]byte) ([]byte, error)) ([]byte, error)
+	propose func(p *process, machine rsm.Machine, command []byte, propose func([]byte) ([]byte, error)) ([]byte, error)
 }

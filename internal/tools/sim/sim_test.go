@@ -1,59 +1,82 @@
 package sim
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
 
+const defaultSeeds = 5
+
 var (
-	seeds = flag.Uint64("seeds", 24, "how many seeds to run of each kind")
-	first = flag.Uint64("first", 0, "the first of them")
-	trace = flag.Bool("trace-steps", false, "print every command and fault; use it with -seeds 1")
+	seeds   = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	first   = flag.Uint64("first", 0, "the first of them")
+	keep    = flag.String("keep", filepath.Join(os.TempDir(), "lockvault-sim"), "the folder for the trace and the record of each seed that fails")
+	keepAll = flag.Bool("keep-all", false, "keep those of the seeds that pass too")
+	planted = flag.String("bug", "", "the bug to plant; TestPlantedBugsAreCaught also takes a list, or all")
+	child   = flag.Bool("child", false, "run the seeds in this process, and print their results")
 )
 
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(1000) // a run keeps little and allocates much
-	m.Run()
+// hangLimit is in real time. A node that waits for a mutex across a call stops simulated time for good.
+const hangLimit = 2 * time.Minute
+
+// TestChild is how the others run a seed: in a process of its own, so that a panic or a hang names its seed.
+func TestChild(t *testing.T) {
+	if !*child {
+		t.Skip("only the other tests run this")
+	}
+	debug.SetGCPercent(400)
+	for seed := *first; seed < *first+*seeds; seed++ {
+		name := filepath.Join(*keep, fmt.Sprint(*planted, "seed-", seed, "-", os.Getpid()))
+		synctest.Test(t, func(t *testing.T) {
+			w := run(t.Context(), seed, bugs()[*planted].bug)
+			if w.failed() || *keepAll {
+				var text bytes.Buffer
+				w.trace.print(&text)
+				require.NoError(t, errors.Join(os.MkdirAll(*keep, 0o700), os.WriteFile(name+".trace", text.Bytes(), 0o600), os.WriteFile(name+".jsonl", w.record.Bytes(), 0o600)))
+			}
+			require.NoError(t, json.NewEncoder(os.Stdout).Encode(w.result))
+		})
+	}
 }
 
-// What a few seeds must have had, and what a few hundred must have had besides.
-var (
-	ofUploads = []string{
-		"commits", "checkpoints", "rescues", "timeouts", "restores", "keys rewritten", "chunks inherited", "chunks reclaimed",
-		"changes done: ERASE", "changes done: LOCK", "changes done: RELEASE", "changes refused", "drivers crashed",
+func runChild(ctx context.Context, seed uint64, bug, folder string) (r result, err error) {
+	args := []string{
+		"-test.run=^TestChild$", fmt.Sprint("-test.timeout=", hangLimit), "-child", "-seeds=1", fmt.Sprint("-first=", seed),
+		"-bug=" + bug, "-keep=" + folder, fmt.Sprint("-keep-all=", *keepAll),
 	}
-	ofGroups = []string{
-		"saves", "saves: answered at a later try", "saves: repeated at another node", "saves: withdrawn", "saves: turned away after a review",
-		"groups: two copies of a save in one", "groups: bad members beside saved ones", "groups: epoch guessed low", "groups: orphans ended",
-		"groups: parent removed before the opening", "groups: stale index entries replaced", "groups: link cut at the join", "faults: old disks",
+	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
+		args = append(args, "-test.gocoverdir="+dir)
 	}
-	seldom = []string{
-		"saves: withdrawn too late", "groups: commit unanswered", "groups: ended before their commit", "groups: link cut at the decision",
-		"groups: own pack claimed", "groups: parent removed before the commit", "groups: members adopted before their decision",
-		"groups: races lost within a site", "groups: races lost to the other site",
-		"old disks: ended groups open again", "old disks: open groups forgotten", "old disks: members forgotten", "old disks: keys fetched",
+	command := exec.CommandContext(ctx, os.Args[0], args...)
+	command.Env = append(os.Environ(), "GOMAXPROCS=1")
+	output, err := command.CombinedOutput()
+	if err != nil {
+		name := filepath.Join(folder, fmt.Sprint(bug, "seed-", seed, ".crash"))
+		return r, errors.Join(fmt.Errorf("%w: see %s", err, name), os.MkdirAll(folder, 0o700), os.WriteFile(name, output, 0o600))
 	}
-)
-
-func TestPromisesHold(t *testing.T) { runSeeds(t, Config{}, ofUploads, ofGroups) }
-
-func TestHarshRunsKeepThePromises(t *testing.T) {
-	runSeeds(t, Config{Harsh: true}, ofUploads, ofGroups)
+	return r, json.NewDecoder(bytes.NewReader(output)).Decode(&r)
 }
 
-func TestNightsKeepThePromises(t *testing.T) { runSeeds(t, Config{Night: true}, ofGroups) }
-
-func runSeeds(t *testing.T, kind Config, wanted ...[]string) {
+func TestPromisesHold(t *testing.T) {
 	var (
 		runs   errgroup.Group
 		mu     sync.Mutex
@@ -62,18 +85,14 @@ func runSeeds(t *testing.T, kind Config, wanted ...[]string) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*seeds; seed++ {
 		runs.Go(func() error {
-			config := kind
-			config.Seed = seed
-			if *trace {
-				config.Trace = os.Stdout
-			}
-			result := Run(config)
-			if result.Violation != nil {
-				t.Errorf("seed %d: %v", seed, result.Violation)
+			r, err := runChild(t.Context(), seed, *planted, *keep)
+			if assert.NoError(t, err, "seed %d", seed) && len(r.Violations) > 0 {
+				v := r.Violations[0]
+				t.Errorf("seed %d breaks %q: %s: %.600v (see %s)", seed, v.Promise, v.Why, v.Event, *keep)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for what, count := range result.Counts {
+			for what, count := range r.Counts {
 				totals[what] += count
 			}
 			return nil
@@ -83,56 +102,27 @@ func runSeeds(t *testing.T, kind Config, wanted ...[]string) {
 	for _, what := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%12d %s", totals[what], what)
 	}
-	if *seeds >= 200 {
-		wanted = append(wanted, seldom)
-		for _, step := range []string{"open", "join", "wrap", "claim", "store", "publish", "commit", "decide"} {
-			wanted = append(wanted, []string{"groups: node dies before " + step, "groups: node dies after " + step})
-		}
-	}
-	if *seeds > 1 {
-		for _, what := range slices.Concat(wanted...) {
-			assert.Positive(t, totals[what], "the runs had no %s", what)
-		}
+	for _, what := range mustHappen(*seeds) {
+		assert.Positive(t, totals[what], "the runs never had: %s", what)
 	}
 }
 
-func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(2) {
-		require.Equal(t, Run(Config{Seed: seed}), Run(Config{Seed: seed}))
+// mustHappen is what so many seeds must have had, lest they pass for want of faults.
+func mustHappen(seeds uint64) (wanted []string) {
+	if seeds >= defaultSeeds {
+		wanted = []string{"answers: backup, done", "answers: restore, done", "calls: late", "commands: repeated", "groups"}
 	}
-}
-
-func TestPlantedBugsAreCaught(t *testing.T) {
-	const most = 200
-	for name, planted := range map[string]struct {
-		Config
-		breaks Promise
-	}{
-		"EarlyAck":         {Config{Bug: EarlyAck}, SavedTwice},
-		"WallClockTicks":   {Config{Bug: WallClockTicks}, LocksHold},
-		"ForgottenLeases":  {Config{Bug: ForgottenLeases}, ErasedIsGone},
-		"NoRescue":         {Config{Bug: NoRescue}, CleanupIsSafe},
-		"HomeDecidesAlone": {Config{Bug: HomeDecidesAlone}, ListingsAgree},
-
-		"GuessTrusted":        {Config{Bug: GuessTrusted, Night: true, Harsh: true}, CleanupIsSafe},
-		"PackTrusted":         {Config{Bug: PackTrusted, Night: true}, CleanupIsSafe},
-		"ParentAssumed":       {Config{Bug: ParentAssumed, Night: true}, CleanupIsSafe},
-		"TwinsPinAssumed":     {Config{Bug: TwinsPinAssumed, Night: true}, CleanupIsSafe},
-		"ShardsBeforeOpening": {Config{Bug: ShardsBeforeOpening, Night: true}, SavedTwice},
-		"TwinLetsGo":          {Config{Bug: TwinLetsGo, Night: true}, ListingsAgree},
-		"WithdrawalUnlogged":  {Config{Bug: WithdrawalUnlogged, Night: true}, SavedTwice},
-		"CutOffIgnored":       {Config{Bug: CutOffIgnored, Night: true}, ErasedIsGone},
-		"CutOffForgotten":     {Config{Bug: CutOffForgotten, Night: true}, ErasedIsGone},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for config := planted.Config; config.Seed < most; config.Seed++ {
-				if v := Run(config).Violation; v != nil && v.Promise == planted.breaks {
-					t.Logf("seed %d: %v", config.Seed, v)
-					return
-				}
-			}
-			t.Errorf("%d seeds missed it", most)
-		})
+	if seeds < 500 {
+		return wanted
 	}
+	for _, step := range []string{openGroup, joinMethod, "keys.store", "claim.claim", "packs.store", "index.rows", commitGroup, "twin.relay"} {
+		wanted = append(wanted, "a group's node dies before "+step, "a group's node dies after "+step)
+	}
+	return append(wanted,
+		"a group meets a cut link at "+joinMethod, "a group meets a cut link at twin.relay",
+		"groups: parent removed before the opening", "groups: parent removed before the commit", "groups: epoch moved before the commit",
+		"groups: one member refused by the log", "groups: ended before their commit",
+		"calls: lost", "commands: late and unheard", "clients: a request is late, and its reply lost", "faults: old disks",
+		"answers: erase, done", "answers: erase, locked", "answers: redact, done", "answers: close case, done",
+	)
 }

@@ -52,6 +52,7 @@ func (r *run) finish(ctx context.Context) (err error) {
 		_, err := r.admin.VerifyAudit(ctx, nil)
 		return err
 	})
+	r.awaitCopies(ctx)
 	_ = r.demand(ctx, trailComplete, r.audited)
 	for i, u := range sites {
 		if err := r.alone(ctx, u, r.siteName(2-i)); err != nil {

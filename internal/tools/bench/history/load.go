@@ -65,6 +65,7 @@ type worker struct {
 	crowd     []*worker
 	earlier   []client.BackupID // the source's backups, if the worker asks for its latest
 	last      *saved            // the worker's last backup, if it compares the next with that
+	churning
 }
 
 func (w *worker) between(least, most time.Duration) time.Duration {
@@ -109,6 +110,7 @@ func (w *worker) reconnect() (err error) {
 }
 
 func (w *worker) disconnect() {
+	w.errands.Wait()
 	for _, u := range w.users {
 		if u.Client != nil {
 			u.Close()
@@ -125,7 +127,7 @@ func (w *worker) work(ctx, stop context.Context) (err error) {
 		}
 		switch special := w.number - w.options.Clients - w.options.Machines; {
 		case special >= 0:
-			err = specialists()[special](w, ctx)
+			err = w.jobs[special](w, ctx)
 			sleep(stop, w.between(0, 8*w.options.Pause+1))
 		case w.number == 0:
 			w.gc(ctx, w.user())

@@ -23,6 +23,9 @@ type Options struct {
 	Clients int
 	// Machines are further clients, which make one small backup after another.
 	Machines int
+	// Churn, if not 0, replaces the specialists with one officer and so many clients that make and erase
+	// small backups. Few uploads then hold cleanup up.
+	Churn int
 	// Pause is a client's mean time between requests.
 	Pause time.Duration
 	// The load lasts until Faults have struck or For has passed. Either may be 0.
@@ -59,6 +62,7 @@ type run struct {
 	// logs are those of every node that there has been.
 	logs  map[string]bool
 	staff staff
+	jobs  []func(*worker, context.Context) error
 }
 
 // Run puts a cluster under load and faults, lets it heal, reads all that it holds, and checks the record.
@@ -104,7 +108,8 @@ func (r *run) load(ctx context.Context) error {
 	if r.options.For > 0 {
 		defer time.AfterFunc(r.options.For, stopNow).Stop()
 	}
-	for number := range r.options.Clients + r.options.Machines + len(specialists()) {
+	r.jobs = r.chooseJobs()
+	for number := range r.options.Clients + r.options.Machines + len(r.jobs) {
 		w := &worker{run: r, number: number, random: rand.New(rand.NewPCG(r.options.Seed, uint64(number)+1))}
 		group.Go(func() error { return w.work(ctx, stop) })
 	}

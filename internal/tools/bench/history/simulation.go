@@ -2,6 +2,8 @@ package history
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
@@ -30,6 +32,27 @@ func (r *run) scaled(bytes int) int {
 	return bytes
 }
 
+// chooseJobs gives a simulation only a few of the specialists, and others with each seed.
+func (r *run) chooseJobs() []func(*worker, context.Context) error {
+	const simulatedJobs = 4
+	jobs := specialists()
+	switch {
+	case r.options.Churn > 0:
+		return append(slices.Repeat([]func(*worker, context.Context) error{(*worker).churn}, r.options.Churn), (*worker).answerCase)
+	case r.simulation != nil:
+		rand.New(rand.NewPCG(r.options.Seed, 0)).Shuffle(len(jobs), func(i, j int) { jobs[i], jobs[j] = jobs[j], jobs[i] })
+		return jobs[:simulatedJobs]
+	}
+	return jobs
+}
+
+// awaitCopies lets each trail be copied, since the client may read it at the other site. A real run has taken longer than that anyway.
+func (r *run) awaitCopies(ctx context.Context) {
+	if r.simulation != nil {
+		sleep(ctx, 1500*time.Millisecond)
+	}
+}
+
 func (r *run) network() client.Network {
 	if r.simulation != nil {
 		return r.simulation
@@ -43,7 +66,32 @@ func (e *Event) Saved() bool { return e.Verb == verbBackup && e.Answer == done }
 // Erased reports whether a client was told that the event's backup is erased.
 func (e *Event) Erased() bool { return e.removes() && e.Answer == done }
 
+// OpenedCase reports whether a client was told that a case is open.
+func (e *Event) OpenedCase() bool { return e.Verb == verbOpenCase && e.Answer == done }
+
+// ClosedCase reports whether a client was told that a case is closed.
+func (e *Event) ClosedCase() bool { return e.Verb == verbCloseCase && e.Answer == done }
+
 // Loss returns the event of a fault in which every cell of a site, 1 or 2, lost the end of its log.
 func Loss(what string, site int, start, lostAt, end time.Duration) *Event {
 	return &Event{Verb: verbFault, What: what, Answer: done, LosesLog: true, Site: site, Cell: everyCell, Start: start, LostAt: lostAt, End: end}
+}
+
+// The promises that a simulation also checks from inside.
+const (
+	SavedTwice    = savedTwice
+	LocksHold     = locksHold
+	ErasedIsGone  = erasedIsGone
+	CleanupIsSafe = cleanupIsSafe
+	ListingsAgree = listingsAgree
+	CaseIsTrue    = caseIsTrue
+	TrueAnswers   = trueAnswers
+	WorkResumes   = workResumes
+)
+
+// OneFile returns a folder that makes a small backup.
+func OneFile(content string) client.Input {
+	files := folder{}
+	files.put("file", []byte(content))
+	return client.FromFS(files)
 }

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/tools/bench/history"
+)
+
+// checkCalm demands that new work succeeds at the first try, and that all that the storm left undone ends.
+func (w *world) checkCalm(ctx context.Context) {
+	w.background.Wait()
+	admin := must(client.New(w.admin, client.Options{Cache: client.NoCache{}, Network: w}))
+	defer admin.Close()
+	if err := errors.Join(admin.WaitHealthy(ctx, patience), badAmongGood(ctx, admin)); err != nil {
+		w.fail(history.WorkResumes, "after the faults: %v", err)
+	}
+	for limit, gap := time.Now().Add(patience), time.Second; ; gap *= 2 {
+		_, err := admin.GC(ctx)
+		time.Sleep(time.Nanosecond)
+		w.look(func(all states) { err = errors.Join(err, w.untidy(all)) })
+		if err == nil {
+			return
+		} else if time.Now().After(limit) {
+			w.fail(history.WorkResumes, "long after the faults: %v", err)
+			return
+		}
+		time.Sleep(gap)
+	}
+}
+
+// badAmongGood makes small backups at one moment, half of them over their quota. Only those may fail.
+func badAmongGood(ctx context.Context, admin *client.Client) error {
+	if err := admin.SetQuota(ctx, client.Quota{Sources: "over-*", Bytes: 1}); err != nil {
+		return err
+	}
+	var backups errgroup.Group
+	for i := range 8 {
+		source, want := fmt.Sprint("good-", i), client.Kind(0)
+		if i%2 == 0 {
+			source, want = fmt.Sprint("over-", i), client.Full
+		}
+		backups.Go(func() error {
+			_, err := admin.Backup(ctx, history.OneFile(source), client.BackupOptions{Source: source})
+			if client.KindOf(err) != want {
+				return fmt.Errorf("the backup of %s: got %v, want kind %d", source, err, want)
+			}
+			return nil
+		})
+	}
+	return backups.Wait()
+}
+
+// untidy says what is left of uploads, intents, keys and chunks that no backup needs.
+func (w *world) untidy(all states) error {
+	for at, cells := range w.cells {
+		reached, kept := refset.Set{}, 0
+		for _, c := range cells {
+			state := all[at][c.id]
+			if state == nil || len(catalog.Intents(state, 1)) > 0 || len(slices.Collect(catalog.Uploads(state))) > 0 {
+				return fmt.Errorf("%v is down, or has an upload or an intent open", c)
+			}
+			holders := c.holders()
+			for b := range catalog.Backups(state) {
+				reached.Merge(must(catalog.Union(b.EncodedRefs(state))))
+				if holders.up[b.ID()] < vault.TotalShards {
+					return fmt.Errorf("%v lacks shards of the key of %v", c, b.ID())
+				}
+				delete(holders.up, b.ID())
+			}
+			for id := range holders.up {
+				return fmt.Errorf("%v keeps a secret of %v, which is no backup", c, id)
+			}
+			kept += int(packdir.Sum(state).Chunks)
+		}
+		if kept != reached.Len() {
+			return fmt.Errorf("site %d keeps %d chunks, and its backups reach %d", at, kept, reached.Len())
+		}
+	}
+	return nil
+}
