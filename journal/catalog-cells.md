@@ -21,7 +21,7 @@ for company only traded time for them. So all of that went (5157eb9, 9348ba9), a
 | By the number of sources | Sources stay where they start, so the first cells would end a third fuller than the last. |
 | **By hosts** | Kept. It is known when the cluster is made, and changes only when an operator adds hardware. |
 
-Only the last was built; the others lost on paper. The least is two and not one, so that a development cluster still tests several catalogs.
+Only the last was built; the others lost on paper. The least was two, so that a development cluster tested several catalogs, until [that proved dear](quiet-cells.md#the-cost-follows-the-number-of-groups).
 
 The first version took cells 0 and 1. `init` deals neighbouring cells to the same hosts, so 11 of a site's 20 hosts had no gateway. Now each next cell is the
 one that shares fewest hosts (084863f). Large backups of compressible data went from 2.0 to 2.5 million chunks a second. The night did not gain, since it waits on latency.
@@ -91,7 +91,9 @@ installed hosts with many disks get it too. Batch scheduling went from the launc
 A follower whose calls were refused waited two ticks before it told the voters, who then waited three. It now tells them at once, and all give up after two. In simulated time a proposal
 stalls for 0.30 s, where the manual had half a second. A paused leader still costs 1.1 s.
 
-## Where it stands
+## Where it stood at 0.4.0
+
+[The next step](quiet-cells.md) traced the stall, and has later figures.
 
 | Aim | Measured | What it ran into |
 |---|---|---|
