@@ -7,4 +7,4 @@ import (
 
 // CountNodes asks a node whether its cell and the twin have enough nodes running to take a backup, however slow or far behind they are.
 // Its reply tells a cluster that is worth waiting for from one that is down or cut in two.
-var CountNodes = wire.NewMethod[Empty, NodeCount]("cell.count", vault.AnyUser, wire.AnyStage)
+var CountNodes = wire.NewMethod[Empty, NodeCount]("cell.count", vault.RoleSource, wire.AnyStage)
