@@ -50,7 +50,7 @@ them before the time is up.`,
 	record := flags.String("record", "", "write every request and answer to this new file")
 	check := flags.String("check", "", "only check this record")
 	target := newBenchTarget(flags)
-	target.settings = config.Settings{MaxSkew: 2 * time.Second, UploadTimeout: 5 * time.Second, PolicyDelay: time.Second}
+	target.settings = config.Settings{CatalogCells: 2, MaxSkew: 2 * time.Second, UploadTimeout: 5 * time.Second, PolicyDelay: time.Second}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if *check != "" {
 			return a.checkHistory(*check)
