@@ -32,8 +32,8 @@ That alone would have let all the nodes lose patience together, 2 to 8 s later. 
 | The wait is | Night 2 at 0.4 scale, 16 cores | What was wrong |
 |---|---|---|
 | On every node | 7.9 s | 980 calls stayed open, and were pinged |
-| Before the trim (964bac9) | 6.2 s, with the ticker below gone | The index kept reclaimed chunks. Claims went from 7,000 to 19,000, and `duplicate_chunks` said 39,610 where the truth was 81 |
-| **After the leader's own trim, on one node a cell** (66016f8) | 6.9 s, with two catalog cells; 7.0 s before it | `gc --wait` takes up to a second longer for each cell during a rush |
+| Before the trim (964bac9) | 6.2 s, with the ticker below gone | The index kept reclaimed chunks. Claims went from 7,000 to 19,000, and `duplicate_chunks` said 39,610 where the other two said about 80 |
+| **After the leader's own trim, on one node a cell** (66016f8) | No slower: 6.9 s against 7.0, both with two catalog cells | `gc --wait` takes up to a second longer for each cell during a rush |
 
 ## An idle node woke twenty times a second
 

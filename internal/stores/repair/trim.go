@@ -18,8 +18,6 @@ const (
 	// trimPause lets a Compact that follows a sweep do the work alone. trimRetry follows a failure.
 	trimPause = time.Second
 	trimRetry = 5 * time.Second
-	// While clients are busy, the cells begin to compact over one usual wait for each cellsPerWait of them.
-	cellsPerWait = 8
 
 	// Bounds of one batch of upkeep, and how many run at once.
 	batchPacks   = 256
@@ -69,7 +67,7 @@ func wantsOf(records []*packdir.Pack, slots func(*packdir.Pack) refset.Slots) []
 func (s *Service) keepTrimmed(ctx context.Context, _ uint64) {
 	for pace.Sleep(ctx, trimPause) && s.life.Err() == nil {
 		wait := compactIdle
-		if err := s.trimNow(ctx); err != nil {
+		if err := s.trim(ctx); err != nil {
 			s.warn(ctx, "dropping reclaimed chunks failed", err)
 			wait = trimRetry
 		}
@@ -77,16 +75,9 @@ func (s *Service) keepTrimmed(ctx context.Context, _ uint64) {
 	}
 }
 
-// trim comes before a compaction of the whole cell. One cleanup asks that of every cell, and their nodes may share hosts
-// with those that clients wait for. The leader has trimmed long before a wait is over.
-func (s *Service) trim(ctx context.Context) error {
-	s.clients.AwaitIdle(ctx, float64(len(s.config.Peers.Map().Cells)-1)/cellsPerWait, func() bool { return !s.packs.SpaceIsLow() })
-	return s.trimNow(ctx)
-}
-
-// trimNow drops the index entries of reclaimed slots, and then logs that their bytes, which hold the IDs, may go.
+// trim drops the index entries of reclaimed slots, and then logs that their bytes, which hold the IDs, may go.
 // It does not give way: until then, each backup that finds such an entry has to try again.
-func (s *Service) trimNow(ctx context.Context) error {
+func (s *Service) trim(ctx context.Context) error {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	return inBatches(ctx, packdir.Dead(state), false, func(records []*packdir.Pack) error { return s.trimBatch(ctx, records) })
