@@ -168,6 +168,15 @@ func (w *worker) probeCleanup(ctx context.Context) error {
 	return err
 }
 
+// checkUnderLoad runs check now and then. No fault loses data, so it must never report damage, not even during a repair.
+func (w *worker) checkUnderLoad(ctx context.Context) error {
+	if w.oneIn(8) {
+		u, readData := w.users[1+w.random.IntN(2)], w.oneIn(4)
+		_ = w.call(ctx, &Event{Verb: verbCheck, Site: u.site}, func(ctx context.Context) error { return findDamage(ctx, u, readData) }) // its answer is in the record
+	}
+	return nil
+}
+
 // showReceipts asks both sites for the receipts of erasures from all through the run.
 func (r *run) showReceipts(ctx context.Context, sites [2]user) error {
 	r.mu.Lock()

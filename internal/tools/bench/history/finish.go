@@ -96,8 +96,10 @@ func (r *run) settled(ctx context.Context, sites [2]user, source string, due tim
 
 func (b Listed) held() bool { return len(b.Holds) > 0 || b.SourceHeld }
 
-func (r *run) whole(ctx context.Context) error {
-	checks, err := r.admin.Check(ctx, true)
+func (r *run) whole(ctx context.Context) error { return findDamage(ctx, r.admin, true) }
+
+func findDamage(ctx context.Context, u user, readData bool) error {
+	checks, err := u.Check(ctx, readData)
 	for _, check := range checks {
 		if check.Damaged > 0 {
 			return vault.Errorf(vault.Damaged, "%s: %+v", check.Site, check.Damage[:min(3, len(check.Damage))])

@@ -89,6 +89,7 @@ func specialists() []func(*worker, context.Context) error {
 		(*worker).crowdIn, (*worker).crowdIn, (*worker).answerCase, (*worker).answerCase, (*worker).answerCase,
 		(*worker).backUpUnderPolicy, (*worker).backUpLarge, (*worker).tryRoles, (*worker).backUpHeld,
 		(*worker).backUpWide, (*worker).backUpHoard, (*worker).backUpInterrupted, (*worker).backUpGuarded, (*worker).probeCleanup, (*worker).revokeInUse,
+		(*worker).checkUnderLoad,
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 	verbErase   = "erase"
 	verbGC      = "gc"
 	verbRedact  = "redact"
+	verbCheck   = "check"
 	// These are about a whole source.
 	verbHoldSource    = "hold source"
 	verbReleaseSource = "release source"

@@ -21,11 +21,11 @@ const (
 	longKeep = time.Minute
 )
 
-// succeed saves the worker's files and erases the backup before. It reads each backup twice, after
-// cleanup has had its chance at all that only the parent seemed to reach.
-func (w *worker) succeed(ctx context.Context) (*Event, error) {
+// succeed saves the worker's files and, unless they are kept for good, erases the backup before. It reads
+// each backup twice, after cleanup has had its chance at all that only the parent seemed to reach.
+func (w *worker) succeed(ctx context.Context, keep time.Duration) (*Event, error) {
 	e := w.pad("stamp")
-	e.Keep, e.Slow = longKeep, true
+	e.Keep, e.Slow = keep, true
 	if err := w.backUp(ctx, w.user(), e, client.FromFS(w.files)); err != nil || e.Answer != done {
 		return nil, err
 	}
@@ -34,7 +34,9 @@ func (w *worker) succeed(ctx context.Context) (*Event, error) {
 		if before.source == w.source {
 			w.diff(ctx, before, e.ID)
 		}
-		w.change(ctx, w.user(), &Event{Verb: verbErase, ID: before.id})
+		if keep > 0 {
+			w.change(ctx, w.user(), &Event{Verb: verbErase, ID: before.id})
+		}
 	}
 	w.last = &saved{e.ID, w.source, maps.Clone(w.files)}
 	if w.oneIn(2) {
@@ -84,7 +86,8 @@ func (w *worker) backUpWide(ctx context.Context) error {
 		}
 	}
 	w.files.put("stamp", block(w.salt, w.random.Uint64(), 40))
-	e, err := w.succeed(ctx)
+	// Every other source keeps its backups, so that the last check compares each tree with its refset.
+	e, err := w.succeed(ctx, []time.Duration{longKeep, 0}[w.generation%2])
 	if e != nil {
 		w.readPart(ctx, e.ID, to)
 	}
@@ -108,7 +111,7 @@ func (w *worker) backUpHoard(ctx context.Context) error {
 		}
 	}
 	w.files.put("stamp", block(w.salt, w.random.Uint64(), 40))
-	_, err := w.succeed(ctx)
+	_, err := w.succeed(ctx, longKeep)
 	return err
 }
 
@@ -137,7 +140,7 @@ func (w *worker) backUpInterrupted(ctx context.Context) (err error) {
 		sleep(ctx, w.between(0, 12*time.Second)) // often past the upload's timeout
 	}
 	w.files.put("stamp", block(w.salt, w.random.Uint64(), 40))
-	_, err = w.succeed(ctx)
+	_, err = w.succeed(ctx, longKeep)
 	sleep(ctx, w.between(0, 30*w.options.Pause+1))
 	return err
 }
