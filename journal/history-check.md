@@ -197,7 +197,7 @@ It searched 400 seeds for a planted bug, and is back at 200; the last is found a
 | `cat --by-name` and `list --label` with three nodes of a cell down | The right answer or exit 5. |
 | Rot in the state of three nodes, each over 32 MiB, and in the index of two | The listings agreed, and all healed. If the rot is found while the log is replayed, the process exits 1 and does not start again by itself; systemd does that. |
 
-This release has not been through real power loss on separate machines: none could be had.
+Real power loss [came later](#real-power-loss).
 
 By reading, it found [a key that stayed missing for an hour](key-slots.md).
 
@@ -216,6 +216,54 @@ a moment before the rollback. It has been [closed since](old-disks.md#what-was-u
 Seeds that end in 99 had 208 nodes. The last batch shared 32 cores with the simulation and the race detector, at a load average of up to 1,200. It had one needless error.
 Under that load, another test made eight backups of 32 MiB at once while nodes were killed in turn, and they failed with "the node is overloaded" or "fewer than 6 of the cell's nodes take shards".
 It had passed at 6afcc28 under less load. The cause was [found later](stalls-and-overload.md#slow-is-not-down).
+
+## Real power loss
+
+Sixteen one-core virtual machines in two sites 20 ms apart, and a two-core one for the clients. `lockvault init` made the cluster, with 1 KiB chunks, an upload timeout of 5 s
+and cleanup every 20 s. Data, keys and high-water marks were on a disk that drops unsynced writes with the power. A file written without a sync just before one cut had none of
+its 64 KiB left on any machine. The disk does not tear a 4 KiB block, and a cut of all machines takes about half a second.
+
+Beside `bench history --config --clients 12 --machines 4 --pause 150ms`, the command line backed up a changing tree of 6,000 files and 30 MiB. It killed a quarter of its first tries, erased
+older backups, and compared restores with copies of what it had saved.
+
+| Commit | Power cuts | Other faults | Requests | Large backups, restores | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 9991fe2 | 4 of a node, two of them leaders; 2 of a site; 5 of everything, one of them 4 s into a start | A node and a site paused; the link cut; a cell split | 47,414 | 61, 33 | 0 |
+| 9991fe2 | Both leaders at once; a site, silently; 6 of everything | Those of everything struck with every disk slow, with the link cut one way, while an empty machine was joining, and during `node replace` | 42,922 | 48, 29 | 0 |
+| 837aada, on the same disks, with the clients of the next section | 2 of a site; 5 of everything | | 28,800 | 26, 20 | 0 |
+
+After the second and third runs `check --read-data` and `audit verify` passed, and the five large backups that were left restored from each site. After the second, each site also restored them from a cold start with the other off.
+No node failed to start. The record of such a run has no faults in it, so it cannot tell needless errors from others. Those of the third run all fell in a power cut.
+
+## Large trees, resumed backups and the remaining promises
+
+Reading the manual against the check left these unchecked under faults: quotas, the refusal of an empty source, `latest`, `diff`, restoring one folder, what `gc` frees, receipts asked for again,
+revocation of open and resumed connections, recovery credentials, and what `check` says during a repair. Seven clients were added after the others, whose choices for a seed stay as they were.
+
+Builds with coverage showed that the first tries missed their aim.
+
+| Aim | First try | Why it missed | Now |
+| --- | --- | --- | --- |
+| A commit that surveys only the tree's differences | 2,400 files with long names, then 4,500 | The threshold counts entries and pointers, not bytes. With 4,500, six of seven commits changed over a third of the tree and surveyed it whole. | 8,000 files and fewer changes: 8 of 11 such commits survey the difference, and 7 log a patch. |
+| A try that meets an interrupted one's chunks | Stop within 3 s, and try again within 8 | Few tries found anything. One client runs `gc` all the time, and that ends the sparing of such chunks. | `--routine-cleanup` runs no `gc`. Most tries then send 1.6 MiB of 5.4. |
+
+| Planted bug | Found |
+| --- | --- |
+| `gc` runs one cycle of its two | After 49 s: the probe still found erased chunks. |
+| A commit forgets how often its parent uses each chunk | Not in three runs. The count then goes below zero, and the commit surveys the whole tree, which is right. |
+| The same, and the count stops at zero | After 12 s a restore was refused, and after 20 s `check` said that a tree and its refset differ. |
+
+The check made two mistakes of its own. It asked for a recovery credential without a role. And it expected a revoked client to be refused after its cell had been replaced, but nobody tells such a client of the new nodes, so it reaches none.
+
+| Nodes | Seeds | Faults | Requests | Violations | Needless errors |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 201, 501 | 103 | 61,052 | 0 | 0 |
+| 32 | 202, 402 | 114 | 80,723 | 0 | 0 |
+| 208 | 399 | 20 | 10,565 | 0 | 0 |
+
+Seeds 402 and 501 ran at 490f675 with `--routine-cleanup`, and the others at 837aada with the first tries above. The machine was shared, at load averages of 60 to 290.
+
+**Each run now has cores of its own,** two for a small cluster and six for 208 nodes. The last batch before had let all runs share all cores, and a script failed at a load average of 1,200 for reasons that nobody could trace.
 
 ## The runs of 0.3.0
 
