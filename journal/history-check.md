@@ -263,6 +263,9 @@ The check made two mistakes of its own. It asked for a recovery credential witho
 
 Seeds 402 and 501 ran at 490f675 with `--routine-cleanup`, and the others at 837aada with the first tries above. The machine was shared, at load averages of 60 to 290.
 
+One more run failed (79f8a3e, seed 704, 32 nodes, 30 faults), and was stopped once the cause was clear. On the healed cluster neither site gave the receipt of an acknowledged erasure. The twin's disks had been copied in the middle of that erasure and put back later,
+so it had forgotten that it had finished, and its home never asked again. The simulation had found the same, and 3f16641 fixes it: a copy of the stuck cluster still refuses with the old program, and gives the receipt with the new.
+
 **Each run now has cores of its own,** two for a small cluster and six for 208 nodes. The last batch before had let all runs share all cores, and a script failed at a load average of 1,200 for reasons that nobody could trace.
 
 ## The runs of 0.3.0
