@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-
 	"time"
 
 	"golang.org/x/sync/singleflight"
