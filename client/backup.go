@@ -127,6 +127,9 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	}
 	defer done()
 	made, err := backup.Run(ctx, job)
+	if vault.KindOf(err) == vault.Stale {
+		err = vault.Rekind(Unavailable, err) // a later backup will succeed
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
@@ -137,7 +138,9 @@ func TestPromise4_CleanupIsSafe(t *testing.T) {
 			return len(done) > 0
 		})
 		require.NoError(t, <-done)
-		require.ErrorContains(t, u.commit([][]byte{grant}, stored), "no longer stored")
+		err := u.commit([][]byte{grant}, stored)
+		require.ErrorContains(t, err, "no longer stored")
+		require.False(t, vault.Transient(err), "a client would try it again for minutes")
 		require.Empty(t, c.List("--source", "late"))
 	})
 

@@ -23,7 +23,7 @@ const (
 	Full        Kind = 9  // no space or quota left; trying again soon will not help
 	Busy        Kind = 10 // pushback: nothing changed, try again after a pause
 	Damaged     Kind = 11 // stored bytes are missing or fail their checks
-	Stale       Kind = 12 // refs that came ahead of their flush do not hold: upload again
+	Stale       Kind = 12 // what an upload builds on no longer holds: upload again
 )
 
 var kindNames = [...]string{

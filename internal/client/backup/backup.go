@@ -79,7 +79,8 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	noted := map[Note]bool{}
 	small := job.Tree != nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted})
-	if small && vault.KindOf(err) == vault.Stale {
+	// A small try may need an upload, and cleanup may take what an upload inherits from a parent that is erased meanwhile.
+	for tries := 0; tries < 2 && job.Tree != nil && vault.KindOf(err) == vault.Stale; tries++ {
 		first := cmp.Or(result, new(Result))
 		if result, hadParent, err = attempt(ctx, job, tactics{noted: noted}); err == nil {
 			result.SentBytes, result.Retries = result.SentBytes+first.SentBytes, result.Retries+first.Retries

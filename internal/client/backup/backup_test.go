@@ -562,3 +562,19 @@ func BenchmarkSmallBackup(b *testing.B) {
 	}
 	b.ReportMetric(float64((b.Elapsed()-serving).Microseconds())/float64(b.N), "client-µs/op")
 }
+
+func TestAFolderWhoseChunksWereReclaimedMeanwhileIsSavedAgain(t *testing.T) {
+	onBothPaths(t, func(t *testing.T, commit string) {
+		g, refused := newGateway(t, 1024), false
+		g.takesSaves = commit == api.Save.Name
+		g.around = func(_ context.Context, _ vault.NodeID, method string, serve func() error) error {
+			if method == commit && !refused {
+				refused = true
+				return vault.Stale
+			}
+			return serve()
+		}
+		g.backUp(newFolder(2, 100))
+		require.Len(t, g.backups, 1)
+	})
+}

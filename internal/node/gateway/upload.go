@@ -83,7 +83,7 @@ func (g *Gateway) checkpoint(ctx context.Context, u *upload, grants [][]byte) er
 	})
 }
 
-// claimAll claims refs that the upload cannot do without.
+// claimAll claims refs that the upload cannot do without. A miss is final, so its error is none that a client waits out.
 func (g *Gateway) claimAll(ctx context.Context, u *upload, refs refset.Set, epochs vault.Cycles) error {
 	if len(refs) == 0 {
 		return nil
@@ -93,7 +93,7 @@ func (g *Gateway) claimAll(ctx context.Context, u *upload, refs refset.Set, epoc
 		return vault.NoEffect(err)
 	}
 	g.disownParent(ctx, u, missed)
-	return vault.Errorf(vault.Unavailable, "upload %s: %d chunks that it relies on are no longer stored; back up again", u.id, missed.Len())
+	return vault.Errorf(vault.Stale, "upload %s: %d chunks that it relies on are no longer stored; back up again", u.id, missed.Len())
 }
 
 // disownParent marks the parent damaged if it has lost chunks, so that the next backup sends them again.
