@@ -64,8 +64,8 @@ func bugs() map[string]plantedBug {
 
 // TestPlantedBugsAreCaught runs seeds until each bug has broken its promise. Without -bug it plants two.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	const most = 2000
-	names := []string{"TwinLetsGo", "NoRescue"}
+	const most = 5000
+	names := []string{"TwinLetsGo", "ShardsBeforeOpening"}
 	if *planted == "all" {
 		names = slices.Sorted(maps.Keys(bugs()))
 	} else if *planted != "" {
@@ -76,6 +76,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Parallel()
 			require.Contains(t, bugs(), name)
 			for seed, folder := *first, t.TempDir(); seed < *first+most; seed++ {
+				if !canShow(name, drawPlan(seed)) {
+					continue
+				}
 				r, err := runChild(t.Context(), seed, name, folder)
 				require.NoError(t, err)
 				for _, v := range r.Violations {
@@ -87,6 +90,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Errorf("%d seeds missed it", most)
 		})
 	}
+}
+
+// canShow spares the search the runs that have too little of what a bug needs.
+func canShow(bug string, p plan) bool {
+	switch bug {
+	case "CutOffForgotten":
+		return p.forgetsCase
+	case "WallClockTicks":
+		return p.wildClocks && p.churn > 0
+	case "GuessTrusted", "PackTrusted", "TwinsPinAssumed":
+		return p.slow == joinMethod && p.churn > 0
+	}
+	return p.churn > 0
 }
 
 func decoded[T any, P interface {

@@ -44,6 +44,7 @@ func badAmongGood(ctx context.Context, admin *client.Client) error {
 	if err := admin.SetQuota(ctx, client.Quota{Sources: "over-*", Bytes: 1}); err != nil {
 		return err
 	}
+	time.Sleep(time.Second) // the map takes a moment to spread
 	var backups errgroup.Group
 	for i := range 8 {
 		source, want := fmt.Sprint("good-", i), client.Kind(0)

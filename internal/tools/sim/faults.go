@@ -28,18 +28,14 @@ func (w *world) Strike(stop context.Context, began time.Time, record func(*histo
 			w.strike(r, upTo(pick(r, time.Second, time.Second, 6*time.Second)))
 		}
 	}
-	if w.oldDisks {
-		at := vault.Site(r.IntN(vault.Sites))
+	if at := vault.Site(r.IntN(vault.Sites)); w.forgetsCase {
+		next(stop, w.opened)
+		record(w.rollBack(at, began, func() { next(stop, w.closed) }))
+	} else if w.oldDisks {
 		before, cancel := context.WithTimeout(stop, upTo(stormFor/2))
 		deal(before)
 		cancel()
-		after := upTo(pick(r, 200*time.Millisecond, 2*time.Second, 6*time.Second))
-		wait := func() { time.Sleep(after) }
-		if w.churn > 0 && r.IntN(2) == 0 { // the site is to forget the closing of a case
-			next(stop, w.opened)
-			wait = func() { next(stop, w.closed) }
-		}
-		record(w.rollBack(at, began, wait))
+		record(w.rollBack(at, began, func() { time.Sleep(upTo(pick(r, 200*time.Millisecond, 2*time.Second, 6*time.Second))) }))
 	}
 	deal(stop)
 	w.note("the storm ends")

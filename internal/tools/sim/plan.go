@@ -29,6 +29,8 @@ type plan struct {
 	gap        time.Duration // the most between two faults
 	wildClocks bool
 	oldDisks   bool
+	// forgetsCase has the old disks date from a case's opening, and come back just after a closing.
+	forgetsCase bool
 }
 
 func drawPlan(seed uint64) plan {
@@ -44,6 +46,7 @@ func drawPlan(seed uint64) plan {
 	if p.cleanupGap = time.Second; r.IntN(3) > 0 {
 		p.people, p.nightly, p.churn, p.pause, p.cleanupGap = 0, 0, 6, 150*time.Millisecond, 100*time.Millisecond
 	}
+	p.forgetsCase = p.oldDisks && p.churn > 0 && r.IntN(2) == 0
 	p.packCell = p.packCell && p.cellCount > 1
 	return p
 }

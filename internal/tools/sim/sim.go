@@ -53,7 +53,8 @@ type world struct {
 	// machines[i] runs node i+1.
 	machines []*machine
 
-	storm atomic.Bool
+	giveUp context.CancelFunc
+	storm  atomic.Bool
 	// muted says that nothing which a site sends reaches the other.
 	muted [vault.Sites]atomic.Bool
 	// background is all that ends by itself once the storm has.
@@ -70,21 +71,37 @@ type world struct {
 	random *rand.Rand
 }
 
-// run plays one seed: faults under load, a calm, and then work that must succeed. Call it in a synctest bubble.
-func run(ctx context.Context, seed uint64, planted bug) *world {
-	w := &world{plan: drawPlan(seed), bug: planted, began: time.Now(), random: rand.New(rand.NewPCG(seed, 1))}
-	w.Counts, w.opened, w.closed = map[string]int{}, pace.NewBell(), pace.NewBell()
-	w.jobs = make(chan func())
+func newWorld(seed uint64, planted bug) *world {
+	return &world{plan: drawPlan(seed), bug: planted, random: rand.New(rand.NewPCG(seed, 1)), result: result{Counts: map[string]int{}}}
+}
+
+// run plays the seed: faults under load, a calm, and then work that must succeed. Call it in a synctest bubble.
+func (w *world) run(ctx context.Context) {
+	w.began, w.opened, w.closed, w.jobs = time.Now(), pace.NewBell(), pace.NewBell(), make(chan func())
+	ctx, w.giveUp = context.WithCancel(ctx)
 	defer close(w.jobs)
 	w.note("plan: %+v", w.plan)
 	w.found()
 	w.start(w.machines...)
-	watching, stopWatching := context.WithCancel(ctx)
-	go w.watch(watching)
+	go w.watch(ctx)
 
-	verdict := must(history.Run(ctx, &stage.Cluster{Config: w.admin, Issue: w.issue}, history.Options{
-		Seed: seed, Clients: w.people, Machines: w.nightly, Churn: w.churn, Pause: w.pause, For: stormFor, Record: &w.record, Simulation: w,
-	}))
+	verdict, err := history.Run(ctx, &stage.Cluster{Config: w.admin, Issue: w.issue}, history.Options{
+		Seed: w.seed, Clients: w.people, Machines: w.nightly, Churn: w.churn, Pause: w.pause, For: stormFor, Record: &w.record, Simulation: w,
+	})
+	if ctx.Err() == nil {
+		w.take(must(verdict, err))
+	}
+	if !w.failed() {
+		w.checkCalm(ctx)
+	}
+	w.giveUp()
+	w.add("seconds", int(time.Since(w.began).Seconds()))
+	w.background.Wait()
+	w.kill(100, w.machines...)
+	time.Sleep(patience) // simulated time stops with the test, and the nodes' last timeouts must run out
+}
+
+func (w *world) take(verdict *history.Result) {
 	for _, v := range verdict.Violations {
 		w.violate(v)
 	}
@@ -93,14 +110,6 @@ func run(ctx context.Context, seed uint64, planted bug) *world {
 			w.add("answers: "+verb+", "+answer, count)
 		}
 	}
-	if !w.failed() {
-		w.checkCalm(ctx)
-	}
-	stopWatching()
-	w.add("seconds", int(time.Since(w.began).Seconds()))
-	w.kill(100, w.machines...)
-	time.Sleep(patience) // simulated time stops with the test, and the nodes' last timeouts must run out
-	return w
 }
 
 func (w *world) found() {
@@ -149,6 +158,7 @@ func (w *world) fail(promise, format string, args ...any) {
 	w.mu.Unlock()
 	if !known { // a broken state stays, and would be reported at every look
 		w.violate(history.Violation{Promise: promise, Why: fmt.Sprintf(format, args...)})
+		time.AfterFunc(time.Second, w.giveUp) // the clients might wait in vain for minutes
 	}
 }
 

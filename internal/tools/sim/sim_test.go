@@ -45,16 +45,17 @@ func TestChild(t *testing.T) {
 	}
 	debug.SetGCPercent(400)
 	for seed := *first; seed < *first+*seeds; seed++ {
-		name := filepath.Join(*keep, fmt.Sprint(*planted, "seed-", seed, "-", os.Getpid()))
-		synctest.Test(t, func(t *testing.T) {
-			w := run(t.Context(), seed, bugs()[*planted].bug)
-			if w.failed() || *keepAll {
-				var text bytes.Buffer
-				w.trace.print(&text)
-				require.NoError(t, errors.Join(os.MkdirAll(*keep, 0o700), os.WriteFile(name+".trace", text.Bytes(), 0o600), os.WriteFile(name+".jsonl", w.record.Bytes(), 0o600)))
-			}
-			require.NoError(t, json.NewEncoder(os.Stdout).Encode(w.result))
-		})
+		w, name := newWorld(seed, bugs()[*planted].bug), filepath.Join(*keep, fmt.Sprint(*planted, "seed-", seed, "-", os.Getpid()))
+		write := func(suffix string, data []byte) {
+			assert.NoError(t, errors.Join(os.MkdirAll(*keep, 0o700), os.WriteFile(name+suffix, data, 0o600)))
+		}
+		hanging := time.AfterFunc(hangLimit*9/10, func() { write(".trace", w.trace.text()) })
+		synctest.Test(t, func(t *testing.T) { w.run(t.Context()) })
+		if hanging.Stop(); w.failed() || *keepAll {
+			write(".trace", w.trace.text())
+			write(".jsonl", w.record.Bytes())
+		}
+		require.NoError(t, json.NewEncoder(os.Stdout).Encode(w.result))
 	}
 }
 

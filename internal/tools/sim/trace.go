@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 	"time"
@@ -38,10 +37,13 @@ func (w *world) note(format string, args ...any) {
 	w.trace.lines = append(w.trace.lines, line{time.Since(w.began), format, args})
 }
 
-func (t *trace) print(to io.Writer) {
+func (t *trace) text() (text []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, l := range t.lines {
-		_, _ = fmt.Fprintf(to, "%10.6f %s\n", l.at.Seconds(), fmt.Sprintf(l.format, l.args...))
+		text = fmt.Appendf(text, "%10.6f %s\n", l.at.Seconds(), fmt.Sprintf(l.format, l.args...))
 	}
+	return text
 }
 
 type nodeLog struct{ *process }

@@ -173,7 +173,7 @@ func (w *world) checkListed(all states, c *cell, b *catalog.Backup, holders hold
 		w.fail(history.ErasedIsGone, "%v lists %v after its removal", c, id)
 	case b.Lock.GetUntil() < here.lock:
 		w.fail(history.LocksHold, "%v shortened the lock of %v", c, id)
-	case holders.atMost(id) < vault.DataShards && w.seen[id].first.After(w.reopened[c.site]):
+	case holders.atMost(id) < vault.DataShards && w.seen[id].first.After(w.reopened[c.site]) && confirmed(all, id):
 		w.fail(history.SavedTwice, "%v lists %v, and cannot read its key", c, id)
 	case fresh && refs != nil && !bytes.Equal(refs.Encode(), here.refs.Encode()):
 		w.fail(history.ListingsAgree, "the sites have different refsets for %v", id)
@@ -188,6 +188,12 @@ func (w *world) checkListed(all states, c *cell, b *catalog.Backup, holders hold
 	} else if other != nil && !bytes.Equal(b.SealedManifest, other.SealedManifest) {
 		w.fail(history.ListingsAgree, "the sites have different tries at %v", id)
 	}
+}
+
+// confirmed is false while the home waits for a site that was on old disks to fetch the backup's key (R16).
+func confirmed(all states, id vault.BackupID) bool {
+	home := all[id.Home()][id.Cell()]
+	return home != nil && !catalog.GetBackup(home, id).GetUnconfirmed()
 }
 
 // holders says how many of a cell's nodes have shards of each backup's key.
