@@ -234,6 +234,10 @@ func (s *Service) dismiss(ctx context.Context, ids []uint32) error {
 // Report adds, on a leader, what is still under way in its cell.
 func (s *Service) Report(report *api.NodeReport) {
 	if report.Cell == nil {
+		// The leader may have dismissed it a moment ago, while whoever asks still counts it.
+		if s.Peers.Map().Node(s.Peers.Self().NodeID()).GetLeaving() {
+			report.Problems = append(report.Problems, "It is leaving.")
+		}
 		return
 	}
 	if s.joining() {
