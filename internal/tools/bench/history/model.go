@@ -125,9 +125,9 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 		}
 	}
 	// A home may list a commit as unconfirmed, and lose its log before the twin hears of it. The commit
-	// then fails, and by the time that the client is told so, nobody lists it.
+	// then fails or is interrupted, and by the time that the client is told so, nobody lists it.
 	for _, loss := range l.losses {
-		if b := l.backup; l.original == nil && b.Answer == "unavailable" && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
+		if b := l.backup; l.original == nil && (b.Answer == "unavailable" || b.Answer == failed) && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
 			add(b.Start, b.End, advance(absent, offered))
 			add(max(b.Start, loss.LostAt), b.End, func(s *state) bool { return s.phase == offered && advance(offered, absent)(s) })
 			break
