@@ -58,6 +58,7 @@ func (s *Service) find(ctx context.Context, o op, rows []byte) answers {
 			}
 		}
 	}
+	s.dropReclaimed(ctx, rows, got)
 	return got
 }
 
