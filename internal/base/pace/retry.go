@@ -28,7 +28,7 @@ func Retry(ctx context.Context, patience time.Duration, try func() error) error 
 			return err
 		}
 		tries.Note(err)
-		if time.Since(began) >= patience || !Sleep(ctx, pause/2+rand.N(pause/2)) {
+		if left := patience - time.Since(began); left <= 0 || !Sleep(ctx, min(pause/2+rand.N(pause/2), left)) {
 			return tries.GiveUp(err)
 		}
 	}

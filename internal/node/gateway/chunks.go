@@ -22,8 +22,6 @@ const (
 	queryPatience = 150 * time.Millisecond
 	leastPatience = 400 * time.Millisecond
 	mostPatience  = 5 * time.Second
-	// reclaimPause is the first pause between two claims. Each is twice the last.
-	reclaimPause = 10 * time.Millisecond
 	// raceRounds is how many winners a chunk's writer tries before it keeps its own copy.
 	raceRounds = 2
 )
@@ -68,26 +66,35 @@ func (g *Gateway) find(ctx context.Context, u *upload, ids []vault.ChunkID) (ref
 
 // tryClaim claims refs that the upload can do without, and returns those that it did not get.
 func (g *Gateway) tryClaim(ctx context.Context, refs refset.Set, epochs vault.Cycles, patience time.Duration) refset.Set {
-	began, lost := time.Now(), refset.Set{}
-	for pause := reclaimPause; ; pause *= 2 {
+	lost := refset.Set{}
+	_ = pace.Retry(ctx, patience, func() error {
 		missed, err := g.Claims.Claim(ctx, refs, epochs)
 		if err != nil {
-			lost.Merge(refs)
-			return lost
+			return nil
 		}
 		refs = refset.Set{}
 		for id, slots := range missed {
-			if time.Since(id.Made()).Abs() < youngPackAge {
+			if time.Since(id.Made()).Abs() < youngPackAge && !g.reclaimed(id, slots) {
 				refs[id] = slots
 			} else {
 				lost[id] = slots
 			}
 		}
-		if left := patience - time.Since(began); len(refs) == 0 || left <= 0 || !pace.Sleep(ctx, min(pause, left)) {
-			lost.Merge(refs)
-			return lost
+		if len(refs) > 0 {
+			return errNotStoredYet
 		}
-	}
+		return nil
+	})
+	lost.Merge(refs)
+	return lost
+}
+
+var errNotStoredYet = vault.Errorf(vault.Unavailable, "a pack is not stored yet")
+
+// reclaimed reports whether this node's log shows that waiting will bring none of the slots.
+func (g *Gateway) reclaimed(id vault.PackID, slots refset.Slots) bool {
+	p := g.Packs.Record(id)
+	return p != nil && p.KeptSlots().And(slots).Empty()
 }
 
 func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -70,9 +71,15 @@ func (g *Gateway) save(ctx context.Context, from *vault.Identity, request *api.S
 	}
 	b := &smallBackup{Gateway: g, request: request, upload: twin.UploadFor(from, id, request.Begin)}
 	if err = b.check(ctx); err == nil {
+		var joined time.Time // a winner's pack was on its way by then, so the wait for it runs beside the member's group
 		err = b.member.Save(
-			func(*group.Member) error { return g.groups.join(ctx, &b.member, b.weight) },
-			func(refs refset.Set) refset.Set { return g.tryClaim(ctx, refs, g.groups.Epochs(), leastPatience) },
+			func(*group.Member) error {
+				joined = time.Now()
+				return g.groups.join(ctx, &b.member, b.weight)
+			},
+			func(refs refset.Set) refset.Set {
+				return g.tryClaim(ctx, refs, g.groups.Epochs(), leastPatience-time.Since(joined))
+			},
 		)
 	}
 	if err == nil {
