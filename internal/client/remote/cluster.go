@@ -8,16 +8,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
-
-// shunFor is how long a failure sends a node or a site to the back of the line.
-const shunFor = 30 * time.Second
 
 // Cluster is safe for concurrent use, and does nothing until it is called.
 type Cluster struct {
@@ -28,9 +24,8 @@ type Cluster struct {
 	sites   []vault.Site // those that it may talk to
 	spread  int          // so that clients start from different nodes
 
-	mu         sync.Mutex // guards the rest, and changes of current
-	nodeFailed map[vault.NodeID]time.Time
-	siteFailed [vault.Sites]time.Time
+	health site.Health
+	mu     sync.Mutex // guards changes of current
 }
 
 // New starts from the newer of m and the cached map. With a site's name, it talks only to that site.
@@ -65,9 +60,7 @@ func (c *Cluster) Anywhere(cell vault.CellID) Route {
 func (c *Cluster) Cell(s vault.Site, cell vault.CellID) Route { return c.Anywhere(cell).At(s) }
 
 func (c *Cluster) rank(sites []vault.Site) []vault.Site {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(sites) == vault.Sites && byFailure(c.siteFailed[sites[0]], c.siteFailed[sites[1]]) > 0 {
+	if len(sites) == vault.Sites && c.health.Last(sites[0], site.Failed).After(c.health.Last(sites[1], site.Failed)) {
 		return []vault.Site{sites[1], sites[0]}
 	}
 	return sites
@@ -81,35 +74,17 @@ func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmon
 	}
 	start := startAmong(nodes)
 	nodes = slices.Concat(nodes[start:], nodes[:start])
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.nodeFailed) > 0 {
-		slices.SortStableFunc(nodes, func(a, b *site.Node) int {
-			return byFailure(c.nodeFailed[a.NodeID()], c.nodeFailed[b.NodeID()])
-		})
-	}
+	slices.SortStableFunc(nodes, func(a, b *site.Node) int {
+		return c.health.Last(a.NodeID(), site.Failed).Compare(c.health.Last(b.NodeID(), site.Failed))
+	})
 	return nodes
 }
 
-// byFailure orders by the time of the last failure, forgetting old ones.
-func byFailure(a, b time.Time) int {
-	if a.Equal(b) || time.Since(a) > shunFor && time.Since(b) > shunFor {
-		return 0
-	}
-	return a.Compare(b)
-}
+// noteFailure sends a node to the back of the line.
+func (c *Cluster) noteFailure(node *site.Node) { c.health.Note(node.NodeID(), site.Failed) }
 
-func (c *Cluster) shunNode(node *site.Node) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.nodeFailed == nil {
-		c.nodeFailed = map[vault.NodeID]time.Time{}
-	}
-	c.nodeFailed[node.NodeID()] = time.Now()
-}
-
-func (c *Cluster) shunSite(s vault.Site) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.siteFailed[s], c.siteFailed[s.Other()] = time.Now(), time.Time{}
+// preferOther makes the other site the first choice.
+func (c *Cluster) preferOther(s vault.Site) {
+	c.health.Forget(s.Other(), site.Failed)
+	c.health.Note(s, site.Failed)
 }

@@ -17,6 +17,8 @@ const (
 	hedgeAfter = 400 * time.Millisecond
 	// A hedge that comes lateHedge late is left out: this process is short of CPU, and the answer may be here unread.
 	lateHedge = 100 * time.Millisecond
+	// A node that has answered within trustFor is called without a race.
+	trustFor = 30 * time.Second
 	// A client that is queuing dials one more node at the hedges 2, 4 and 8, and then at every eighth.
 	slowestHedge = 8
 )
@@ -30,7 +32,7 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 	if len(nodes) == 0 {
 		return nil, vault.Errorf(vault.Unavailable, "the cluster's map lists no node to ask")
 	}
-	if first := c.pool.At(nodes[0].Address, nodes[0].NodeID()); first.HeardWithin(shunFor) && !first.Down() {
+	if first := c.pool.At(nodes[0].Address, nodes[0].NodeID()); first.HeardWithin(trustFor) && !first.Down() {
 		return nodes[0], nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -60,8 +62,7 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case due := <-hedge.C:
-			late := time.Since(due) >= lateHedge
-			wire.CatchUp()
+			late := c.pool.Lateness().Woke(due) >= lateHedge
 			stalled = stalled || time.Since(due) >= wire.DefaultPatience
 			if at := slices.IndexFunc(mute, func(n *site.Node) bool { return !c.pool.At(n.Address, n.NodeID()).Down() }); at >= 0 {
 				return mute[at], nil
@@ -101,10 +102,10 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 // passOver remembers that the winner connected before the nodes that were ahead of it.
 func (c *Cluster) passOver(ahead []*site.Node, winner *site.Node) {
 	for _, node := range ahead {
-		c.shunNode(node)
+		c.noteFailure(node)
 	}
 	if len(ahead) > 0 && ahead[0].Site != winner.Site {
-		c.shunSite(ahead[0].SiteID())
+		c.preferOther(ahead[0].SiteID())
 	}
 }
 

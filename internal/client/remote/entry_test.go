@@ -40,6 +40,6 @@ func TestSmallBackupsMeetAtTheEntryNodes(t *testing.T) {
 	require.Len(t, starts(0), 1)
 
 	c.spread = 0
-	c.shunNode(m.Nodes[1])
+	c.noteFailure(m.Nodes[1])
 	require.EqualValues(t, 3, c.Anywhere(0).Together("a").candidates(m)[0].Id, "all clients pick the same stand-in")
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// Trouble is something that went wrong with a node which still answers pings.
+// Trouble is something that went wrong with a node, a cell or a site, which may still answer pings.
 type Trouble int
 
 const (
@@ -16,42 +16,56 @@ const (
 	Lagging Trouble = iota
 	// Stuck is a call that was never answered. The node is not asked for what another can give.
 	Stuck
+	// Failed is work that had to be taken elsewhere. Whoever has a choice makes another.
+	Failed
 	troubles
 )
 
-// remembered is how long each trouble counts against a node.
-var remembered = [troubles]time.Duration{Lagging: 2 * time.Second, Stuck: 10 * time.Second}
+// remembered is how long each trouble counts.
+var remembered = [troubles]time.Duration{Lagging: 2 * time.Second, Stuck: 10 * time.Second, Failed: 30 * time.Second}
 
-// Health is what one node's services have learnt of the other nodes, so that each
-// need not find it out again. It only steers calls: no answer depends on it.
+// Health is what a node's services, or a client's calls, have learnt of the others, so that each need not find
+// it out again. It only steers calls: no answer depends on it. Its subjects are vault.NodeID, vault.CellID and vault.Site.
 type Health struct {
-	mu    sync.RWMutex
-	until map[troubleAt]time.Time
-	down  map[vault.NodeID]time.Time // since when
+	mu   sync.RWMutex
+	last map[troubleOf]time.Time
+	down map[vault.NodeID]time.Time // since when
 }
 
-type troubleAt struct {
-	node    vault.NodeID
+type troubleOf struct {
+	subject any
 	trouble Trouble
 }
 
 // Note records a trouble.
-func (h *Health) Note(id vault.NodeID, t Trouble) {
+func (h *Health) Note(subject any, t Trouble) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.until == nil {
-		h.until = map[troubleAt]time.Time{}
+	if h.last == nil {
+		h.last = map[troubleOf]time.Time{}
 	}
-	h.until[troubleAt{id, t}] = time.Now().Add(remembered[t])
+	h.last[troubleOf{subject, t}] = time.Now()
 }
 
-// Has reports whether a node had the trouble lately.
-func (h *Health) Has(id vault.NodeID, t Trouble) bool {
+// Forget withdraws a trouble.
+func (h *Health) Forget(subject any, t Trouble) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.last, troubleOf{subject, t})
+}
+
+// Last returns when the subject last had the trouble, or the zero time if that no longer counts.
+func (h *Health) Last(subject any, t Trouble) time.Time {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	until, had := h.until[troubleAt{id, t}]
-	return had && time.Now().Before(until)
+	if last, had := h.last[troubleOf{subject, t}]; had && time.Since(last) < remembered[t] {
+		return last
+	}
+	return time.Time{}
 }
+
+// Has reports whether the subject had the trouble lately.
+func (h *Health) Has(subject any, t Trouble) bool { return !h.Last(subject, t).IsZero() }
 
 // DownFor reports whether a cellmate is down, and if so for how long callers have been finding it down.
 func DownFor(p Peers, id vault.NodeID) (time.Duration, bool) {
@@ -71,7 +85,23 @@ func DownFor(p Peers, id vault.NodeID) (time.Duration, bool) {
 	return time.Since(h.down[id]), true
 }
 
-// Sluggish reports whether a node should be the last choice among the live ones.
-func Sluggish(p Peers, id vault.NodeID) bool {
-	return p.Health().Has(id, Lagging) || wire.Slow(p.Node(id))
+// Condition sums up all that is known of a cellmate. The lowest is the first choice.
+type Condition int
+
+// The conditions.
+const (
+	Well Condition = iota
+	Slow           // it has lagged lately, or is demoted
+	Down
+)
+
+// ConditionOf returns a cellmate's condition.
+func ConditionOf(p Peers, id vault.NodeID) Condition {
+	switch {
+	case !p.Alive(id):
+		return Down
+	case p.Health().Has(id, Lagging) || wire.Slow(p.Node(id)):
+		return Slow
+	}
+	return Well
 }

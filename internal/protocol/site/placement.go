@@ -11,9 +11,10 @@ import (
 // space. One whose space is not known comes first, so that it becomes known. With no free, all are alike.
 func Placement(p Peers, free func(*Node) int64) []*Node {
 	type candidate struct {
-		node           *Node
-		trouble, crowd int
-		draw           float64
+		node      *Node
+		condition Condition
+		crowd     int
+		draw      float64
 	}
 	members := p.Members()
 	all := make([]candidate, 0, len(members))
@@ -21,22 +22,17 @@ func Placement(p Peers, free func(*Node) int64) []*Node {
 		if node.Leaving {
 			continue
 		}
-		one, known := candidate{node: node}, int64(1)
+		one, known := candidate{node: node, condition: ConditionOf(p, node.NodeID())}, int64(1)
 		if free != nil {
 			known = free(node)
 		}
 		if known > 0 {
 			one.draw = rand.ExpFloat64() / float64(known)
 		}
-		if !p.Alive(node.NodeID()) {
-			one.trouble = 2
-		} else if Sluggish(p, node.NodeID()) {
-			one.trouble = 1
-		}
 		all = append(all, one)
 	}
 	order := func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.trouble, b.trouble), cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.draw, b.draw))
+		return cmp.Or(cmp.Compare(a.condition, b.condition), cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.draw, b.draw))
 	}
 	slices.SortFunc(all, order)
 	for i := range all {

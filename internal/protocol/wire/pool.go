@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -29,6 +30,8 @@ type PoolConfig struct {
 	Patience time.Duration
 	// OnSuspect, if set, is told of a node that has stopped, or been silent for SuspectAfter, or longer if it is often slow.
 	OnSuspect func(vault.NodeID)
+	// Lateness is the process's. If nil, the pool has its own.
+	Lateness *pace.Lateness
 }
 
 // Pool holds connections to nodes. It dials them when needed and closes them when idle.
@@ -56,6 +59,7 @@ func NewPool(config PoolConfig) *Pool {
 	if config.Network == nil {
 		config.Network = TCP{}
 	}
+	config.Lateness = cmp.Or(config.Lateness, new(pace.Lateness))
 	config.Patience = cmp.Or(config.Patience, DefaultPatience)
 	return &Pool{config: config, started: time.Now(), remotes: map[remoteKey]*Remote{}}
 }
@@ -118,6 +122,9 @@ func (p *Pool) noteBulk(method string) {
 		p.bulkReplies.Store(new(append(slices.Clip(known), method)))
 	}
 }
+
+// Lateness returns the measure of this process's wait for a processor.
+func (p *Pool) Lateness() *pace.Lateness { return p.config.Lateness }
 
 // Sent returns how many bytes the pool has put on the network.
 func (p *Pool) Sent() uint64 { return p.sent.Load() }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"errors"
-	"runtime"
 	"time"
 )
 
@@ -61,17 +60,14 @@ func (c *outbound) tickAfter(wait time.Duration) {
 	}
 }
 
-// CatchUp lets the goroutines that are ready run first. One that a timer wakes goes ahead of
-// them, so in a busy process it is on time, and would take an unread answer for silence.
-func CatchUp() { runtime.Gosched() }
-
 func (c *outbound) tick() {
-	fired := time.Now()
-	CatchUp()
-	c.mu.Lock()
 	w := &c.watch
-	late := fired.Sub(w.due)
-	if c.closed || late < 0 { // the timer was set again as it fired
+	c.mu.Lock()
+	due := w.due
+	c.mu.Unlock()
+	late := c.remote.pool.Lateness().Woke(due)
+	c.mu.Lock()
+	if c.closed || late < 0 || !w.due.Equal(due) { // the timer was set again as it fired
 		c.mu.Unlock()
 		return
 	}

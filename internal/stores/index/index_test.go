@@ -389,6 +389,17 @@ func TestAnOwnerThatMissedADropPurgesByItself(t *testing.T) {
 	})
 }
 
+func TestAReclaimedChunkIsAMissAndItsNextCopyWins(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		ids, _ := c.store(100)
+		c.reclaimAll()
+		require.Equal(t, make([]vault.Ref, len(ids)), c.nodes[0].index.Lookup(t.Context(), ids))
+		again := c.register(c.pack(0, ids))
+		require.Equal(t, again, c.nodes[0].index.Publish(t.Context(), ids, again))
+		c.requireFound(ids, again)
+	})
+}
+
 func TestPartitionsFollowTheMap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		ids, refs := c.store(3000)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,7 +59,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 	var usable, clean map[uint32]bool // clean: the usable nodes when no key was stranded
 	var since time.Time
 	for pace.Sleep(ctx, memberCheck) {
-		now, anyDead := s.usableNodes()
+		now, dying := s.usableNodes()
 		if !maps.Equal(now, usable) {
 			usable, since = now, time.Now()
 		} else if maps.Equal(now, clean) {
@@ -69,7 +70,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 		if clean = nil; len(stranded) == 0 && time.Since(since) > callTimeout { // by then no write can name another node
 			clean = usable
 		}
-		if len(stranded) > 0 && len(usable) >= vault.TotalShards && (!anyDead || time.Since(since) > deadGrace) {
+		if len(stranded) > 0 && len(usable) >= vault.TotalShards && !dying {
 			s.strandedKeys.Store(int64(len(s.repairAll(ctx, stranded, isStranded))))
 		} else if len(stranded) > 0 {
 			s.awaitChange(ctx, usable)
@@ -87,18 +88,19 @@ func (s *Service) awaitChange(ctx context.Context, usable map[uint32]bool) {
 	}
 }
 
-func (s *Service) usableNodes() (usable map[uint32]bool, anyDead bool) {
+// usableNodes also reports whether any node is down, and has not been for deadGrace.
+func (s *Service) usableNodes() (usable map[uint32]bool, dying bool) {
 	usable = map[uint32]bool{}
 	for _, node := range s.Peers.Members() {
-		switch {
+		switch lasted, down := site.DownFor(s.Peers, node.NodeID()); {
 		case node.Leaving:
-		case s.Peers.Alive(node.NodeID()):
+		case !down:
 			usable[node.Id] = true
-		default:
-			anyDead = true
+		case lasted < deadGrace:
+			dying = true
 		}
 	}
-	return usable, anyDead
+	return usable, dying
 }
 
 // survey finds the keys with shards outside the usable nodes, and notes them for Report.
@@ -158,7 +160,7 @@ func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed fu
 
 // urgent reports whether some keys may have no shard to spare at this site.
 func (s *Service) urgent() bool {
-	_, anyDead := s.usableNodes()
+	anyDead := slices.ContainsFunc(s.Peers.Members(), func(n *site.Node) bool { return !n.Leaving && !s.Peers.Alive(n.NodeID()) })
 	return anyDead && s.ownRepairs.Load() > 0 || s.strandedKeys.Load() > 0 && s.worstMissing.Load() >= vault.ParityShards
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 func (s *Service) wrapAtBothSites(ctx context.Context, keys []namedKey) ([][vault.Sites]*catalog.Wrap, error) {
@@ -150,7 +149,7 @@ func (s *Service) askingOrder() []vault.NodeID {
 	for _, i := range rand.Perm(len(members)) {
 		switch id := members[i].NodeID(); {
 		case id == self:
-		case s.Peers.Alive(id) && !wire.Slow(s.Peers.Node(id)):
+		case site.ConditionOf(s.Peers, id) == site.Well:
 			live = append(live, id)
 		default:
 			rest = append(rest, id)

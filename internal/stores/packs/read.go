@@ -3,7 +3,6 @@ package packs
 import (
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +18,6 @@ import (
 )
 
 const (
-	// readPatience is how long a read waits out an outage.
-	readPatience = time.Second
 	// replyBytes is where a reply to another cell takes no further chunk.
 	replyBytes = 5 << 20
 	// maxRemoteRefs bounds a request to another cell.
@@ -238,7 +235,7 @@ func (s *Service) Gather(ctx context.Context, wants []*shard.Want, depth shard.D
 	if err != nil || len(short) == 0 {
 		return err
 	}
-	err = pace.Retry(ctx, readPatience, func() error {
+	err = pace.Retry(ctx, outagePatience, func() error {
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return err
 		}

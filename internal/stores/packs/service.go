@@ -63,7 +63,7 @@ type Service struct {
 	shared             sharing
 	sending, receiving *semaphore.Weighted
 	pulling            *semaphore.Weighted
-	cells              sync.Map // vault.CellID: cellNews
+	cells              sync.Map // vault.CellID: its free bytes, as of the last pack sent to it
 	packsPlaced        atomic.Uint64
 	gate               gate
 	notices            rate.Sometimes

@@ -17,12 +17,10 @@ import (
 )
 
 const (
-	// storePatience is how long a site that refuses a pack, or is out of reach, is asked again.
-	storePatience = 1500 * time.Millisecond
+	// outagePatience is how long a read or a write of a pack is repeated.
+	outagePatience = 1500 * time.Millisecond
 	// flushTimeout bounds the storing of a pack at both sites, over a slow link and with every retry.
 	flushTimeout = time.Minute
-	// cellRest is how long a cell that failed gets no packs from other cells.
-	cellRest = 30 * time.Second
 
 	// A cell is much emptier than one that has less free space by one part in muchEmptier.
 	muchEmptier = 8
@@ -32,12 +30,6 @@ const (
 
 var storeMethod = wire.NewMethod[StoreRequest, StoreReply]("packs.store", vault.RoleNode, wire.AnyMember)
 
-// cellNews is how the last pack sent to a cell fared.
-type cellNews struct {
-	free   int64
-	failed time.Time
-}
-
 // chooseCell takes the cells in turn for large packs, or a random one if that is much emptier, or else this node's
 // own. News of free space is old, so a small difference would send all packs one way for long.
 func (s *Service) chooseCell() vault.CellID {
@@ -46,16 +38,16 @@ func (s *Service) chooseCell() vault.CellID {
 	turn := (site.Rendezvous(0, uint64(s.self.Id))>>1 + s.packsPlaced.Add(1)) % uint64(len(cells))
 	for _, cell := range []vault.CellID{vault.CellID(turn), vault.CellID(rand.N(len(cells)))}[:min(2, len(cells)-1)] {
 		found, _ := s.cells.Load(cell)
-		news, known := found.(cellNews)
+		free, _ := found.(int64)
 		switch {
-		case !cells[cell].TakesPacks() || time.Since(news.failed) < cellRest:
+		case !cells[cell].TakesPacks() || s.config.Peers.Health().Has(cell, site.Failed):
 		case wire.Down(s.config.Peers.Cell(0, cell)) || wire.Down(s.config.Peers.Cell(1, cell)):
-		case !known || news.free == 0:
+		case free == 0:
 			if most < 0 {
 				return cell
 			}
-		case news.free-news.free/muchEmptier > most:
-			best, most = cell, news.free
+		case free-free/muchEmptier > most:
+			best, most = cell, free
 		}
 	}
 	return best
@@ -80,7 +72,7 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 	both, ctx := errgroup.WithContext(ctx)
 	for at := range vault.Site(vault.Sites) {
 		both.Go(func() error {
-			err := pace.Retry(ctx, storePatience, func() (err error) {
+			err := pace.Retry(ctx, outagePatience, func() (err error) {
 				if at == s.self.SiteID() && p.id.Cell() == s.self.CellID() {
 					replies[at], err = s.StoreHere(ctx, p.id, p.chunks, p.sum)
 				} else {
@@ -96,10 +88,11 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 		})
 	}
 	if err := both.Wait(); err != nil {
-		s.cells.Store(p.id.Cell(), cellNews{failed: time.Now()})
+		s.config.Peers.Health().Note(p.id.Cell(), site.Failed)
 		return vault.Cycles{}, err
 	}
-	s.cells.Store(p.id.Cell(), cellNews{free: min(replies[0].FreeBytes, replies[1].FreeBytes)})
+	s.config.Peers.Health().Forget(p.id.Cell(), site.Failed)
+	s.cells.Store(p.id.Cell(), min(replies[0].FreeBytes, replies[1].FreeBytes))
 	return vault.Cycles{vault.Cycle(replies[0].Cycle), vault.Cycle(replies[1].Cycle)}, nil
 }
 

@@ -105,7 +105,7 @@ func (p *Peers) timed(id vault.NodeID, t *timing) (done func()) {
 	t.begin(began)
 	var ended atomic.Bool
 	lag := time.AfterFunc(site.LagAfter, func() {
-		for wire.CatchUp(); !ended.Load() && !p.judgeLag(id, time.Since(began)) && pace.Sleep(p.life, time.Since(began)); {
+		for p.lateness.Woke(began.Add(site.LagAfter)); !ended.Load() && !p.judgeLag(id, time.Since(began)) && pace.Sleep(p.life, time.Since(began)); {
 		}
 	})
 	return func() {
@@ -126,7 +126,7 @@ func (p *Peers) judgeLag(id vault.NodeID, took time.Duration) bool {
 		return true
 	}
 	overload, _ := p.overload.worst(now)
-	late := max(overload, p.lateness.read())
+	late := max(overload, p.lateness.Worst())
 	standsOut := func(usual time.Duration) bool { return took > site.Allowance(usual, late)-site.LagAfter }
 	amongMates := standsOut(mates[len(mates)-maxSlow])
 	if id == p.identity.Node {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -68,7 +69,7 @@ type Peers struct {
 	slowness      *Slowness
 	slowVotes     slowVotes
 	health        site.Health
-	lateness      lateness
+	lateness      pace.Lateness
 	probeRequests rate.Sometimes
 	suspicions    *rate.Limiter // of slowness
 	overload      timing        // of the controls that found nobody slow
@@ -114,7 +115,7 @@ func New(config Config) *Peers {
 		joinProbing.Handle(config.Server, p.serveJoinProbing)
 		voteSlow.Handle(config.Server, p.serveVote)
 	}
-	p.dialling = wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify}
+	p.dialling = wire.PoolConfig{Network: config.Network, TLS: config.TLS, Identify: config.Identify, Lateness: &p.lateness}
 	watched := p.dialling
 	watched.OnSuspect = p.spreadSuspicion
 	for s := range p.pools {
@@ -250,7 +251,7 @@ func (p *Peers) ProbeTwin(ctx context.Context) error {
 
 // screen sees each incoming call, and takes it as news of its sender.
 func (p *Peers) screen(from *vault.Identity, _ wire.Spec) error {
-	if p.lateness.noteCall(); !from.Has(vault.RoleNode) || from.Node == p.identity.Node {
+	if p.lateness.NoteCall(); !from.Has(vault.RoleNode) || from.Node == p.identity.Node {
 		return nil
 	}
 	v := p.view.Load()
@@ -267,5 +268,5 @@ func (p *Peers) screen(from *vault.Identity, _ wire.Spec) error {
 func (p *Peers) Report(report *api.NodeReport) {
 	other := p.Self().SiteID().Other()
 	report.BytesToOtherSite = p.pools[other].Sent() + p.server.SentTo(other)
-	report.SlowNodes = p.slowCellmates()
+	report.SlowNodes = p.demotedAt(p.Self().SiteID())
 }

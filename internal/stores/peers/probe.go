@@ -45,7 +45,7 @@ func (p *Peers) serveProbes(tryDisk func()) {
 		if request.Disk {
 			_, err = syncs.Do(ctx, struct{}{}, 1)
 		}
-		return &ProbeReply{Late: int64(p.lateness.read())}, err
+		return &ProbeReply{Late: int64(p.lateness.Worst())}, err
 	})
 }
 
@@ -62,7 +62,7 @@ func (p *Peers) lateAlone(suspect, control wire.Caller) bool {
 		if !other.over.Load() {
 			continue
 		}
-		if over := one.over.Load(); one.worst() > site.Allowance(other.worst(), p.lateness.read()) {
+		if over := one.over.Load(); one.worst() > site.Allowance(other.worst(), p.lateness.Worst()) {
 			return true
 		} else if over {
 			break
@@ -98,7 +98,11 @@ func (p *Peers) askForProbe() {
 
 func (p *Peers) serveProbeRequest(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
 	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.fewAsk(from.Node) {
-		go p.watchSlowness(from.Node, func() {})
+		go func() {
+			if !n.probing.Load() && p.lateAlone(n.caller, p.local) {
+				p.watchSlowness(from.Node, func() {})
+			}
+		}()
 	}
 	return &Ping{}, nil
 }
@@ -135,7 +139,7 @@ func (p *Peers) failsProbes(id vault.NodeID, onFailing func()) bool {
 	}
 	ctx, cancel := context.WithTimeout(p.life, probeTimeout)
 	defer cancel()
-	p.lateness.read()
+	p.lateness.Worst()
 	suspect := startProbing(ctx, p.Node(id), probesPerRound)
 	var fellows []*probing
 	for _, other := range others[:controls] {
@@ -144,7 +148,7 @@ func (p *Peers) failsProbes(id vault.NodeID, onFailing func()) bool {
 	// Time that either end spent waiting for a processor is no evidence.
 	var late time.Duration
 	for heard := false; pace.Sleep(ctx, probeTick); {
-		late = max(late, p.lateness.read())
+		late = max(late, p.lateness.Worst())
 		over := suspect.over.Load()
 		worsts, finished := make([]time.Duration, len(fellows)), 0
 		for i, fellow := range fellows {

@@ -3,7 +3,6 @@ package peers
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,7 +28,6 @@ type slowVotes struct {
 	asked    recent
 	voters   map[vault.NodeID]recent
 	toldSlow time.Time // when this node was last told that it is demoted itself
-	demoted  [vault.Sites][]vault.NodeID
 }
 
 // recent is when each node last did something.
@@ -87,13 +85,10 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	defer p.counting.Unlock()
 	c := &p.slowVotes
 	c.mu.Lock()
-	was := slices.Contains(c.demoted[at], id)
 	voted := c.voters[id].within(voteLife) >= needed || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
-	slow := voted && (was || len(c.demoted[at]) < maxSlow)
-	if c.demoted[at] = slices.DeleteFunc(c.demoted[at], func(other vault.NodeID) bool { return other == id }); slow {
-		c.demoted[at] = append(c.demoted[at], id)
-	}
 	c.mu.Unlock()
+	was := wire.Slow(p.Node(id))
+	slow := voted && (was || len(p.demotedAt(at)) < maxSlow)
 	if slow == was || p.life.Err() != nil {
 		return
 	}
@@ -113,11 +108,12 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 // Demoted reports whether this node has been demoted as slow.
 func (p *Peers) Demoted() bool { return p.local.Slow() }
 
-func (p *Peers) slowCellmates() (ids []uint32) {
-	p.slowVotes.mu.Lock()
-	defer p.slowVotes.mu.Unlock()
-	for _, id := range p.slowVotes.demoted[p.Self().Site] {
-		ids = append(ids, uint32(id))
+// demotedAt returns the demoted nodes of this node's cell, or of its twin.
+func (p *Peers) demotedAt(at vault.Site) (ids []uint32) {
+	for _, member := range p.Map().Members(at, p.Self().CellID()) {
+		if wire.Slow(p.Node(member.NodeID())) {
+			ids = append(ids, member.Id)
+		}
 	}
 	return ids
 }

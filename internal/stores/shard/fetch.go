@@ -176,7 +176,7 @@ func (f *fetch) ask(w *Want, count int) {
 func (f *fetch) suspects(node vault.NodeID) bool {
 	suspect, known := f.suspected[node]
 	if !known {
-		suspect = !f.cell.peers.Alive(node) || site.Sluggish(f.cell.peers, node)
+		suspect = site.ConditionOf(f.cell.peers, node) != site.Well
 		f.suspected[node] = suspect
 	}
 	return suspect
