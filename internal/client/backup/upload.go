@@ -16,11 +16,6 @@ import (
 )
 
 const (
-	// An upload bears an outage for longer the more work it would lose.
-	leastPatience = 10 * time.Second
-	mostPatience  = 5 * time.Minute
-	// floodPatience is how long nodes that are there but silent are waited for.
-	floodPatience = time.Minute
 	// Past this many bytes of grants, an upload takes a checkpoint by itself.
 	maxGrantBytes  = 256 << 10
 	gateShares     = 1 << 10
@@ -31,8 +26,8 @@ const (
 )
 
 var (
-	beginRetry = remote.RetryPolicy{Patience: remote.Patience, OnceReached: remote.ElectionPatience, WhileSilent: floodPatience, NoEffect: true}
-	floodRetry = remote.RetryPolicy{Patience: remote.Patience, WhileSilent: floodPatience, NoEffect: true}
+	beginRetry = remote.RetryPolicy{Patience: remote.Patience, OnceReached: remote.ElectionPatience, WhileSilent: remote.OverloadPatience, NoEffect: true}
+	floodRetry = remote.RetryPolicy{Patience: remote.Patience, WhileSilent: remote.OverloadPatience, NoEffect: true}
 )
 
 // upload is the client's end of an open upload. It keeps it alive until end.
@@ -117,7 +112,7 @@ func call[Request, Reply any](
 }
 
 // do is route.Do that counts its retries. A cluster that stays busy counts as unavailable.
-// A call that the backup depends on starts afresh for as long as the cluster is only slow, up to mostPatience.
+// A call that the backup depends on starts afresh for as long as the cluster is only slow, up to remote.MostPatience.
 func (u *upload) do(ctx context.Context, route remote.Route, try func(vault.Site, wire.Caller) error) (err error) {
 	again := false
 	for began := time.Now(); ; {
@@ -129,7 +124,7 @@ func (u *upload) do(ctx context.Context, route remote.Route, try func(vault.Site
 			again, reached = true, true
 			return try(at, node)
 		})
-		if !vault.Transient(err) || !reached || route.Retry.WhileSilent == 0 || time.Since(began) >= mostPatience || !onlySlow(ctx, route) {
+		if !vault.Transient(err) || !reached || route.Retry.WhileSilent == 0 || time.Since(began) >= remote.MostPatience || !onlySlow(ctx, route) {
 			break
 		}
 	}
@@ -145,10 +140,10 @@ func onlySlow(ctx context.Context, route remote.Route) bool {
 	return count.GetEnough()
 }
 
-// patient is the route for calls whose failure would lose the work so far.
+// patient is the route for calls whose failure would lose the work so far. The more there is, the longer it bears an outage.
 func (u *upload) patient(noEffect bool) remote.Route {
 	return u.route.With(remote.RetryPolicy{
-		Patience: min(leastPatience+time.Since(u.began)/4, mostPatience), WhileSilent: floodPatience, NoEffect: noEffect,
+		Patience: min(remote.ElectionPatience+time.Since(u.began)/4, remote.MostPatience), WhileSilent: remote.OverloadPatience, NoEffect: noEffect,
 	})
 }
 
@@ -215,7 +210,7 @@ func (u *upload) renew() {
 	if ended {
 		return
 	}
-	ctx, cancel := context.WithTimeout(u.ctx, leastPatience)
+	ctx, cancel := context.WithTimeout(u.ctx, remote.ElectionPatience)
 	defer cancel()
 	reply, err := api.Renew.Call(ctx, u.route.With(floodRetry), &api.RenewRequest{Upload: u.id[:]})
 	switch kind := vault.KindOf(err); {

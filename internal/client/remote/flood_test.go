@@ -124,7 +124,7 @@ func TestABackupGetsThroughALongQueueOfHandshakes(t *testing.T) {
 }
 
 func TestABackupWaitsPastAMinuteOnlyWhileNodesShowLife(t *testing.T) {
-	for swampedFor, want := range map[time.Duration]vault.Kind{3 * time.Minute: 0, longestSilence + time.Minute: vault.Unavailable} {
+	for swampedFor, want := range map[time.Duration]vault.Kind{3 * time.Minute: 0, MostPatience + time.Minute: vault.Unavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			network, began := new(ailing), time.Now()
 			cluster := threeNodes(t, network)

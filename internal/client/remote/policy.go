@@ -7,10 +7,10 @@ const (
 	Patience = 4 * time.Second
 	// ElectionPatience outlasts an election in a loaded cell.
 	ElectionPatience = 10 * time.Second
-	// busyPatience applies under any policy while the nodes answer that they are only busy.
-	busyPatience = time.Minute
-	// WhileSilent is extended, up to longestSilence, while some node gives signs of life.
-	longestSilence = 5 * time.Minute
+	// OverloadPatience outlasts a flood of clients. It applies under any policy while the nodes answer that they are only busy.
+	OverloadPatience = time.Minute
+	// MostPatience ends every wait that grows, such as WhileSilent while some node gives signs of life.
+	MostPatience = 5 * time.Minute
 )
 
 // RetryPolicy says how long a route repeats a call, counted from its first failure.

@@ -91,13 +91,13 @@ func (r Route) Do(ctx context.Context, try func(s vault.Site, node wire.Caller) 
 		if whileSilent > 0 && maybeOverload(err) {
 			patience = max(patience, whileSilent)
 			if !troubledSince.IsZero() && r.cluster.heardWithin(r.candidates(r.cluster.Map()), whileSilent/2) {
-				patience = max(patience, min(time.Since(troubledSince)+whileSilent/2, longestSilence))
+				patience = max(patience, min(time.Since(troubledSince)+whileSilent/2, MostPatience))
 			}
 		}
 		brokenByOverload := broken && whileSilent > 0 // a flood breaks connections, and the next try shows whether nodes are there
 		if troubledSince.IsZero() {
 			troubledSince = began
-		} else if troubled := time.Since(troubledSince); troubled >= max(busyPatience, patience) && (!brokenByOverload || troubled >= longestSilence) {
+		} else if troubled := time.Since(troubledSince); troubled >= max(OverloadPatience, patience) && (!brokenByOverload || troubled >= MostPatience) {
 			givenUp = tries.GiveUp(err)
 			return nil
 		}
@@ -140,10 +140,10 @@ func (r *Route) recover(ctx context.Context, node *site.Node, failures int) {
 		}
 		return
 	}
-	r.cluster.shunNode(node)
+	r.cluster.noteFailure(node)
 	if failures%triesPerSite == 0 {
-		r.cluster.shunSite(node.SiteID())
-		// Other calls may be shunning the other site, which lacks what they need.
+		r.cluster.preferOther(node.SiteID())
+		// Other calls may be avoiding the other site, which lacks what they need.
 		*r = r.Prefer(node.SiteID().Other())
 		r.ranked = true
 	}

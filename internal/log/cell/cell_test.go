@@ -55,7 +55,7 @@ func TestCellsOfEverySizeSurvivePowerLoss(t *testing.T) {
 }
 
 func TestLosingTheLeaderStallsProposalsBriefly(t *testing.T) {
-	for paused, longest := range map[bool]time.Duration{false: 800 * time.Millisecond, true: 1800 * time.Millisecond} {
+	for paused, longest := range map[bool]time.Duration{false: 200 * time.Millisecond, true: 1800 * time.Millisecond} {
 		scenario(t, 8, nil, func(t *testing.T, c *cluster) {
 			time.Sleep(time.Minute)
 			leader, began := c.leader(), time.Now()

@@ -8,16 +8,13 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
-	// exchangeTimeout frees the link to a node that answers pings but not calls.
-	exchangeTimeout = 10 * time.Second
-	// maxReplyDelay bounds how long a reply waits for the disk, so that a slow one is not
-	// taken for a dead node.
+	// maxReplyDelay bounds how long a reply waits for the disk, or for a replica that is
+	// about to start, so that a slow node is not taken for a dead one.
 	maxReplyDelay = 200 * time.Millisecond
-	// maxStartDelay is how long a message waits for a replica that is about to start.
-	maxStartDelay = 250 * time.Millisecond
 	// An outbox drops what is past these. Raft and the proposers send it again.
 	maxOutboxMessages = 4096
 	maxOutboxBytes    = 10 << 20
@@ -131,7 +128,7 @@ func (r *replica) flushLinks() {
 }
 
 func (r *replica) call(l *link, out *Envelope) {
-	ctx, cancel := context.WithTimeout(r.life, exchangeTimeout)
+	ctx, cancel := context.WithTimeout(r.life, site.CallTimeout)
 	defer cancel()
 	reply, err := exchangeMethod.Call(ctx, r.config.Peers.Node(l.node), out)
 	r.do(func() {
@@ -156,7 +153,7 @@ func (c *Cell) serveExchange(ctx context.Context, from *vault.Identity, in *Enve
 	r := c.running()
 	if r == nil {
 		c.news.Ring()
-		if pace.Await(ctx, c.started, maxStartDelay); c.running() == nil {
+		if pace.Await(ctx, c.started, maxReplyDelay); c.running() == nil {
 			return nil, errStopped
 		}
 		r = c.replica

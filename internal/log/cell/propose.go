@@ -14,15 +14,12 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
 	// commandOverhead is what a command weighs besides its bytes.
 	commandOverhead = 64
-	// leaderPatience is how long a request waits for the cell to have a leader, and
-	// commitPatience how long it waits in all.
-	leaderPatience = 5 * time.Second
-	commitPatience = 30 * time.Second
 	// resendTicks pass before a request that may have been dropped is sent again.
 	resendTicks = 3
 )
@@ -131,7 +128,7 @@ func (c *Cell) barrierBatch(callers []struct{}) ([]struct{}, error) {
 	if c.Applied() >= index {
 		return callers, nil
 	}
-	ctx, cancel := context.WithTimeout(c.life, leaderPatience)
+	ctx, cancel := context.WithTimeout(c.life, site.ElectionPatience)
 	defer cancel()
 	return callers, c.WaitApplied(ctx, index)
 }
@@ -139,7 +136,7 @@ func (c *Cell) barrierBatch(callers []struct{}) ([]struct{}, error) {
 // newRequest waits for the replica to start, and numbers a request.
 func (c *Cell) newRequest() (*replica, uint64, error) {
 	if c.running() == nil {
-		pace.Await(c.life, c.started, leaderPatience)
+		pace.Await(c.life, c.started, site.ElectionPatience)
 	}
 	r := c.running()
 	if r == nil {
@@ -150,9 +147,9 @@ func (c *Cell) newRequest() (*replica, uint64, error) {
 
 // awaitLeader waits for an answer while the cell has a leader, or may soon have one.
 func awaitLeader[T any](c *Cell, done <-chan T) (none T, _ error) {
-	timer := time.NewTicker(leaderPatience)
+	timer := time.NewTicker(site.ElectionPatience)
 	defer timer.Stop()
-	for range commitPatience / leaderPatience {
+	for range site.CallTimeout / site.ElectionPatience {
 		select {
 		case answer := <-done:
 			return answer, nil
@@ -164,7 +161,7 @@ func awaitLeader[T any](c *Cell, done <-chan T) (none T, _ error) {
 			return none, vault.Errorf(vault.Unavailable, "cell %d has no leader", c.self.Cell)
 		}
 	}
-	return none, vault.Errorf(vault.Unavailable, "cell %d has not answered in %v", c.self.Cell, commitPatience)
+	return none, vault.Errorf(vault.Unavailable, "cell %d has not answered in %v", c.self.Cell, site.CallTimeout)
 }
 
 // forward sends a batch to the leader. One that went to an earlier leader waits until

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,7 +14,11 @@ import (
 	"github.com/lockvault/lockvault/internal/log/lsm"
 )
 
-const pieceBytes = 1 << 20
+const (
+	pieceBytes = 1 << 20
+	// pieceTimeout allows for the last piece, whose call installs the whole state.
+	pieceTimeout = 30 * time.Second
+)
 
 // incomingSnapshot is the transfer that this node is receiving.
 type incomingSnapshot struct {
@@ -55,7 +60,7 @@ func (r *replica) streamSnapshot(header *Piece) error {
 	defer version.Release()
 	piece, size := header.CloneVT(), 0
 	send := func() error {
-		ctx, cancel := context.WithTimeout(r.life, commitPatience)
+		ctx, cancel := context.WithTimeout(r.life, pieceTimeout)
 		defer cancel()
 		_, err := snapshotMethod.Call(ctx, r.config.Peers.Node(nodeOf(header.To)), piece)
 		header.Number++

@@ -3,17 +3,11 @@ package rebuild
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-)
-
-const (
-	// vouchPatience is how long a call waits for the leader to adopt what the twin has to tell.
-	vouchPatience = 10 * time.Second
-	vouchPoll     = 20 * time.Millisecond
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // A look at a silent twin lasts a second, so several overlap.
@@ -29,17 +23,15 @@ func (s *Service) Vouch(ctx context.Context) (alone bool, err error) {
 	if err != nil {
 		return true, vault.Rekind(vault.Unavailable, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
-	for s.Stage() < Stage_OPEN {
-		if theirs <= s.heardUpTo.Load() || s.leaderHasHeard(ctx, theirs) {
-			return true, nil
+	err = pace.Retry(ctx, site.CallTimeout, func() error {
+		if alone = s.Stage() < Stage_OPEN; !alone || theirs <= s.heardUpTo.Load() || s.leaderHasHeard(ctx, theirs) {
+			return nil
 		}
-		if !pace.Sleep(ctx, vouchPoll) {
-			return true, vault.Errorf(vault.Unavailable, "%s is catching up with the other site", s.Peers.Self().Name)
-		}
-	}
-	return false, nil
+		return vault.Errorf(vault.Unavailable, "%s is catching up with the other site", s.Peers.Self().Name)
+	})
+	return alone, err
 }
 
 // look tells all who wait how far the twin's furthest node is now.

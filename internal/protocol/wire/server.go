@@ -8,22 +8,21 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 const (
 	maxHandshakes        = 8 << 10
 	maxClientConnections = 32 << 10
-	// acceptPause keeps a server that is out of descriptors from spinning.
-	acceptPause = 50 * time.Millisecond
 )
 
 // Identify says who holds a certificate that TLS has verified.
@@ -110,13 +109,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		return nil
 	}
 	for {
-		conn, err := listener.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
+		switch conn := s.accept(listener); {
+		case conn == nil:
 			return nil
-		case err != nil: // out of descriptors, most likely
-			s.config.Logger.Warn("cannot accept a connection", "error", err)
-			time.Sleep(acceptPause)
 		case s.handshakes.Load() >= maxHandshakes:
 			_ = conn.Close()
 		default:
@@ -124,6 +119,21 @@ func (s *Server) Serve(listener net.Listener) error {
 			s.start(conn, func() { s.serveConn(conn) })
 		}
 	}
+}
+
+// accept returns nil once the listener is closed.
+func (s *Server) accept(listener net.Listener) (conn net.Conn) {
+	_ = pace.Retry(context.Background(), math.MaxInt64, func() error {
+		accepted, err := listener.Accept()
+		if err == nil {
+			conn = accepted
+		} else if !errors.Is(err, net.ErrClosed) { // out of descriptors, most likely
+			s.config.Logger.Warn("cannot accept a connection", "error", err)
+			return vault.Rekind(vault.Busy, err)
+		}
+		return nil
+	})
+	return conn
 }
 
 // start has Close close c, and runs job, if any. On a closed server it closes c instead.

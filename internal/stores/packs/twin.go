@@ -3,7 +3,6 @@ package packs
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
@@ -13,9 +12,6 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
-
-// twinPatience is how long a read waits to hear whether the twin has a pack.
-const twinPatience = 3 * time.Second
 
 var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.describe", vault.RoleNode, wire.Ordinary)
 
@@ -74,7 +70,7 @@ func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) (unsure
 // twinHas reports whether the twin may have a slot that the want lacks. A pack is marked lost for any one
 // chunk, so there each slot is asked for.
 func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, twinPatience)
+	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
 	defer cancel()
 	var lacking refset.Slots
 	for slot := range w.Slots.All() {
