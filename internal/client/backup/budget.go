@@ -55,3 +55,12 @@ func (b *budget) awaitRoom() {
 		b.freed.Wait()
 	}
 }
+
+func (b *budget) take() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.held >= b.limit {
+		b.freed.Wait()
+	}
+	b.held++
+}

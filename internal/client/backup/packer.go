@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -24,6 +26,7 @@ const (
 type packer struct {
 	run    *run
 	budget *budget
+	window *budget
 	// cached marks chunks of the tree, which the next backup will read.
 	cached        bool
 	plain, sealed gatherer
@@ -32,6 +35,8 @@ type packer struct {
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes)}
 	p.budget.resize(-budgetBytes, firstSendBudget)
+	p.window = newBudget(99)
+	p.window.resize(-99, knob("W", 99))
 	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.ask}
 	p.sealed = gatherer{packer: p, size: putBytes, next: p.put}
 	if r.BytesPerSecond > 0 { // a put leaves in one burst
@@ -86,11 +91,14 @@ func (p *packer) ask(g *group) {
 }
 
 func (p *packer) put(g *group) {
+	p.window.take()
+	defer p.window.add(-1)
 	began, change := time.Now(), len(g.buffer.Bytes)
-	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > slowPut {
+	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > time.Duration(knob("SLOW", 500))*time.Millisecond {
 		change = -change
 	}
 	p.budget.resize(change, leastSendBudget)
+	p.window.resize(change/len(g.buffer.Bytes), knob("W", 99))
 }
 
 // group is the chunks of one call, copied into one buffer.
@@ -144,4 +152,11 @@ func (g *gatherer) dispatch() {
 		g.next(full)
 		g.free(full)
 	})
+}
+
+func knob(n string, d int) int {
+	if v, err := strconv.Atoi(os.Getenv(n)); err == nil {
+		return v
+	}
+	return d
 }
