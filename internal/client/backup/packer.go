@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -15,10 +13,13 @@ import (
 const (
 	// putBytes is the size of a full Put, which becomes one pack.
 	putBytes = 4 << 20
-	// The budget starts at firstSendBudget. It grows with each put that is answered within slowPut and shrinks with
-	// each other, since more puts would then only queue, at the link or at a node, in front of other backups' calls.
-	firstSendBudget = 24 << 20
-	slowPut         = 500 * time.Millisecond
+	// Puts under way may take a packer's budget but for gatherBytes. It grows with each put that is answered within slowPut and
+	// shrinks with each other, since more puts would then only queue, at the link or at a node, in front of other backups' calls.
+	gatherBytes = 8 << 20
+	slowPut     = 500 * time.Millisecond
+	// A backup starts with room for firstPuts. A source's first starts with one: it has far more to send, and many that
+	// begin together would keep the nodes busy with receiving alone. Once one is answered, leastPuts keep a slow link full.
+	firstPuts, leastPuts = 4, 2
 )
 
 // packer gathers chunks from many batches, first into full queries and then into full puts.
@@ -26,7 +27,6 @@ const (
 type packer struct {
 	run    *run
 	budget *budget
-	window *budget
 	// cached marks chunks of the tree, which the next backup will read.
 	cached        bool
 	plain, sealed gatherer
@@ -34,9 +34,11 @@ type packer struct {
 
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes)}
-	p.budget.resize(-budgetBytes, firstSendBudget)
-	p.window = newBudget(99)
-	p.window.resize(-99, knob("W", 99))
+	puts := firstPuts
+	if r.parent.scanStarted.IsZero() {
+		puts = 1
+	}
+	p.budget.resize(-budgetBytes, gatherBytes+puts*putBytes)
 	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.ask}
 	p.sealed = gatherer{packer: p, size: putBytes, next: p.put}
 	if r.BytesPerSecond > 0 { // a put leaves in one burst
@@ -91,14 +93,13 @@ func (p *packer) ask(g *group) {
 }
 
 func (p *packer) put(g *group) {
-	p.window.take()
-	defer p.window.add(-1)
+	p.budget.awaitSending(g.used)
+	defer p.budget.sent(g.used)
 	began, change := time.Now(), len(g.buffer.Bytes)
-	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > time.Duration(knob("SLOW", 500))*time.Millisecond {
+	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > slowPut {
 		change = -change
 	}
-	p.budget.resize(change, leastSendBudget)
-	p.window.resize(change/len(g.buffer.Bytes), knob("W", 99))
+	p.budget.resize(change, gatherBytes+leastPuts*putBytes)
 }
 
 // group is the chunks of one call, copied into one buffer.
@@ -152,11 +153,4 @@ func (g *gatherer) dispatch() {
 		g.next(full)
 		g.free(full)
 	})
-}
-
-func knob(n string, d int) int {
-	if v, err := strconv.Atoi(os.Getenv(n)); err == nil {
-		return v
-	}
-	return d
 }

@@ -154,7 +154,7 @@ func (p *pipeline) start() {
 	if p.readings > 0 {
 		share = rereadShare
 	}
-	p.packer, p.reading, p.backlog = p.newPacker(sendBudget/share), newBudget(knob("R", 30)<<20/share), newBudget(backlogBudget)
+	p.packer, p.reading, p.backlog = p.newPacker(sendBudget/share), newBudget(readBudget/share), newBudget(backlogBudget)
 	p.queue = make(chan *batch, maxBatches)
 	p.recorder.Go(func() {
 		for b := range p.queue {

@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"context"
-	"os"
 	"runtime"
-	"strconv"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,7 +27,6 @@ type bulkQueue struct{ held, running *semaphore.Weighted }
 
 func newBulkQueue() *bulkQueue {
 	running := min(max(runtime.GOMAXPROCS(0)*bulkPerThread, api.MaxBatchBytes), bulkRunning)
-	running = knob("RUN", running>>20) << 20
 	return &bulkQueue{semaphore.NewWeighted(bulkHeld), semaphore.NewWeighted(int64(running))}
 }
 
@@ -37,7 +34,7 @@ func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *
 	if g.Cleanup.MakingRoom() {
 		return nil, vault.Errorf(vault.Busy, "the cluster is full, and cleanup is making room")
 	}
-	if size := int64(min(request.StoredBytes(), knob("RUN", 8)<<20, api.MaxBatchBytes)); size >= bulkPutBytes {
+	if size := int64(min(request.StoredBytes(), api.MaxBatchBytes)); size >= bulkPutBytes {
 		if !g.bulk.held.TryAcquire(size) {
 			return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
 		}
@@ -57,11 +54,4 @@ func (g *Gateway) unlessRoomComes(ctx context.Context, instead vault.Kind, err e
 		return vault.Errorf(instead, "%v; cleanup is making room", err.Error())
 	}
 	return err
-}
-
-func knob(n string, d int) int {
-	if v, err := strconv.Atoi(os.Getenv(n)); err == nil {
-		return v
-	}
-	return d
 }

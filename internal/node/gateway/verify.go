@@ -36,7 +36,7 @@ func (g *Gateway) verifyAll(request *api.PutRequest) ([]pack.Chunk, error) {
 	from, share := 0, 0
 	for i, length := range request.Lengths {
 		chunks[i].Sealed, rest = rest[:length:length], rest[length:]
-		if share += int(length); share >= knob("V", 1)*verifyShare && i+1 < count {
+		if share += int(length); share >= verifyShare && i+1 < count {
 			some, keys := chunks[from:i+1], request.Keys[from*idSize:]
 			others.Go(func() error { return g.verify(some, keys) })
 			from, share = i+1, 0
