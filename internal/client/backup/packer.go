@@ -13,13 +13,15 @@ import (
 const (
 	// putBytes is the size of a full Put, which becomes one pack.
 	putBytes = 4 << 20
-	// Puts under way may take a packer's budget but for gatherBytes. It grows with each put that is answered within slowPut and
-	// shrinks with each other, since more puts would then only queue, at the link or at a node, in front of other backups' calls.
+	// Puts under way may take a packer's budget but for gatherBytes. It shrinks with each put that has waited at a node or
+	// took over slowPut, since more would only queue in front of other backups' calls. It grows with each other.
 	gatherBytes = 8 << 20
 	slowPut     = 500 * time.Millisecond
-	// A backup starts with room for firstPuts. A source's first starts with one: it has far more to send, and many that
-	// begin together would keep the nodes busy with receiving alone. Once one is answered, leastPuts keep a slow link full.
-	firstPuts, leastPuts = 4, 2
+	// slowLinkPuts keep a slow link full.
+	slowLinkPuts = 2
+	// A backup starts with room for firstPuts. A source's first starts with one: it has far more to
+	// send, and many that began together would keep the nodes busy with receiving alone.
+	firstPuts = 4
 )
 
 // packer gathers chunks from many batches, first into full queries and then into full puts.
@@ -95,11 +97,15 @@ func (p *packer) ask(g *group) {
 func (p *packer) put(g *group) {
 	p.budget.awaitSending(g.used)
 	defer p.budget.sent(g.used)
-	began, change := time.Now(), len(g.buffer.Bytes)
-	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > slowPut {
-		change = -change
+	began, size := time.Now(), len(g.buffer.Bytes)
+	switch crowded := p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); {
+	case crowded:
+		p.budget.resize(-size, gatherBytes+putBytes)
+	case time.Since(began) > slowPut:
+		p.budget.resize(-size, gatherBytes+slowLinkPuts*putBytes)
+	default:
+		p.budget.resize(size, 0)
 	}
-	p.budget.resize(change, gatherBytes+leastPuts*putBytes)
 }
 
 // group is the chunks of one call, copied into one buffer.
