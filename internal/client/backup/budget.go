@@ -9,7 +9,6 @@ type budget struct {
 	mu                sync.Mutex
 	freed             sync.Cond
 	held, limit, most int
-	sending           int // of those held
 }
 
 func newBudget(limit int) *budget {
@@ -55,21 +54,4 @@ func (b *budget) awaitRoom() {
 	for b.held >= b.limit {
 		b.freed.Wait()
 	}
-}
-
-// awaitSending waits until a put of bytes that are held may leave. Puts wait only for each other.
-func (b *budget) awaitSending(bytes int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for b.sending > 0 && b.sending+bytes > b.limit-gatherBytes {
-		b.freed.Wait()
-	}
-	b.sending += bytes
-}
-
-func (b *budget) sent(bytes int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.sending -= bytes
-	b.freed.Broadcast()
 }

@@ -129,7 +129,7 @@ func (l *lastPut) send(endsWithRoot bool) error {
 	l.mu.Unlock()
 	request := putRequest(l.request.Sealed, l.wants)
 	request.Drafts = l.request.Drafts
-	refs, _, err := l.run.sender.store(request, l.wants)
+	refs, err := l.run.sender.store(request, l.wants)
 	if err != nil {
 		return err
 	}

@@ -13,15 +13,10 @@ import (
 const (
 	// putBytes is the size of a full Put, which becomes one pack.
 	putBytes = 4 << 20
-	// Puts under way may take a packer's budget but for gatherBytes. It shrinks with each put that has waited at a node or
-	// took over slowPut, since more would only queue in front of other backups' calls. It grows with each other.
-	gatherBytes = 8 << 20
-	slowPut     = 500 * time.Millisecond
-	// slowLinkPuts keep a slow link full.
-	slowLinkPuts = 2
-	// A backup starts with room for firstPuts. A source's first starts with one: it has far more to
-	// send, and many that began together would keep the nodes busy with receiving alone.
-	firstPuts = 4
+	// The budget starts at firstSendBudget. It grows with each put that is answered within slowPut and shrinks with
+	// each other, since more puts would then only queue, at the link or at a node, in front of other backups' calls.
+	firstSendBudget = 24 << 20
+	slowPut         = 500 * time.Millisecond
 )
 
 // packer gathers chunks from many batches, first into full queries and then into full puts.
@@ -36,11 +31,7 @@ type packer struct {
 
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes)}
-	puts := firstPuts
-	if r.parent.scanStarted.IsZero() {
-		puts = 1
-	}
-	p.budget.resize(-budgetBytes, gatherBytes+puts*putBytes)
+	p.budget.resize(-budgetBytes, firstSendBudget)
 	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.ask}
 	p.sealed = gatherer{packer: p, size: putBytes, next: p.put}
 	if r.BytesPerSecond > 0 { // a put leaves in one burst
@@ -95,17 +86,11 @@ func (p *packer) ask(g *group) {
 }
 
 func (p *packer) put(g *group) {
-	p.budget.awaitSending(g.used)
-	defer p.budget.sent(g.used)
-	began, size := time.Now(), len(g.buffer.Bytes)
-	switch crowded := p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); {
-	case crowded:
-		p.budget.resize(-size, gatherBytes+putBytes)
-	case time.Since(began) > slowPut:
-		p.budget.resize(-size, gatherBytes+slowLinkPuts*putBytes)
-	default:
-		p.budget.resize(size, 0)
+	began, change := time.Now(), len(g.buffer.Bytes)
+	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > slowPut {
+		change = -change
 	}
+	p.budget.resize(change, leastSendBudget)
 }
 
 // group is the chunks of one call, copied into one buffer.

@@ -140,7 +140,7 @@ func (s *sender) lookUp(wants []want) ([]vault.Ref, error) {
 		return nil, err
 	}
 	s.askedBytes.Add(int64(totalBytes(wants)))
-	refs, _, err := obtain(u, s.lane(), api.Query, request)
+	refs, err := obtain(u, s.lane(), api.Query, request)
 	if len(refs) > 0 && len(refs) != len(wants) {
 		return nil, vault.Errorf(vault.Failed, "a node answered a query for %d chunks with %d", len(wants), len(refs))
 	}
@@ -148,8 +148,8 @@ func (s *sender) lookUp(wants []want) ([]vault.Ref, error) {
 }
 
 // put stores and settles the chunks, whose sealed bytes lie end to end.
-func (s *sender) put(sealed []byte, wants []want) (crowded bool) {
-	refs, crowded, err := s.store(putRequest(sealed, wants), wants)
+func (s *sender) put(sealed []byte, wants []want) {
+	refs, err := s.store(putRequest(sealed, wants), wants)
 	s.run.check(err)
 	for i, w := range wants {
 		if err == nil {
@@ -157,7 +157,6 @@ func (s *sender) put(sealed []byte, wants []want) (crowded bool) {
 		}
 		w.settled.Done()
 	}
-	return crowded
 }
 
 func putRequest(sealed []byte, wants []want) *api.PutRequest {
@@ -169,24 +168,24 @@ func putRequest(sealed []byte, wants []want) *api.PutRequest {
 }
 
 // store returns a ref for each chunk, and then one for each draft or for none.
-func (s *sender) store(request *api.PutRequest, wants []want) (_ []vault.Ref, crowded bool, _ error) {
+func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, error) {
 	request.Upload = s.run.upload.id[:]
 	if err := s.pace(request.StoredBytes() + len(request.Keys)); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	refs, reply, err := obtain(s.run.upload, s.lane(), api.Put, request)
+	refs, err := obtain(s.run.upload, s.lane(), api.Put, request)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if len(refs) != len(wants) && len(refs) != len(wants)+len(request.Drafts) || slices.Contains(refs, vault.Ref{}) {
-		return nil, false, vault.Errorf(vault.Failed, "a node did not say where it stored all of %d chunks", len(wants))
+		return nil, vault.Errorf(vault.Failed, "a node did not say where it stored all of %d chunks", len(wants))
 	}
 	fresh := 0
 	for _, w := range wants {
 		fresh += int(w.Size)
 	}
 	s.count(fresh, len(request.Sealed))
-	return refs, reply.Crowded, nil
+	return refs, nil
 }
 
 // pace waits for the turn of this many bytes. Senders go one by one, so that

@@ -161,10 +161,11 @@ type granting interface {
 }
 
 // obtain makes a Query or a Put, keeps its grant, and returns its refs.
-func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) (refs []vault.Ref, reply *Reply, err error) {
+func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request, Reply], request *Request) ([]vault.Ref, error) {
+	var reply *Reply
 	var full bool
 	// The gate is free between tries, since a node may be waiting for cleanup, and that for a checkpoint.
-	err = u.do(u.ctx, u.patient(true).Lane(lane), func(_ vault.Site, node wire.Caller) (err error) {
+	err := u.do(u.ctx, u.patient(true).Lane(lane), func(_ vault.Site, node wire.Caller) (err error) {
 		if err := u.gate.Acquire(u.ctx, 1); err != nil {
 			return err
 		}
@@ -175,15 +176,16 @@ func obtain[Request, Reply any](u *upload, lane int, method wire.Method[Request,
 		return err
 	})
 	if err != nil {
-		return nil, nil, u.lost(err)
+		return nil, u.lost(err)
 	}
 	if full {
 		u.checkpoint()
 	}
-	if refs, err = vault.ParseRefs(any(reply).(granting).GetRefs()); err != nil {
-		return nil, nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
+	refs, err := vault.ParseRefs(any(reply).(granting).GetRefs())
+	if err != nil {
+		return nil, vault.Errorf(vault.Failed, "%s: the answer is malformed: %v", method.Name, err)
 	}
-	return refs, reply, nil
+	return refs, nil
 }
 
 // keep holds a grant for the next checkpoint or the commit, and reports whether there are too many.

@@ -34,21 +34,17 @@ func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *
 	if g.Cleanup.MakingRoom() {
 		return nil, vault.Errorf(vault.Busy, "the cluster is full, and cleanup is making room")
 	}
-	crowded := false
 	if size := int64(min(request.StoredBytes(), api.MaxBatchBytes)); size >= bulkPutBytes {
 		if !g.bulk.held.TryAcquire(size) {
 			return nil, vault.Errorf(vault.Busy, "the node is storing all that it can")
 		}
 		defer g.bulk.held.Release(size)
-		if crowded = !g.bulk.running.TryAcquire(size); crowded && g.bulk.running.Acquire(ctx, size) != nil {
+		if g.bulk.running.Acquire(ctx, size) != nil {
 			return nil, vault.Errorf(vault.Unavailable, "a put was given up while it waited: %v", context.Cause(ctx))
 		}
 		defer g.bulk.running.Release(size)
 	}
 	reply, err := g.put(ctx, from, request)
-	if err == nil {
-		reply.Crowded = crowded
-	}
 	return reply, g.unlessRoomComes(ctx, vault.Busy, err)
 }
 

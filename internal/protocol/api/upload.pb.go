@@ -416,10 +416,8 @@ func (x *PutRequest) GetDrafts() [][]byte {
 type PutReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chunks' refs, and then the drafts'. Those are left out if another upload had stored one of the chunks first.
-	Refs  []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
-	Grant []byte `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
-	// It had to wait behind other large puts. The client should send fewer at once.
-	Crowded       bool `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	Grant         []byte `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,13 +464,6 @@ func (x *PutReply) GetGrant() []byte {
 		return x.Grant
 	}
 	return nil
-}
-
-func (x *PutReply) GetCrowded() bool {
-	if x != nil {
-		return x.Crowded
-	}
-	return false
 }
 
 // RenewRequest keeps an upload open. With checkpoint set it also moves it to the
@@ -977,11 +968,10 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x16\n" +
 	"\x06sealed\x18\x04 \x01(\fR\x06sealed\x12\x16\n" +
-	"\x06drafts\x18\a \x03(\fR\x06draftsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"T\n" +
+	"\x06drafts\x18\a \x03(\fR\x06draftsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
 	"\bPutReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\x12\x18\n" +
-	"\acrowded\x18\x04 \x01(\bR\acrowdedJ\x04\b\x03\x10\x04\"^\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grantJ\x04\b\x03\x10\x04\"^\n" +
 	"\fRenewRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x1e\n" +
 	"\n" +
