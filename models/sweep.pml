@@ -93,7 +93,10 @@ proctype writer(byte i) {
 #ifndef PARENT_NOT_HELD
           upload_root[i] = true
 #endif
-       :: skip
+#ifdef HOMES_PIN_TRUSTED
+       :: i == 0 -> granted[i] = true     /* from a parent that only the other site pins */
+#endif
+       :: skip                            /* or claim it below, as when the parent has gone here */
        fi }
      do
      :: !granted[i] && upload[i] != NONE -> claim(i, epoch)
