@@ -95,6 +95,8 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done twin; 6-7 restore done; 8-9 list done twin committed",
 		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe; 6-7 list done",
 		"0-9 backup unavailable; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
+		"0-9 backup failed; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
+		"0-9 backup done; 1-2 list done unconfirmed; 3-20 fault done wipe; 4-5 list done; 10-11 list done committed",
 		"0-1 backup unknown; 2-3 list done; 4-5 list done twin",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done twin; 6-7 list done unconfirmed; 6-7 restore done; 8-9 list done",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done unconfirmed; 6-7 list done committed",

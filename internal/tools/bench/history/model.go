@@ -133,6 +133,13 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 			break
 		}
 	}
+	// Or the client repeats the commit, and it succeeds.
+	for _, loss := range l.losses {
+		if b := l.backup; l.original == nil && b.Answer == done && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
+			add(max(b.Start, loss.LostAt), b.End, shift(offered, absent), shift(absent, offered))
+			break
+		}
+	}
 	if l.expires != never {
 		perhaps(l.expires, remove, advance(removing, gone))
 	}
@@ -160,6 +167,16 @@ func advance(from, to phase) step {
 		ok := s.phase == from || s.phase == to
 		s.phase = to
 		return ok
+	}
+}
+
+// shift is advance, or nothing in any other phase.
+func shift(from, to phase) step {
+	return func(s *state) bool {
+		if s.phase == from {
+			s.phase = to
+		}
+		return true
 	}
 }
 
