@@ -36,7 +36,7 @@ type plan struct {
 func drawPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	p := plan{
-		seed: seed, cellCount: pick(r, 1, 1, 2), packCell: pick(r, false, true),
+		seed: seed, cellCount: pick(r, 1, 1, 1, 2), packCell: pick(r, false, true),
 		people: pick(r, 1, 4), nightly: pick(r, 2, 4), pause: 600 * time.Millisecond,
 		lost: pick(r, 0, 0.001, 0.005), late: pick(r, 0.001, 0.004, 0.015), repeated: pick(r, 0.01, 0.05, 0.15),
 		stalled: pick(r, 0, 0.003, 0.01), death: pick(r, 0, 0.001, 0.004),

@@ -60,6 +60,24 @@ func (w *worker) eraseSoon(ctx context.Context, id client.BackupID) {
 	})
 }
 
+// hurryCase mostly has a case with nothing to redact, so that it comes straight to closing it over a running backup.
+func (w *worker) hurryCase(ctx context.Context) error {
+	if w.oneIn(6) {
+		return w.answerCase(ctx)
+	}
+	w.source, w.contents = "", map[uint64]folder{}
+	reference := casePrefix + w.nextSource()
+	if err := w.backUp(ctx, w.user(), w.record(), client.FromFS(w.files)); err != nil {
+		return err
+	}
+	open := w.openCase(ctx, reference)
+	if open == nil {
+		return nil
+	}
+	_, err := w.closeOverBackup(ctx, open)
+	return err
+}
+
 // churning is what churn keeps between backups.
 type churning struct {
 	parent  client.BackupID

@@ -55,20 +55,10 @@ func (w *worker) answerCase(ctx context.Context) error {
 	if rows, _ := w.list(ctx, w.user(), w.source); len(rows) > 0 && w.oneIn(2) {
 		w.race(ctx, rows[w.random.IntN(len(rows))], reference)
 	}
-	// The source's last backup may expire at any moment, and a case on a source without one is refused.
-	u, sources := w.user(), []string{w.source}
-	var open *client.Case
-	if w.call(ctx, &Event{Verb: verbOpenCase, Site: u.site, Source: w.source, Cases: []string{reference}}, func(ctx context.Context) (err error) {
-		if open, err = u.OpenCase(ctx, reference, []string{reference}, sources, time.Time{}); errors.Is(err, client.Invalid) && strings.Contains(err.Error(), "no backup") {
-			return client.NotFound
-		}
-		return err
-	}) != nil {
+	open := w.openCase(ctx, reference)
+	if open == nil {
 		return nil
 	}
-	w.known.mu.Lock()
-	w.known.cases = append(w.known.cases, reference)
-	w.known.mu.Unlock()
 	if w.oneIn(4) && w.closeCase(ctx, w.user(), open) {
 		return nil
 	}
@@ -81,6 +71,24 @@ func (w *worker) answerCase(ctx context.Context) error {
 	}
 	w.closeCase(ctx, w.user(), open)
 	return nil
+}
+
+// openCase returns nil unless the case is known to be open.
+func (w *worker) openCase(ctx context.Context, reference string) (open *client.Case) {
+	// The source's last backup may expire at any moment, and a case on a source without one is refused.
+	u, sources := w.user(), []string{w.source}
+	if w.call(ctx, &Event{Verb: verbOpenCase, Site: u.site, Source: w.source, Cases: []string{reference}}, func(ctx context.Context) (err error) {
+		if open, err = u.OpenCase(ctx, reference, []string{reference}, sources, time.Time{}); errors.Is(err, client.Invalid) && strings.Contains(err.Error(), "no backup") {
+			return client.NotFound
+		}
+		return err
+	}) != nil {
+		return nil
+	}
+	w.known.mu.Lock()
+	w.known.cases = append(w.known.cases, reference)
+	w.known.mu.Unlock()
+	return open
 }
 
 // record returns the attempt to back up the files as they are.
