@@ -15,7 +15,7 @@ import (
 const pageBytes = 4 << 10
 
 // Scarce is the machine's disk behind a page cache of a set size, which lies in this process. It reads
-// Pebble's tables past the kernel's cache, so that the process's memory is all that they are given.
+// Pebble's tables, and the files that it creates, past the kernel's cache, so that the process's memory is all that they are given.
 type Scarce struct {
 	vfs.FS
 	// Reads counts the requests that reached the disk, and Bytes what they asked for.
@@ -41,12 +41,25 @@ func (s *Scarce) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	direct, err := os.OpenFile(name, os.O_RDONLY|unix.O_DIRECT, 0)
+	return s.wrap(file, name, len(options) > 0 && options[0] == vfs.SequentialReadsOption)
+}
+
+// Create implements vfs.FS, for files that are read only once they are whole.
+func (s *Scarce) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
 	if err != nil {
-		_ = file.Close() // it was only read
 		return nil, err
 	}
-	return &scarceFile{File: file, disk: s, direct: direct, sequential: len(options) > 0 && options[0] == vfs.SequentialReadsOption}, nil
+	return s.wrap(file, name, false)
+}
+
+func (s *Scarce) wrap(file vfs.File, name string, sequential bool) (vfs.File, error) {
+	direct, err := os.OpenFile(name, os.O_RDONLY|unix.O_DIRECT, 0)
+	if err != nil {
+		_ = file.Close() // nothing was written
+		return nil, err
+	}
+	return &scarceFile{File: file, disk: s, direct: direct, sequential: sequential}, nil
 }
 
 type scarceFile struct {

@@ -5,6 +5,7 @@
 package cycle
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"log/slog"
@@ -39,6 +40,8 @@ type Options struct {
 	Small bool
 	// Dir, if set, is where the cells keep their state and marks for the run, as nodes do. Otherwise those are in memory.
 	Dir string
+
+	disk vfs.FS // nil means the machine's
 }
 
 // Result is what was generated, and what two cycles took.
@@ -92,9 +95,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 			return nil, err
 		}
 		defer os.RemoveAll(dir)
-		files, options.Dir = vfs.Default, dir
+		files, options.Dir = cmp.Or(options.disk, vfs.Default), dir
 		for _, node := range nodes {
-			store, err := openOnDisk(filepath.Join(dir, node.Self().Name))
+			store, err := openOnDisk(files, filepath.Join(dir, node.Self().Name))
 			if err != nil {
 				return nil, err
 			}

@@ -20,8 +20,8 @@ import (
 // onDisk is a node's own store, as a testnet.State.
 type onDisk struct{ *lsm.Store }
 
-func openOnDisk(dir string) (onDisk, error) {
-	store, err := lsm.Open(lsm.Config{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler), Uses: catalog.Uses()})
+func openOnDisk(files vfs.FS, dir string) (onDisk, error) {
+	store, err := lsm.Open(lsm.Config{FS: files, Dir: dir, Logger: slog.New(slog.DiscardHandler), Uses: catalog.Uses()})
 	return onDisk{store}, err
 }
 
