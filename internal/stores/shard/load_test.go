@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -328,4 +329,13 @@ func BenchmarkStart(b *testing.B) {
 		fmt.Printf("  a compaction's pass took %v, with %d MiB of heap\n", time.Since(began), peak)
 		require.NoError(b, s.Close())
 	}
+	tables, err := filepath.Glob(filepath.Join(dir, placesFolder, "*.sst"))
+	require.NoError(b, err)
+	size := int64(0)
+	for _, name := range tables {
+		info, err := vfs.Default.Stat(name)
+		require.NoError(b, err)
+		size += info.Size()
+	}
+	fmt.Printf("the table takes %d bytes a shard\n", size/int64(*startSegments*shardsEach))
 }

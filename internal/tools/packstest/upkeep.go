@@ -51,6 +51,9 @@ func (c *Cluster) Files(change func(raw []byte) []byte, nodes ...int) {
 		names, err := n.FS.List(n.Dir)
 		require.NoError(c, err)
 		for _, name := range names {
+			if name == "places" { // a folder, with no bytes of chunks
+				continue
+			}
 			file, err := n.FS.OpenReadWrite(n.FS.PathJoin(n.Dir, name), vfs.WriteCategoryUnspecified)
 			require.NoError(c, err)
 			raw, err := io.ReadAll(file)
