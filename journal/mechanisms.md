@@ -18,6 +18,8 @@ A newcomer who added a call, a retry or a buffer had to find the right copy, and
 | A leader's tasks | Inside `twin`, with retention | `rsm.Tasks`. `retention` asks for changes, and `twin` carries them out |
 | Batchers | Five by hand, and one with three ways to wait | `batch`, with no timer. The log's rounds and a large upload's shared pack keep their own queues |
 | Bounds on a batch's call | Four constants of 20 s | `site.CallTimeout` |
+| Memories of a bad node | Twelve | `site.Health`, in nodes and clients, over the transport's state of each connection. `site.ConditionOf` ranks a node by both |
+| Is this process short of CPU? | Three measures | `pace.Lateness` |
 | Small packages | `retry`, `wake`, `yield`; `kv`; `show`, `units`; `metrics`, `web` | `pace`; `rsm`; `human`; `status` |
 
 Traits are bits of the route that the server has looked up anyway, where each check used to compare strings. One thing changed with them:
@@ -25,8 +27,10 @@ the route is now found before the caller is screened, so a revoked credential th
 
 ### What stays apart, and why
 
-- **Three measures of "this process is short of CPU":** a late tick in `wire`, a late hedge in `remote`, and `peers`' lateness. They are not about load from clients, and two run in the client.
-  One threshold for the first two looked natural. But a late tick already stretches the wait for a silent node eightfold, so the hedge is a starved client's only way past that node, and must be the harder to put off.
+- **The transport's state of a connection,** and the patience that a slow remote has earned. They belong to an address and not to a node, and are the source from which `site.Health` learns who is down.
+- **The votes on a slow node** are other nodes' findings. Their verdict is kept once, on the connection, where failover reads it.
+- **The log's view of a member:** whether its replica answers heartbeats. A node can answer pings while its replica is stopped, or has a new disk.
+- **Two thresholds on the one measure of lateness.** A late tick already stretches the wait for a silent node eightfold, so the hedge is a starved client's only way past that node, and must be the harder to put off.
 - **The flushes of the cell and the index** watch their own queues and not the meter: a trickle of backups is not "busy", and would cost a flush each. They share its length of pause.
 - **The gateway's count of open uploads** guards against ending the uploads of clients that a crowd holds up. It must be the cell's count, not one node's rate.
 - **The scrub** waits for its own disk's reads to stop.
@@ -47,24 +51,57 @@ A new frame for each message added two allocations to a small call's thirteen, s
 
 ## Timers on a small backup's path
 
-The aim was under 40, from about 100. It is met only if the limits that end a backup are left out.
+The aim was under 40, from about 100. There are 37, from 51 at the last count.
 
 The method: list every constant of type `time.Duration` in the packages that Hello and Save cross, and follow each to its use.
 One counts as a *wait* if the backup can stand still until it runs out and then go on, and as a *limit* if it fails the backup or one try at it. A pair such as a first and a longest pause counts twice.
 
-| Kind | Count | Timers |
+| Kind | Timer | Reason |
 | --- | --- | --- |
-| Waits in a healthy cluster | 4 | `stragglerWait`; after a lost race `reclaimPause`, `leastPatience` and `groupClaimTimeout` |
-| Waits for a node that has failed | 11 | `pace`: `firstPause`, `longestPause`. `remote`: `hedgeAfter`. `wire`: `tickInterval`, `DefaultPatience`, `maxExtraPatience`, `lastChance`, two redial pauses, `acceptPause`, `evictAfter` |
-| Waits for a store that has failed | 6 | `writeHedge`, `readHedge`, `readPatience`, `twinPatience`, `storePatience`, `ownerTimeout` |
-| Waits for a leader | 9 | `cell`: `busyTick`, `idleTick`, `idleSilence`, `maxReplyDelay`, `maxStartDelay`, `deposingTime`, `exchangeTimeout`. `twin`: `pursuitGap`, `commitGrace` |
-| Waits while a cell catches up with its twin | 1 | `vouchPoll` |
-| **Waits** | **31** | |
-| The client's limits | 8 | `Patience`, `ElectionPatience`, `busyPatience`, `floodPatience`, `longestSilence`, `leastPatience`, `mostPatience`, `farewell` |
-| A connection's limits | 3 | `helloTimeout`, `handshakeTimeout`, `stallTimeout` |
-| A node's limits | 9 | `site.ElectionPatience`, `site.CallTimeout`, `GroupLife`, the keys' `callTimeout`, `flushTimeout`, `sizePatience`, `leaderPatience`, `commitPatience`, `vouchPatience` |
-| **Waits and limits** | **51** | |
+| **Waits, 24** | | |
+| In a healthy cluster | `stragglerWait` | The date is the median of the voters' clocks, so the last few are worth a moment |
+| | `leastPatience` | The winner of a race for a chunk may still be storing it |
+| | `groupClaimTimeout` | A whole group must not wait for the cell of one member's chunk |
+| For a failed node | `firstPause`, `longestPause` | The one retry loop |
+| | `hedgeAfter` | A paused node takes a connection and says nothing |
+| | `tickInterval`, `DefaultPatience` | Finding that a connection is silent |
+| | `maxExtraPatience` | A node that is short of CPU is not dead |
+| | `lastChance` | An overloaded node is spared a new handshake |
+| | `firstProbePause`, `longestProbePause` | Finding that a node is back |
+| | `evictAfter` | A client that stops in mid-request gives its room up |
+| For a failed store | `writeHedge`, `readHedge` | A spare or parity stands in for a shard that lags |
+| | `outagePatience` | A pack's read or write outlasts a node's failure |
+| | `ownerTimeout` | An index that is stuck costs only space |
+| For a leader | `busyTick` | Finding that the leader is silent |
+| | `idleTick`, `idleSilence` | The same in an idle cell, at a twentieth of the cost |
+| | `maxReplyDelay` | A slow disk is not taken for a dead node |
+| | `deposingTime` | A slow leader goes unheard until another is elected |
+| | `pursuitGap`, `commitGrace` | The leader finishes a commit whose driver has died |
+| **Limits, 13** | | |
+| The client's | `Patience` | A person soon hears that the cluster is down |
+| | `ElectionPatience` | Nodes answer, but cannot serve yet |
+| | `OverloadPatience` | Nodes are busy, or behind with their handshakes |
+| | `MostPatience` | Ends every wait that grows |
+| | `farewell` | An interrupted client still hears of its commit |
+| A connection's | `helloTimeout`, `handshakeTimeout` | A peer that says nothing is dropped sooner than one in a flood |
+| | `stallTimeout` | One connection is stuck, though its node answers on others |
+| A node's | `site.ElectionPatience` | A step outlasts an election |
+| | `site.CallTimeout` | Work that no caller can cancel, groups included |
+| | The keys' `callTimeout` | Key repair must know when no older write can still land |
+| | `flushTimeout`, `sizePatience` | A large pack over a slow link, and thousands of packs' tables |
 
-About twenty more only steer, such as how long a failure is remembered or what counts as late. The count of 0.3.0 took most of those in, so the like-for-like figure is about 70 against 102.
-Nearly all of the fall comes from deleting convoys, early keys, the wide mode and the batchers' gaps. Giving four equal limits one name removed three constants and no wait.
-What is left is mostly the finding of failures.
+The fourteen that went are of three kinds, and only the first takes a mechanism away:
+
+| Kind | Timers |
+| --- | --- |
+| Three loops with pauses of their own now use `pace.Retry` | `reclaimPause`, `acceptPause`, `vouchPoll` |
+| Seven took the value of another with the same purpose. The wait remains | `twinPatience`, `leaderPatience`; `exchangeTimeout`, `commitPatience`, `vouchPatience`; `maxStartDelay`; `readPatience` |
+| Four were second names for one value | The client's `floodPatience`, `leastPatience` and `longestSilence`, and `GroupLife` |
+
+So 37 counts the lengths of time that a reader must know. With only the first kind taken off, there are 48.
+Two waits also left the path of a failure: the two ticks before a killed leader was given up, and the wait for a chunk that cleanup had reclaimed. See [failover at the peak](failover.md).
+
+About twenty more timers only steer, such as how long a failure is remembered or what counts as late. The count of 0.3.0 took most of those in, so the like-for-like figure is under 60 against 102.
+
+Tried on paper and left: a redial pause equal to the time that the node has been down needs no first value, but never grows in simulated time. And a slow leader
+could go unheard for as long as it is demoted, with no `deposingTime`, but a follower that alone counted the votes so would be cut off for ten seconds.

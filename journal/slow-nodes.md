@@ -83,3 +83,26 @@ Now the first node asks the others to probe as soon as the suspect is late and t
 | --- | --- | --- | --- |
 | The others wait for the first vote | 382 | 0.99 s, 2.05 s | 0.68 s, 1.5 s, 2.64 s |
 | They probe side by side | 430 | 0.77 s, 1.1 s | 0.53 s, 0.94 s, 1.2 s |
+
+## Overload must send no probes
+
+On 1,000 processes a night made 143,000 probes and requests for them, and 32,000 pings. Any call that lagged made seven cellmates probe, at 48 calls each, and on a saturated disk
+every call lags. The pings were repair's: every node asked after every cellmate, every two seconds.
+
+Now a node times the calls and log writes that it makes anyway, and each is the yardstick for the others. Calls were counted by method in a trial build, on 1,000 processes on 16 cores,
+with `bench night --nodes 1000 --scale 0.4 --nights 2`. Each row is one run, and other work shared the disk.
+
+| Design | Probes in night 2 | What was wrong |
+| --- | --- | --- |
+| A lag counts if it stands out from the median cellmate's | 39,000 | A stall of the shared disk made every follower suspect its own. One simulated lossy leader in twelve took 2.6 s, having spent its ration of suspicions on others |
+| Controls start only once the suspect is late | 43,000 | **Twelve healthy nodes were demoted.** Most likely the controls missed the stall that the suspect had met |
+| The suspect alone is probed first, and then all afresh | 29,000 and 43,000 | In a stall every suspect is late. A follower's calls touch no disk, so they were no yardstick |
+| That first round has one control, and a late control raises the bar | 7,300 | Requests to be probed still started whole rounds |
+| Requests go through the first round too (kept) | 0, in both of two runs | |
+
+Other changes made the last two runs' nights half as long, so they were less overloaded than the first four. The one that was counted apart sent 26 probes in its first night, and elected and demoted nobody in either.
+The start of the 1,000 processes still sends 35,000, once. Its nodes really are unequal, since some are still starting.
+
+Whoever finds a node stopped now tells its cell, so repair learns of a death from the leader's heartbeats. A ping after 30 s without word covers a lost message. Pings fell to under 2,000 a night.
+
+The first round costs a slow node's clients some time. The slowest backup in simulated time, over ten runs each of a leader and of a follower: slow disk 0.65 s, hung disk 0.72, slow link 1.07, lossy link 1.41.

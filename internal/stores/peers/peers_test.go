@@ -35,12 +35,16 @@ type node struct {
 // simulate gives a test two cells of three nodes at each site. Nodes 0 to 2 are
 // cell 0 at the first site, 3 to 5 its twin, and so on.
 func simulate(t *testing.T, test func(t *testing.T, network *testnet.Memory, nodes []*node)) {
+	simulateCells(t, 2, 3, nil, test)
+}
+
+func simulateCells(t *testing.T, cells, size int, slowness *peers.Slowness, test func(t *testing.T, network *testnet.Memory, nodes []*node)) {
 	synctest.Test(t, func(t *testing.T) {
 		trust, err := pki.NewTrust(make([]byte, 16), [32]byte{1}, [32]byte{2})
 		require.NoError(t, err)
 		root, err := trust.Root([32]byte{1})
 		require.NoError(t, err)
-		network, m := &testnet.Memory{}, testnet.New(t.Context(), 2, 3, nil).Map
+		network, m := &testnet.Memory{}, testnet.New(t.Context(), cells, size, nil).Map
 		var nodes []*node
 		for i, self := range m.Nodes {
 			self.Address = fmt.Sprint(i)
@@ -50,6 +54,7 @@ func simulate(t *testing.T, test func(t *testing.T, network *testnet.Memory, nod
 			n := &node{server: wire.NewServer(wire.ServerConfig{TLS: trust.ServerTLS(credential), Identify: pki.Identify})}
 			n.Peers = peers.New(peers.Config{
 				Identity: &identity, Map: m, Server: n.server, Network: network, TLS: trust.ClientTLS(credential), Identify: pki.Identify,
+				Slowness: slowness,
 			})
 			count.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {
 				n.calls.Add(1)
@@ -105,6 +110,57 @@ func TestAliveFindsOutByItself(t *testing.T) {
 		synctest.Wait()
 		require.True(t, nodes[0].Alive(2))
 	})
+}
+
+func TestWhoeverFindsANodeStoppedTellsItsCell(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+		require.Zero(t, call(t, nodes[0].Node(3)))
+		require.Zero(t, call(t, nodes[1].Node(3)))
+		nodes[2].server.Close()
+		synctest.Wait()
+		require.Equal(t, vault.Unavailable, call(t, nodes[0].Node(3)))
+		synctest.Wait()
+		require.False(t, nodes[1].Alive(3))
+	})
+}
+
+func TestAnEvenlyOverloadedCellSendsNoProbes(t *testing.T) {
+	write := wire.NewMethod[peers.Ping, peers.Ping]("write", vault.RoleNode, wire.Prompt)
+	for _, syncTime := range []time.Duration{time.Millisecond, 200 * time.Millisecond, 700 * time.Millisecond} {
+		disk := func() { time.Sleep(syncTime) }
+		simulateCells(t, 1, 8, &peers.Slowness{TryDisk: disk}, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+			var others atomic.Int64
+			for _, n := range nodes {
+				write.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {
+					disk()
+					return in, nil
+				})
+				n.server.Screen(func(_ *vault.Identity, method wire.Spec) error {
+					if method.Name != write.Name {
+						others.Add(1)
+					}
+					return nil
+				})
+			}
+			for range 10 {
+				var all sync.WaitGroup
+				for _, n := range nodes[:8] {
+					all.Go(func() {
+						defer n.WatchDisk()()
+						disk()
+					})
+					for _, member := range n.Members() {
+						all.Go(func() {
+							_, err := write.Call(t.Context(), n.Node(member.NodeID()), &peers.Ping{})
+							assert.NoError(t, err)
+						})
+					}
+				}
+				all.Wait()
+			}
+			require.Zero(t, others.Load(), "with syncs of %v", syncTime)
+		})
+	}
 }
 
 func TestTheLinkDelaysEachCallByOneRoundTrip(t *testing.T) {
