@@ -9,6 +9,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/stores/packs"
@@ -74,7 +76,7 @@ func (g *Gateway) tryClaim(ctx context.Context, refs refset.Set, epochs vault.Cy
 		}
 		refs = refset.Set{}
 		for id, slots := range missed {
-			if time.Since(id.Made()).Abs() < youngPackAge && !g.reclaimed(id, slots) {
+			if time.Since(id.Made()).Abs() < youngPackAge && !g.outlivedCleanup(id) {
 				refs[id] = slots
 			} else {
 				lost[id] = slots
@@ -91,10 +93,13 @@ func (g *Gateway) tryClaim(ctx context.Context, refs refset.Set, epochs vault.Cy
 
 var errNotStoredYet = vault.Errorf(vault.Unavailable, "a pack is not stored yet")
 
-// reclaimed reports whether this node's log shows that waiting will bring none of the slots.
-func (g *Gateway) reclaimed(id vault.PackID, slots refset.Slots) bool {
-	p := g.Packs.Record(id)
-	return p != nil && p.KeptSlots().And(slots).Empty()
+// outlivedCleanup reports whether a pack was here before the last cleanup cycle. A slot that it lacks at either site has then been reclaimed, and will not come.
+func (g *Gateway) outlivedCleanup(id vault.PackID) (old bool) {
+	g.Log.View(func(r rsm.Reader) {
+		p := packdir.Get(r, id)
+		old = p != nil && vault.Cycle(p.Registered) < packdir.Cycle(r)
+	})
+	return old
 }
 
 func (g *Gateway) put(ctx context.Context, from *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
