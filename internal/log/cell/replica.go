@@ -96,7 +96,7 @@ func (r *replica) do(f func()) bool {
 	}
 	defer r.stopOnPanic()
 	f()
-	r.dropStoppedLeader()
+	r.dropDownLeader()
 	for r.startRound(); r.raft.HasReady(); r.startRound() {
 		r.dispatch(r.raft.Ready())
 	}

@@ -68,10 +68,19 @@ func (r *replica) heardLeader() {
 	r.campaigns, r.campaignTicks = 0, 0
 }
 
-// dropStoppedLeader gives up on a leader that has refused a call, which unlike silence does not come of being slow.
-// The voters then stand in turn, so that they do not split the vote.
-func (r *replica) dropStoppedLeader() {
-	if r.lead == 0 || r.leading() || !r.linkTo(nodeOf(r.lead)).refused || wire.Silent(r.config.Peers.Node(nodeOf(r.lead))) {
+// leaderIsDown takes a refusal at once, since unlike silence that does not come of being slow.
+// It takes the transport's word of a silence only if no call has come from the leader either.
+func (r *replica) leaderIsDown() bool {
+	refused, missed := r.linkTo(nodeOf(r.lead)).refused, r.silentTicks >= askTicks
+	if (refused || missed) && wire.Silent(r.config.Peers.Node(nodeOf(r.lead))) {
+		return missed
+	}
+	return refused
+}
+
+// dropDownLeader does not wait for a tick. The voters stand in turn, so that they do not split the vote.
+func (r *replica) dropDownLeader() {
+	if r.lead == 0 || r.leading() || !r.leaderIsDown() {
 		return
 	}
 	r.tellVoters()
@@ -129,7 +138,7 @@ func (r *replica) tickLeader() {
 func (r *replica) tickFollower() {
 	r.silentTicks++
 	if r.lead != 0 {
-		if r.silentTicks < giveUpTicks && (r.silentTicks < askTicks || !r.linkTo(nodeOf(r.lead)).refused) {
+		if r.silentTicks < giveUpTicks {
 			r.askAfterLeader()
 			return
 		}
