@@ -1,18 +1,44 @@
 package node
 
 import (
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // shareCores returns a function that sets this process's threads by a map, unless the operator has.
 func shareCores() func(*site.Map, *site.Node) {
+	var once sync.Once
+	gc := 100
 	cores := runtime.GOMAXPROCS(0)
 	return func(m *site.Map, self *site.Node) {
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(threadsFor(cores, m, self))
+			once.Do(func() {
+				go func() {
+					for ; ; time.Sleep(100 * time.Millisecond) {
+						threads, percent := threadsFor(cores, m, self), 100
+						if trial.On("half") {
+							threads /= 2
+						} else if trial.On("double") {
+							threads *= 2
+						}
+						if trial.On("gc400") {
+							percent = 400
+						}
+						runtime.GOMAXPROCS(threads)
+						if percent != gc {
+							gc = percent
+							debug.SetGCPercent(gc)
+						}
+					}
+				}()
+			})
 		}
 	}
 }

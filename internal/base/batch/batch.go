@@ -6,6 +6,7 @@ package batch
 
 import (
 	"context"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -102,11 +103,22 @@ func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 	return t.group.outs[t.at], nil
 }
 
+func (b *Batcher[In, Out]) enough() int {
+	switch {
+	case b.limits.InFlight != 16:
+	case trial.On("e50"):
+		return min(b.limits.Enough, 50)
+	case trial.On("e100"):
+		return min(b.limits.Enough, 100)
+	}
+	return b.limits.Enough
+}
+
 // start launches what the limits allow. The caller holds mu.
 func (b *Batcher[In, Out]) start() {
 	for len(b.queue) > 0 && b.running < b.limits.InFlight {
 		g := b.queue[0]
-		if full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight; b.running > 0 && !full && len(g.ins) < b.limits.Enough {
+		if full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight; b.running > 0 && !full && len(g.ins) < b.enough() {
 			return
 		}
 		b.queue[0] = nil
@@ -119,6 +131,7 @@ func (b *Batcher[In, Out]) start() {
 }
 
 func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
+	trial.GrowStack()
 	b.mu.Lock()
 	if b.leaving == g {
 		b.leaving = nil

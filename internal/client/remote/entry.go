@@ -2,6 +2,8 @@ package remote
 
 import (
 	"crypto/sha256"
+	"github.com/lockvault/lockvault/internal/base/trial"
+	"hash/crc32"
 
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -17,6 +19,7 @@ const largePurpose = "large source v1 "
 
 // Together returns a route whose lane 0 starts at one of the cell's entry nodes, unless the source is large.
 func (r Route) Together(source string) Route {
+	r.cluster.spread = int(crc32.ChecksumIEEE([]byte(source)) >> 8)
 	r.entry = !r.cluster.IsLarge(source)
 	return r
 }
@@ -35,6 +38,11 @@ func (r Route) start(nodes []*site.Node) int {
 	count := min(entryNodes, len(nodes)-1)
 	if nodes[1].Host() == nodes[count].Host() {
 		count = min(count, entryNodesOnOneHost)
+	}
+	if trial.On("entry1") {
+		count = 1
+	} else if trial.On("entry4") {
+		count = 4
 	}
 	return 1 + r.cluster.spread%count
 }

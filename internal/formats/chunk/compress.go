@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"errors"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"slices"
 	"sync"
 
@@ -21,7 +22,7 @@ const (
 // worthCompressing is false for bytes that look random: two of them, drawn from
 // a sample, are equal about one time in 256.
 func worthCompressing(plain []byte) bool {
-	if len(plain) < minCompressed {
+	if len(plain) < minCompressed || trial.On("raw") {
 		return false
 	}
 	var counts [256]uint16

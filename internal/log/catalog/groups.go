@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"iter"
 	"slices"
 
@@ -72,7 +73,9 @@ func (m *machine) openGroup(id vault.BackupID, c *OpenGroup) ([]byte, error) {
 			return nil, malformed("group")
 		}
 		u := Upload{Source: member.Source}
-		if m.used = 0; id.Home() == m.at.Site {
+		if m.used = 0; member.NoParent == false && trial.On("nopins") {
+			u.Parent = member.Parent
+		} else if id.Home() == m.at.Site {
 			m.chooseParent(&u, member.NoParent)
 		} else {
 			m.pinParent(&u, member.Parent)

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"context"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -131,6 +132,7 @@ func (r *replica) flushLinks() {
 }
 
 func (r *replica) call(l *link, out *Envelope) {
+	trial.GrowStack()
 	ctx, cancel := context.WithTimeout(r.life, exchangeTimeout)
 	defer cancel()
 	reply, err := exchangeMethod.Call(ctx, r.config.Peers.Node(l.node), out)

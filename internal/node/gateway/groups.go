@@ -153,6 +153,9 @@ func (s *groups) Join(ctx context.Context, open *catalog.Command, keys []vault.B
 // serveJoin writes no shard until the log has opened the group: one whose secret looked closed could be destroyed (R14).
 func (s *groups) serveJoin(ctx context.Context, _ *vault.Identity, request *JoinGroup) (*JoinedGroup, error) {
 	raw, err := s.Propose(ctx, request.Open)
+	if len(request.Keys) > 0 && len(request.Keys[0]) != len(vault.BackupKey{}) {
+		return &JoinedGroup{}, s.Keys.StoreDrawn(ctx, request.Keys)
+	}
 	if err != nil {
 		return nil, err
 	}

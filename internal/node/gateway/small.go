@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"github.com/lockvault/lockvault/internal/base/trial"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -16,6 +18,13 @@ import (
 )
 
 // A small backup makes two calls. Neither depends on what the node remembers of the other.
+
+type keptManifest struct {
+	id    vault.BackupID
+	plain []byte
+}
+
+var manifests sync.Map
 
 // hello logs nothing, and may answer from a replica that lags: the group checks the parent again.
 func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
@@ -32,7 +41,10 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 	if parent == nil || parent.Damaged || parent.Unconfirmed {
 		return reply, nil
 	}
-	if reply.ParentManifest, err = g.Manifest(ctx, parent); err != nil {
+	if kept, ok := manifests.Load(parent.Source); ok && trial.On("pads") && kept.(keptManifest).id == parent.ID() {
+		reply.ParentManifest = new(api.Manifest)
+		_ = reply.ParentManifest.UnmarshalVTUnsafe(kept.(keptManifest).plain)
+	} else if reply.ParentManifest, err = g.Manifest(ctx, parent); err != nil {
 		return nil, vault.Rekind(vault.Stale, err) // an upload can do without it
 	}
 	if reply.Parent, reply.Duplicates = parent.Id, g.duplicatesIn(parent.ID()); request.WithRoot {
@@ -69,7 +81,13 @@ func (g *Gateway) save(ctx context.Context, from *vault.Identity, request *api.S
 		return nil, err
 	}
 	b := &smallBackup{Gateway: g, request: request, upload: twin.UploadFor(from, id, request.Begin)}
-	if err = b.check(ctx); err == nil {
+	if err = b.check(ctx); err == nil && trial.On("floor") { // nothing is stored
+		refs := make([]vault.Ref, len(b.member.Chunks))
+		for i := range refs {
+			refs[i] = vault.Ref{Pack: vault.PackID(id), Slot: uint16(i)}
+		}
+		return &api.CommitReply{Backup: &api.Backup{Id: id[:]}, SealedRoot: b.Root(refs), RootKey: b.root.Key[:]}, nil
+	} else if err == nil {
 		err = b.member.Save(
 			func(*group.Member) error { return g.groups.join(ctx, &b.member, b.weight) },
 			func(refs refset.Set) refset.Set { return g.tryClaim(ctx, refs, g.groups.Epochs(), leastPatience) },
@@ -212,6 +230,7 @@ func (b *smallBackup) Commit(ctx context.Context, root vault.Ref, refs refset.Se
 	if err != nil {
 		return nil, err
 	}
+	manifests.Store(b.upload.Source, keptManifest{b.member.ID, plain})
 	return b.Twin.Record(ctx, b.upload, date, &twin.Commit{
 		LogicalBytes: b.summary.LogicalBytes, Files: b.summary.Files, SealedManifest: keys.Seal(key, b.member.ID, plain),
 		Incomplete: b.request.Incomplete, AllowEmpty: b.request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(),

@@ -37,7 +37,13 @@ func (g *Group) Commit(ctx context.Context) {
 		g.places[at].Err = refused.Refusals[i].Err()
 	}
 	g.keep(func(p *place) bool { return p.Err == nil })
-	g.conclude(g.cluster.Decide(ctx, g.id))
+	err = g.cluster.Decide(ctx, g.id)
+	if g.far != nil {
+		if err := g.far(); err != nil {
+			g.fail(err)
+		}
+	}
+	g.conclude(err)
 }
 
 // record works out what the log is to hold of the member. Its refset is exactly what its tree reaches (R2).

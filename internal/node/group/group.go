@@ -126,6 +126,7 @@ type Group struct {
 	going   []*place // those that may still be committed
 	date    int64
 	epochs  vault.Cycles
+	far     func() error // waits for what was sent to the twin
 }
 
 // place is a member's part in one group.

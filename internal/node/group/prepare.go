@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -124,6 +125,9 @@ func (g *Group) store(ctx context.Context) error {
 	for i, p := range g.going {
 		rand.Read(keys[i][:])
 		ids[i], p.key = p.ID, keys[i]
+	}
+	if one, ok := g.cluster.(OneCrossing); ok && trial.On("one") {
+		return g.storeAndGoOn(ctx, one, l, ids, keys)
 	}
 	home, guess := g.id.Home(), g.cluster.Epochs()
 	guess[home] = g.epochs[home]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"io"
 	"net"
 	"os"
@@ -46,6 +47,7 @@ type inbound struct {
 }
 
 func (s *Server) serveConn(conn net.Conn) {
+	trial.GrowStack()
 	c := &inbound{server: s, running: map[uint32]context.CancelFunc{}}
 	c.line = new(Line)
 	c.calls = context.WithValue(context.Background(), lineKey{}, c.line)
@@ -182,6 +184,7 @@ func (c *inbound) begin(call uint32) (ctx context.Context, err error) {
 }
 
 func (c *inbound) answer(ctx context.Context, route *Route, shared *budget, h header, body body) {
+	trial.GrowStack()
 	reply, err := c.server.invoke(ctx, route, c.from, body.bytes)
 	c.server.noteDenial(c.from, route.Name, err)
 	charged := h.size

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -62,6 +63,7 @@ func dial(remote *Remote, lane int) *outbound {
 }
 
 func (c *outbound) run(ctx context.Context) {
+	trial.GrowStack()
 	if err := c.connect(ctx); err != nil {
 		end := ending{cause: err, state: refusing, nothingRan: true}
 		if errors.Is(err, vault.Busy) {

@@ -3,6 +3,7 @@ package packs
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,9 @@ const (
 )
 
 var storeMethod = wire.NewMethod[StoreRequest, StoreReply]("packs.store", vault.RoleNode, wire.AnyMember)
+
+// StoredHere holds the channels to close once packs are durable at this site.
+var StoredHere sync.Map
 
 // cellNews is how the last pack sent to a cell fared.
 type cellNews struct {
@@ -83,6 +87,9 @@ func (s *Service) storeTwice(p *newPack) (vault.Cycles, error) {
 			err := pace.Retry(ctx, storePatience, func() (err error) {
 				if at == s.self.SiteID() && p.id.Cell() == s.self.CellID() {
 					replies[at], err = s.StoreHere(ctx, p.id, p.chunks, p.sum)
+					if here, ok := StoredHere.LoadAndDelete(p.id); ok {
+						close(here.(chan struct{}))
+					}
 				} else {
 					replies[at], err = storeMethod.Call(ctx, s.config.Peers.Cell(at, p.id.Cell()), request)
 				}
