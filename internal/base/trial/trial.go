@@ -20,6 +20,7 @@ func init() {
 	if file != "" {
 		go func() {
 			for ; ; time.Sleep(100 * time.Millisecond) {
+				flush()
 				raw, _ := os.ReadFile(file)
 				names.Store(new(strings.Split(string(raw), "+")))
 			}

@@ -13,6 +13,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"io"
 	"sync"
 	"time"
@@ -147,9 +148,11 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	r.blockBytes = blockSize(average, job.BytesPerSecond)
 
 	var begun *api.BeginReply
+	t := time.Now()
 	if r.upload, begun, err = begin(r.ctx, job, how, r.fail); err != nil {
 		return nil, false, err
 	}
+	t = trial.Time("aH", t)
 	defer r.upload.end()
 	if how.small {
 		r.draft = &draft{request: api.SaveRequest{Begin: r.upload.unopened, CutOff: begun.CutOff, Parent: begun.Parent}}
@@ -171,6 +174,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 		return result, false, context.Cause(r.ctx)
 	}
 	var reply *api.CommitReply
+	defer trial.Time("dS", trial.Time("cW", t))
 	if how.small {
 		reply, err = r.save(ctx, manifest, root)
 	} else {

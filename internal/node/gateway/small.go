@@ -4,6 +4,7 @@ import (
 	"context"
 	"github.com/lockvault/lockvault/internal/base/trial"
 	"sync"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -28,6 +29,7 @@ var manifests sync.Map
 
 // hello logs nothing, and may answer from a replica that lags: the group checks the parent again.
 func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+	defer trial.Time("bh", time.Now())
 	id, err := g.Twin.Admit(ctx, from, request)
 	if err != nil {
 		return nil, err
@@ -76,6 +78,7 @@ func (g *Gateway) parentRoot(ctx context.Context, id vault.BackupID, manifest *a
 
 // save fails as NotFound only if the backup was not made and never will be, and as Stale if it needs an upload of its own.
 func (g *Gateway) save(ctx context.Context, from *vault.Identity, request *api.SaveRequest) (*api.CommitReply, error) {
+	defer trial.Time("es", time.Now())
 	id, err := g.Twin.Admit(ctx, from, request.Begin)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,8 @@ package group
 
 import (
 	"context"
+	"github.com/lockvault/lockvault/internal/base/trial"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -13,8 +15,10 @@ func (g *Group) Commit(ctx context.Context) {
 	if len(g.going) == 0 {
 		return
 	}
+	t := time.Now()
 	g.cluster.Each(len(g.going), func(i int) { g.going[i].record(ctx, g.date) })
 	g.keep(func(p *place) bool { return p.Err == nil })
+	t = trial.Time("ir", t)
 	members := make([]catalog.GroupCommit, len(g.going))
 	commit := &catalog.CommitGroup{Members: make([]*catalog.GroupCommit, len(g.going))}
 	for i, p := range g.going {
@@ -28,6 +32,7 @@ func (g *Group) Commit(ctx context.Context) {
 		g.fail(err)
 		return
 	}
+	defer trial.Time("kd", trial.Time("jc", t))
 	var refused catalog.Refusals
 	if err := refused.UnmarshalVTUnsafe(raw); err != nil {
 		g.fail(vault.Errorf(vault.Unknown, "read the commit of group %s: %w", g.id, err))

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"github.com/lockvault/lockvault/internal/base/trial"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -18,12 +19,14 @@ import (
 // cleanup has moved on or a parent is not pinned at the twin. Nothing that a client can see changes.
 func (g *Group) Prepare(ctx context.Context) {
 	g.seat()
+	t := time.Now()
 	var err error
 	if g.date, err = g.cluster.Today(ctx); err != nil {
 		g.fail(harmless(err))
 		return
 	}
 	g.cluster.Together(func() { g.lookUp(ctx, g.places) }, func() { err = g.open(ctx) })
+	defer trial.Time("hp", trial.Time("fo", t))
 	if err == nil && len(g.going) > 0 {
 		err = g.store(ctx)
 	}
@@ -120,7 +123,9 @@ func (g *Group) open(ctx context.Context) error {
 
 // store makes the chunks and the keys durable at both sites, and drops the members that must try again.
 func (g *Group) store(ctx context.Context) error {
+	t := time.Now()
 	l := g.layOut()
+	trial.Time("gl", t)
 	ids, keys := make([]vault.BackupID, len(g.going)), make([]vault.BackupKey, len(g.going))
 	for i, p := range g.going {
 		rand.Read(keys[i][:])

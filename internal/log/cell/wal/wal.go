@@ -8,8 +8,10 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"github.com/lockvault/lockvault/internal/base/trial"
 	"hash/crc32"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,6 +70,7 @@ type Record interface {
 
 // Append makes the records durable. They are kept until Trim is given at least mark.
 func (l *Log) Append(mark uint64, records ...Record) error {
+	defer trial.Time("ly", time.Now())
 	if err := l.append(mark, records); err != nil {
 		return fmt.Errorf("append to the log in %s: %w", l.dir, err)
 	}

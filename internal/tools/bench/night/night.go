@@ -166,7 +166,7 @@ func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 	figures.Chunks, figures.DuplicateChunks = after.Sites[0].Chunks, after.Sites[0].DuplicateChunks
 	figures.NodeCPU, figures.NodeMemory = (after.NodeCPU - before.NodeCPU).Seconds(), after.NodeMemory
 	figures.GeneratorCPU, figures.GeneratorMemory = (after.OwnCPU - before.OwnCPU).Seconds(), after.OwnMemory
-	fmt.Printf("T %s %.2f n%.1f g%.1f p50 %.0f p99 %.0f\n", cmp.Or(tonight, "-"), figures.Window, figures.NodeCPU, figures.GeneratorCPU, 1e3*figures.P50, 1e3*figures.P99)
+	fmt.Printf("T %s %.2f n%.1f g%.1f p50 %.0f p99 %.0f%s\n", cmp.Or(tonight, "-"), figures.Window, figures.NodeCPU, figures.GeneratorCPU, 1e3*figures.P50, 1e3*figures.P99, trial.Means())
 	return figures, nil
 }
 
