@@ -2,9 +2,11 @@ package node
 
 import (
 	"github.com/lockvault/lockvault/internal/base/trial"
+	"golang.org/x/sys/unix"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"sync"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 // shareCores returns a function that sets this process's threads by a map, unless the operator has.
 func shareCores() func(*site.Map, *site.Node) {
 	var once sync.Once
-	gc := 100
+	gc, batch := 100, false
 	cores := runtime.GOMAXPROCS(0)
 	return func(m *site.Map, self *site.Node) {
 		if os.Getenv("GOMAXPROCS") == "" {
@@ -32,6 +34,15 @@ func shareCores() func(*site.Map, *site.Node) {
 							percent = 400
 						}
 						runtime.GOMAXPROCS(threads)
+						if on := trial.On("batch"); on != batch {
+							batch = on
+							policy := map[bool]uint32{true: unix.SCHED_BATCH}[on]
+							tasks, _ := os.ReadDir("/proc/self/task")
+							for _, task := range tasks {
+								id, _ := strconv.Atoi(task.Name())
+								_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: policy}, 0)
+							}
+						}
 						if percent != gc {
 							gc = percent
 							debug.SetGCPercent(gc)

@@ -108,6 +108,8 @@ func (b *Batcher[In, Out]) enough() int {
 	case b.limits.InFlight != 16:
 	case trial.On("e50"):
 		return min(b.limits.Enough, 50)
+	case trial.On("e400") && b.limits.Enough > 0:
+		return 400
 	case trial.On("e100"):
 		return min(b.limits.Enough, 100)
 	}

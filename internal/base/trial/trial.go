@@ -4,6 +4,8 @@ package trial
 
 import (
 	"os"
+	"runtime"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 var (
 	names atomic.Pointer[[]string]
+	cores = runtime.GOMAXPROCS(0)
 	file  = os.Getenv("TRIAL_FILE")
 )
 
@@ -34,10 +37,25 @@ func On(name string) bool { return slices.Contains(*names.Load(), name) }
 // Begin turns on the designs that TRIALS lists for a night, and returns their names.
 func Begin(night int) string {
 	all := strings.Split(os.Getenv("TRIALS"), ",")
-	tonight := ""
+	tonight := os.Getenv("TRIAL_FIRST")
 	if night > 1 {
 		tonight = all[(night-2)%len(all)]
 	}
+	if runtime.SetMutexProfileFraction(0) > 0 {
+		for _, kind := range []string{"mutex", "allocs"} {
+			f, _ := os.Create(file + "." + kind)
+			_ = pprof.Lookup(kind).WriteTo(f, 0)
+		}
+	}
+	threads := cores
+	if strings.Contains(tonight, "locks") {
+		runtime.SetMutexProfileFraction(10)
+		f, _ := os.Create(file + ".before")
+		_ = pprof.Lookup("allocs").WriteTo(f, 0)
+	} else if strings.Contains(tonight, "gen12") {
+		threads = cores * 3 / 8
+	}
+	runtime.GOMAXPROCS(threads)
 	_ = os.WriteFile(file, []byte(tonight), 0o600)
 	time.Sleep(300 * time.Millisecond)
 	return tonight
