@@ -54,5 +54,5 @@ func Means() (out string) {
 	for _, step := range slices.Sorted(maps.Keys(all)) {
 		out += fmt.Sprintf(" %s%.0f", step[1:], 1e3*all[step][1]/all[step][0])
 	}
-	return out + fmt.Sprintf(" G%.0f", all["fo"][0])
+	return out + fmt.Sprintf(" G%.0f made %.0f", all["fo"][0], all["mM"][0])
 }

@@ -47,6 +47,9 @@ func Begin(night int) string {
 			_ = pprof.Lookup(kind).WriteTo(f, 0)
 		}
 	}
+	if strings.Contains(tonight, "gc2") {
+		runtime.GC()
+	}
 	threads := cores
 	if strings.Contains(tonight, "locks") {
 		runtime.SetMutexProfileFraction(10)

@@ -5,6 +5,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/trial"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -50,6 +51,10 @@ func madeApart(build func() any) func() any {
 		}
 	}()
 	return func() any {
+		defer trial.Time("mM", time.Now())
+		if trial.On("direct") {
+			return build()
+		}
 		wanted <- struct{}{}
 		return <-made
 	}
