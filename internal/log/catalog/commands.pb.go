@@ -1200,11 +1200,9 @@ func (x *CutOff) GetToken() uint64 {
 }
 
 type GroupMember struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Source string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	// The home chooses a parent unless told not to, and the twin pins the one that is named.
-	NoParent      bool   `protobuf:"varint,3,opt,name=no_parent,json=noParent,proto3" json:"no_parent,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It is pinned unchecked.
 	Parent        []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1245,20 +1243,6 @@ func (x *GroupMember) GetId() []byte {
 		return x.Id
 	}
 	return nil
-}
-
-func (x *GroupMember) GetSource() string {
-	if x != nil {
-		return x.Source
-	}
-	return ""
-}
-
-func (x *GroupMember) GetNoParent() bool {
-	if x != nil {
-		return x.NoParent
-	}
-	return false
 }
 
 func (x *GroupMember) GetParent() []byte {
@@ -2276,12 +2260,10 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\"\x1e\n" +
 	"\x06CutOff\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\"j\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"A\n" +
 	"\vGroupMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1b\n" +
-	"\tno_parent\x18\x03 \x01(\bR\bnoParent\x12\x16\n" +
-	"\x06parent\x18\x04 \x01(\fR\x06parent\"G\n" +
+	"\x06parent\x18\x04 \x01(\fR\x06parentJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"G\n" +
 	"\vCommitGroup\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.lockvault.catalog.GroupCommitR\amembers\"V\n" +
 	"\vGroupCommit\x12\x14\n" +

@@ -57,7 +57,8 @@ func idsIn(raw []byte) iter.Seq[vault.BackupID] {
 	}
 }
 
-// openGroup is Begin at the home and Join at the twin, for each member (R3).
+// openGroup pins whatever parents it is asked to. A pin counts only if the parent is seen to be usable
+// afterwards (R3), which one node of each site checks for all the replicas.
 func (m *machine) openGroup(id vault.BackupID, c *OpenGroup) ([]byte, error) {
 	if raw, err := m.opened(id); raw != nil || err != nil {
 		return raw, err
@@ -71,14 +72,8 @@ func (m *machine) openGroup(id vault.BackupID, c *OpenGroup) ([]byte, error) {
 		if len(member.Id) != idSize {
 			return nil, malformed("group")
 		}
-		u := Upload{Source: member.Source}
-		if m.used = 0; id.Home() == m.at.Site {
-			m.chooseParent(&u, member.NoParent)
-		} else {
-			m.pinParent(&u, member.Parent)
-		}
 		g.Members = append(g.Members, member.Id...)
-		copy(g.Parents[i*idSize:], u.Parent)
+		copy(g.Parents[i*idSize:][:idSize], member.Parent)
 	}
 	m.Set(groupKey(m, SecretPrefix(id)), id[:])
 	m.at.Emit(workEvent)

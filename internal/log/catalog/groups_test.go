@@ -28,7 +28,7 @@ func (w *world) newParty(members int) *party {
 func (p *party) opening(parents ...vault.BackupID) *Command {
 	open := &OpenGroup{Node: 1}
 	for i := range p.members {
-		open.Members = append(open.Members, &GroupMember{Id: p.members[i][:], Source: fmt.Sprint("s", i)})
+		open.Members = append(open.Members, &GroupMember{Id: p.members[i][:]})
 	}
 	for i := range parents {
 		open.Members[i].Parent = parents[i][:]
@@ -150,6 +150,16 @@ func TestR3_TheTwinPinsAGroupsParentsUntilItHasDecided(t *testing.T) {
 	require.Equal(t, refsOf(1, 100), w.roots(west))
 	w.carry(p.id)
 	require.Equal(t, refsOf(100), w.roots(west))
+}
+
+func TestR3_AGroupsPinOfAParentThatHasGoneIsVoid(t *testing.T) {
+	w := newWorld(t)
+	gone, live := w.backup(east, &Upload{Source: "s0"}, refsOf(1)), w.backup(east, &Upload{Source: "s1"}, refsOf(2))
+	require.Zero(t, w.erase(gone))
+	pins := GetUpload(w.at(west), w.newParty(2).open(gone, live).id).Group.CloneVT()
+	pins.ForgetVoidPins(w.at(west))
+	require.Equal(t, []vault.BackupID{{}, live}, []vault.BackupID{pins.Parent(0), pins.Parent(1)})
+	require.Equal(t, []vault.BackupID{{}, live}, []vault.BackupID{ParentFor(w.at(east), "s0"), ParentFor(w.at(east), "s1")})
 }
 
 func TestR14_ATwinThatAdoptsAMemberOfAnOpenGroupKeepsItsKey(t *testing.T) {

@@ -69,30 +69,13 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 			return nil, err
 		}
 		u.Source, u.Parent, u.Replaces = original.Source, original.Id, asked.Replaces
-	} else {
-		m.chooseParent(u, c.NoParent)
+	} else if last := Newest(m, u.Source); last != nil {
+		if u.ParentFiles = last.Files; !c.NoParent && usableParent(m, last) {
+			u.Parent = last.Id
+		}
 	}
 	m.at.Emit(workEvent)
 	return m.putUpload(u), nil
-}
-
-// chooseParent is the home's part of R3.
-func (m *machine) chooseParent(u *Upload, none bool) {
-	if head := headOf(m, u.Source); head != nil {
-		var usable bool
-		if u.ParentFiles, usable = m.parent(idAtEnd(head), u.Source); usable && !none {
-			u.Parent = m.bytesOf(idAtEnd(head))
-		}
-	}
-}
-
-// pinParent is the twin's. While packs are being copied, a parent's refs must be claimed like any others (R8).
-func (m *machine) pinParent(u *Upload, parent []byte) {
-	if len(parent) == idSize && packdir.SiteWhole(m) {
-		if _, usable := m.parent(vault.BackupID(parent), u.Source); usable {
-			u.Parent = parent
-		}
-	}
 }
 
 func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
@@ -100,7 +83,9 @@ func (m *machine) join(id vault.BackupID, asked *Upload) ([]byte, error) {
 		return raw, err
 	}
 	u := &Upload{Id: m.bytesOf(id), Source: asked.GetSource(), Epoch: m.meta.epoch}
-	m.pinParent(u, asked.GetParent())
+	if parent, err := vault.ID16[vault.BackupID](asked.GetParent()); err == nil && PinHolds(m, parent) && liveBackup(m, parent).Source == u.Source {
+		u.Parent = asked.Parent
+	}
 	return m.putUpload(u), nil
 }
 

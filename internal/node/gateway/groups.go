@@ -157,9 +157,10 @@ func (s *groups) serveJoin(ctx context.Context, _ *vault.Identity, request *Join
 		return nil, err
 	}
 	reply := &JoinedGroup{Group: new(catalog.Upload)}
-	if err := reply.Group.UnmarshalVTUnsafe(raw); err != nil {
+	if err := reply.Group.UnmarshalVT(raw); err != nil {
 		return nil, err
 	}
+	s.View(reply.Group.Group.ForgetVoidPins)
 	members, keys := slices.Collect(reply.Group.Group.IDs()), make([]vault.BackupKey, len(request.Keys))
 	if len(members) != len(keys) {
 		return nil, vault.Errorf(vault.Invalid, "a group of %d came with %d keys", len(members), len(keys))

@@ -36,6 +36,7 @@ type Cluster interface {
 	// Wrap stores the shards of keys at this site, under secrets that the group has opened.
 	Wrap(ctx context.Context, group vault.BackupID, ids []vault.BackupID, keys []vault.BackupKey) ([]*catalog.Wrap, error)
 	// Join logs the command that opens the group at the twin, and then does there what Wrap does.
+	// The group that it returns names only the parents whose pins hold.
 	Join(ctx context.Context, open *catalog.Command, keys []vault.BackupKey) (*catalog.Upload, []*catalog.Wrap, error)
 
 	NewPack() vault.PackID

@@ -74,7 +74,7 @@ func TestR16_ASaveThatBeganOnALogWhichHasBeenLostStartsAgain(t *testing.T) {
 	require.ErrorIs(t, old.Err, vault.Stale)
 }
 
-func TestR3_AMemberWhoseParentTheOpeningDidNotChooseStartsAgain(t *testing.T) {
+func TestR3_AMemberWhoseParentHasGoneStartsAgain(t *testing.T) {
 	orphan := &group.Member{ID: vault.NewBackupID(0, 0, 1, 2), Source: "a", Parent: vault.NewBackupID(0, 0, 1, 4)}
 	require.Len(t, prepare(t, orphan, &group.Member{ID: vault.NewBackupID(0, 0, 1, 3), Source: "b"}).joined, 1)
 	require.ErrorIs(t, orphan.Err, vault.Stale)

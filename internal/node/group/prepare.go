@@ -84,7 +84,7 @@ func (g *Group) opening() *catalog.Command {
 	open := &catalog.OpenGroup{Node: uint32(g.node), Members: make([]*catalog.GroupMember, len(g.going))}
 	for i, p := range g.going {
 		member := &members[i]
-		member.Id, member.Source, member.NoParent = p.ID[:], p.Source, p.NoParent
+		member.Id = p.ID[:]
 		if p.Parent != (vault.BackupID{}) {
 			member.Parent = p.Parent[:]
 		}
@@ -93,7 +93,7 @@ func (g *Group) opening() *catalog.Command {
 	return &catalog.Command{Id: g.id[:], Op: &catalog.Command_OpenGroup{OpenGroup: open}}
 }
 
-// open logs the group at its home. A member goes on only with the parent that the log has chosen (R3).
+// open logs the group at its home. A member goes on only if its parent is still the one to build on, now that it is pinned (R3).
 func (g *Group) open(ctx context.Context) error {
 	raw, err := g.cluster.Propose(ctx, g.opening())
 	if err != nil {
@@ -104,17 +104,25 @@ func (g *Group) open(ctx context.Context) error {
 		return vault.Errorf(vault.Failed, "read group %s: %w", g.id, err)
 	}
 	g.epochs[g.id.Home()] = vault.Cycle(opened.Epoch)
-	var cutOff uint64
-	g.cluster.View(func(r rsm.Reader) { cutOff = catalog.LastCutOff(r) })
-	g.keep(func(p *place) bool {
-		if opened.Group.Parent(p.at) != p.Parent {
-			p.Err = vault.Errorf(vault.Stale, "backup %s does not build on the last backup of %q", p.ID, p.Source)
-		} else if p.CutOff != cutOff {
-			p.Err = vault.Errorf(vault.Stale, "backup %s began before an erasure case was reviewed, or its cell restarted", p.ID)
-		}
-		return p.Err == nil
+	g.cluster.View(func(r rsm.Reader) {
+		cutOff := catalog.LastCutOff(r)
+		g.keep(func(p *place) bool {
+			if p.Parent != p.wantedParent(r) {
+				p.Err = vault.Errorf(vault.Stale, "backup %s does not build on the last backup of %q", p.ID, p.Source)
+			} else if p.CutOff != cutOff {
+				p.Err = vault.Errorf(vault.Stale, "backup %s began before an erasure case was reviewed, or its cell restarted", p.ID)
+			}
+			return p.Err == nil
+		})
 	})
 	return nil
+}
+
+func (m *Member) wantedParent(r rsm.Reader) vault.BackupID {
+	if m.NoParent {
+		return vault.BackupID{}
+	}
+	return catalog.ParentFor(r, m.Source)
 }
 
 // store makes the chunks and the keys durable at both sites, and drops the members that must try again.

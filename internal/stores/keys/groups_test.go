@@ -23,7 +23,7 @@ type party struct {
 func (w *world) openGroup(number uint64, members ...vault.BackupID) *party {
 	p, open := &party{id: vault.NewBackupID(0, 0, 2, number), members: members}, new(catalog.OpenGroup)
 	for _, id := range members {
-		p.keys, open.Members = append(p.keys, keys.NewKey()), append(open.Members, &catalog.GroupMember{Id: id[:], Source: "a"})
+		p.keys, open.Members = append(p.keys, keys.NewKey()), append(open.Members, &catalog.GroupMember{Id: id[:]})
 	}
 	w.log(0, &catalog.Command{Id: p.id[:], Op: &catalog.Command_OpenGroup{OpenGroup: open}})
 	w.wrapGroup(p)
