@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"testing"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -39,9 +40,13 @@ func worthCompressing(plain []byte) bool {
 	return equalPairs > byChance+byChance/8 || equalPairs < byChance-byChance/8
 }
 
-// madeApart runs build on a goroutine that belongs to no caller. zstd's coders hold
-// channels, and one made inside a testing/synctest bubble is fatal to use after it.
+// madeApart runs build, in tests, on a goroutine that belongs to no caller. zstd's coders hold channels, and one made
+// inside a testing/synctest bubble is fatal to use after it. Elsewhere a caller must not wait: all that ran
+// meanwhile would find the pool empty too, and each would queue for a coder of its own.
 func madeApart(build func() any) func() any {
+	if !testing.Testing() {
+		return build
+	}
 	wanted, made := make(chan struct{}), make(chan any)
 	go func() {
 		for range wanted {
