@@ -43,10 +43,10 @@ func bugs() map[string]plantedBug {
 		"GuessTrusted": {guessTrusted(), history.CleanupIsSafe},
 		// A group does not claim a pack that was registered before its epoch.
 		"PackTrusted": {bug{call: packsLiveAfter(math.MaxUint32)}, history.CleanupIsSafe},
-		// A member builds on the parent that its client read, whatever the opening chose.
-		"ParentAssumed": {parentAssumed(true), history.CleanupIsSafe},
+		// A member builds on a parent that neither site has pinned.
+		"ParentAssumed": {bug{call: twinsPinAssumed, propose: pinNothing}, history.CleanupIsSafe},
 		// A member takes the home's pin for the twin's too.
-		"TwinsPinAssumed":     {parentAssumed(false), history.CleanupIsSafe},
+		"TwinsPinAssumed":     {bug{call: twinsPinAssumed}, history.CleanupIsSafe},
 		"ShardsBeforeOpening": {shardsBeforeOpening(), history.SavedTwice},
 		"TwinLetsGo":          {bug{call: twinLetsGo}, history.ListingsAgree},
 		// A save that no log knows of yet is withdrawn without a tombstone.
@@ -203,17 +203,25 @@ func guessTrusted() bug {
 	}}
 }
 
-func parentAssumed(atHomeToo bool) bug {
-	return bug{propose: func(p *process, machine rsm.Machine, command []byte, propose pass) ([]byte, error) {
-		c := decode(machine, command)
-		result, err := propose(command)
-		if err != nil || c.GetOpenGroup() == nil || !atHomeToo && vault.BackupID(c.Id).Home() == p.cell.site {
-			return result, err
-		}
-		u := decoded[catalog.Upload](result)
-		u.Group.Parents = groupAsAsked(c).Group.Parents
-		return u.MarshalVT()
-	}}
+func twinsPinAssumed(_ *process, method string, request []byte, send pass) ([]byte, error) {
+	reply, err := send(request)
+	if err != nil || method != joinMethod {
+		return reply, err
+	}
+	joined := decoded[gateway.JoinedGroup](reply)
+	joined.Group.Group.Parents = groupAsAsked(decoded[gateway.JoinGroup](request).Open).Group.Parents
+	return joined.MarshalVT()
+}
+
+func pinNothing(_ *process, machine rsm.Machine, command []byte, propose pass) ([]byte, error) {
+	c := decode(machine, command).CloneVT()
+	if c.GetOpenGroup() == nil {
+		return propose(command)
+	}
+	for _, member := range c.GetOpenGroup().Members {
+		member.Parent = nil
+	}
+	return propose(c.Encode())
 }
 
 func groupAsAsked(open *catalog.Command) *catalog.Upload {
@@ -253,6 +261,7 @@ func shardsBeforeOpening() bug {
 			}
 			joined := decoded[gateway.JoinedGroup](reply)
 			joined.Group = decoded[catalog.Upload](opened)
+			there.log.View(joined.Group.Group.ForgetVoidPins)
 			return joined.MarshalVT()
 		},
 	}
