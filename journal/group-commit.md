@@ -38,41 +38,81 @@ The batchers had gaps, meant to make batches larger. With a group as the unit th
 | No gaps, and a second group starts only with 200 members | 4.63 | 70 |
 | The same, with 2 ms of timer slack | 4.48 | 64 |
 
-c1d6b5b keeps one rule: a batch leaves when the one ahead is through, or beside it once it has enough members. A cell on one host has two entry nodes,
-and others have four. One was a little faster, but then a single death or pause stops all of a cell's backups at once.
+c1d6b5b kept one rule: a batch leaves when the one ahead is through, or beside it once it has 200 members. A cell on one host had two entry nodes,
+because one death would otherwise stop all of a cell's backups. That reason was wrong: the slowest backup waits as long either way. Both changed later, as below.
 
 ## Other designs
-| Design | How it was measured | Result |
-| --- | --- | --- |
-| An upload each | Built: 2c308be, above | 1.1 to 1.2 times slower |
-| Groups with timed gaps | Built: 0a7ce8c, above | 1.1 times slower |
-| One crossing, with tickets in place of the group's opening, and a twin that may refuse | Not built. Halving the round trip takes away as much waiting as one crossing would | 4.60 s, against 4.35 to 5.16 |
-| No waiting for disks | Not built. The cluster on tmpfs bounds any saving of syncs | 6.33 s against 6.16, in a slow hour |
-| Twice as many backups at once | `--at-once 4096`, which hides any latency | 4.53 s, with 18% of the cores still idle |
+Whole runs were too dear and too noisy to tell designs apart. So I built them all into one program, which switches every process from one to the next between
+nights: 8d19c3c to 08d7411, removed in 96500c9. They are right only while nothing fails, so each figure is the most that a safe version could gain.
 
-None of the three bounds left the noise. One crossing would also let the twin refuse a backup that the home has logged, which R5 and R6 rule out today,
-and would need cleanup to check at apply where it now trusts pins. I would not weaken those for a gain that I could not measure.
+These are later nights without cleanup, in four sittings. The trial's step timers share a lock, and the processors waited for their host in B and D,
+so all are slower than the product. Seconds, with the nodes' CPU seconds in brackets:
+
+| Design | A | B | C | D |
+| --- | --- | --- | --- | --- |
+| Groups, as they were | 5.99, 6.29, 5.82 (88) | 7.08, 6.85, 7.55, 9.73 (103) | 5.95, 5.80, 7.61 (88) | 7.14, 7.04 (101) |
+| One crossing | 5.55 (85) | 7.51 (113) | | |
+| Manifests kept in memory, so Hello reads no key | 6.27 (82) | 6.93 (90) | | |
+| Parents checked once a site, not on each replica | 5.94 (88) | | | |
+| Four entry nodes on the host, not two | | 9.86 (143) | | |
+| **One entry node** | | 6.00 (82) | 5.77 (78) | 7.30, 6.91 (91) |
+| **One, and only a full group leaves early** | | | 5.98 (79) | 6.72 (86) |
+| The first three together, with no compression, and stacks grown ahead | 5.29 (79) | | | |
+| Nothing stored: the floor | 3.80 (47) | 5.10 (60) | 4.17 (52) | 4.54 (49) |
+
+The two in bold stayed. A group costs the nodes about 40 ms of CPU whatever its size: seven rounds of the logs, eighty syncs and 150 calls. They take a night from about 400 groups to 220.
+
+**One crossing.** The home draws the twin's key shards itself, logs its intent as soon as its own copies are durable, and sends the decision after the pack without waiting for an answer.
+It pays only where the processors are idle. On 16 cores:
+
+| Backups at once | Median with two crossings, ms | With one |
+| --- | --- | --- |
+| 64 | 90, 80 | 62, 54 |
+| 384 | 110, 106 | 98, 101 |
+| 2,048 | 302, 297, 330, 299, 288 | 318, 280 |
+
+At the peak its groups leave sooner, so there are twice as many, and they cost what the crossing saved. A safe version must also let the twin refuse a backup that the home has logged,
+which R5 and R6 rule out, and check claims at apply. I would not do that to the only copy for 25 ms off a backup that nobody waits for.
+
+**Manifests in memory** save 8% of the nodes' CPU and nothing that shows in the window. A node that is cut off would keep the way into an erased backup.
+
+**Parents checked once** was also built in full, with tests: 79bcad4, removed in 96500c9. The log pins whatever it is asked to, and one node a site checks the parent afterwards.
+It saves up to 4% of the nodes' CPU. But "no chunk of a pinned parent is reclaimed" stops being true of the log, and the simulator could no longer catch one of its planted bugs.
+I first meant to drop the pins altogether, since a group holds an epoch. That loses a slot which was condemned just before its parent committed.
+
+**A profile-guided build** took 2% off the CPU of the night with cleanup, in three alternating pairs, and added three CPU minutes to a build. It is not used.
 
 ## The floor
-The night is bound by CPU, and most of that is not the protocol's. Costs of one later-night backup with all 32 cores busy:
+In the floor's trial a node takes the connection, answers Hello, verifies the Save, seals the root and answers. It logs, stores and sends nothing.
+**That takes 63 to 70% of the real night**, so 3.1 to 3.4 s where a night takes 4.9. No way of committing can reach 3 s on this machine, with the clients on the same cores.
+Its p99 is 320 to 410 ms, so the same holds for 250 ms. My first estimate from profiles, 3.3 s, was right.
 
-| Part | µs |
+| A later backup's costs | µs |
 | --- | --- |
 | Its own TLS connection, both ends, resumed | 800, of which the key exchange is 132 |
 | Writes and syncs, mostly in the kernel | 240 |
 | Applying the log on every voter | 144 |
 | Compressing, at the client | 112 |
 
-The clients alone use 45 CPU seconds a night, on the same cores as the nodes. With the nodes' half of the connections, their writes and their applying,
-the floor is about 90 CPU seconds, or 3.3 s. A later night uses 110 to 125. So 3 s is out of reach on one machine while each machine keeps its own connection.
-About a fifth of the time is idle even so, between the wakings of 16 processes' threads.
+A quarter of the processors' time is idle, at the floor too. Each round trip of a client queues for 20 ms, while a whole log round takes 11. The one process that plays
+2,048 machines spends much of that on its heap's lock and on the context that all its backups share. Real machines share neither, but the workload is frozen, so I left it.
 
-A group has about 150 members. Preparing takes 57 ms and committing 55, of which the link is 20 each. A log step takes 10 ms, though its sync takes 1.3.
+The first night has a floor too. On 16 cores at `--scale 0.3`:
 
-On the first night nobody can resume a session. A full post-quantum handshake costs 1.5 ms, a quarter of that night, and sealing and verifying chunks a fifth.
+| First night | Seconds | CPU of nodes and clients, s | Sent |
+| --- | --- | --- | --- |
+| As it is | 7.09 | 62 and 42 | 526 MiB |
+| No compression | 5.39, 5.23 | 51 and 25 | 930 MiB |
+| Nothing stored | 5.07, 4.57 | 31 and 38 | 513 MiB |
 
-Night 5 costs the nodes 101 CPU seconds where night 4 costs 85. The erasures' calls are only 2% of it, so I did not batch them further.
-By then the records have left memory for Pebble, and reading them back costs 7 s. Removing records, walking refsets and tracing cost 5 more.
+So the floor is two thirds of it, and half of 2c308be's is out of reach. Nobody can resume a session that night, and a full post-quantum handshake costs 1.5 ms.
+The other design for it is 2c308be's, which asks before it sends: see the first table.
+
+## The queue for compressors
+One first night in three had a p99 of 2 to 11 s. The step timers put it in the client, between Hello and Save, where nothing should wait.
+zstd's coders come from a pool, and a single goroutine made new ones, for the sake of tests on simulated time. A backup that found the pool empty went to sleep there,
+so the next found it empty too. In one night 1,638 backups queued, for 1.7 s on average, each for a compressor of its own, while the first ones lay idle.
+Any night could start that way after two collections. It is as old as 74c26f6, and a node's decompressors had the same queue. Since 89945f8 the caller makes its own.
 
 ## Against the earlier releases
 Night 5 in seconds, alternating, with new seeds. The later code is 6afcc28 in the first row and 037ef12 in the second, which differ in no node or client code.

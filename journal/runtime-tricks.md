@@ -23,6 +23,13 @@ The two that touch the heap then ran whole nights, alternating:
 | Night 5 | 7.85, 6.30, 6.53 | 6.67, 6.07, 6.02 |
 | Night 3 of `--real --scale 0.1` | 0.34, 0.31, 0.31 | 0.37, 0.33, 0.34 |
 
+Two were tried again later, switched from night to night in one run (5bb53ae). Neither came near 5%:
+
+| Seconds | Without | With |
+| --- | --- | --- |
+| Growing stacks ahead | 5.82, 6.29; 7.55, 7.08 | 5.87; 7.19 |
+| Batch scheduling of the nodes | 5.95, 5.80; 7.14, 7.04 | 5.84; 8.49 |
+
 ## What it costs
 The night of large machines is about 7% slower without them. A profile of night 5 shows 3% of the nodes' time in growing stacks, which the workers had avoided.
 I took both losses: the window did not get longer, and `GOGC` and `GOMEMLIMIT` now mean on a node what they mean anywhere.
