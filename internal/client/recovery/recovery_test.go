@@ -27,13 +27,13 @@ func TestTheManualsPlanIsReadAsEditorsSaveIt(t *testing.T) {
 	text := manualsPlan(t)
 	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 	require.NoError(t, err)
-	at := time.Date(2027, 1, 4, 18, 0, 0, 999_999_999, time.UTC)
+	at := time.Date(2027, 1, 4, 18, 0, 0, 999_999_999, time.FixedZone("", 3600))
 	for _, saved := range []string{text, wide, "\ufeff" + text, strings.ReplaceAll(text, "\n", " \r\n")} {
 		plan, err := parse([]byte(saved), now)
 		require.NoError(t, err)
 		require.Equal(t, &Plan{Deadline: time.Hour, Steps: []Step{
-			{Sources: []string{"records-db", "pacs-*"}, To: "/srv/recovered/{source}", Critical: true, At: at, at: "2027-01-04 18:00"},
-			{Sources: []string{"web*"}, To: "/srv/recovered/{source}", At: at, at: "2027-01-04 18:00"},
+			{Sources: []string{"records-db", "pacs-*"}, To: "/srv/recovered/{source}", Critical: true, At: at, at: "2027-01-04 18:00+01:00"},
+			{Sources: []string{"web*"}, To: "/srv/recovered/{source}", At: at, at: "2027-01-04 18:00+01:00"},
 		}}, plan)
 	}
 }
@@ -43,8 +43,8 @@ func TestNoSlipPassesInSilence(t *testing.T) {
 		{"critical: true", "critcal: true"}:          `line 6: unknown key "critcal"`,
 		{"critical: true", "critical:"}:              "line 6: one value",
 		{"critical: true", "critical: ture"}:         "true or false",
-		{"2027-01-04 18:00", "04/01/2027"}:           "line 1",
-		{"2027-01-04 18:00", ""}:                     "line 1: one value",
+		{"2027-01-04 18:00+01:00", "04/01/2027"}:     "line 1",
+		{"2027-01-04 18:00+01:00", ""}:               "line 1: one value",
 		{"deadline: 1h", "deadline: 60"}:             "line 2",
 		{"[records-db, 'pacs-*']", "records-db, db"}: "go in a list",
 		{"[records-db, 'pacs-*']", "[]"}:             "line 4",
