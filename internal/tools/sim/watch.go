@@ -173,8 +173,10 @@ func (w *world) checkListed(all states, c *cell, b *catalog.Backup, holders hold
 		w.fail(history.ErasedIsGone, "%v lists %v after its removal", c, id)
 	case b.Lock.GetUntil() < here.lock:
 		w.fail(history.LocksHold, "%v shortened the lock of %v", c, id)
-	case holders.atMost(id) < vault.DataShards && w.seen[id].first.After(w.reopened[c.site]) && confirmed(all, id):
+	case holders.atMost(id) < vault.DataShards && w.mustHold(all, c, id):
 		w.fail(history.SavedTwice, "%v lists %v, and cannot read its key", c, id)
+	case !packdir.SiteWhole(state) && w.mustHold(all, c, id) && lacksPack(all[c.site], here.refs):
+		w.fail(history.SavedTwice, "%v lists %v, and has yet to copy its packs", c, id)
 	case fresh && refs != nil && !bytes.Equal(refs.Encode(), here.refs.Encode()):
 		w.fail(history.ListingsAgree, "the sites have different refsets for %v", id)
 	}
@@ -188,6 +190,20 @@ func (w *world) checkListed(all states, c *cell, b *catalog.Backup, holders hold
 	} else if other != nil && !bytes.Equal(b.SealedManifest, other.SealedManifest) {
 		w.fail(history.ListingsAgree, "the sites have different tries at %v", id)
 	}
+}
+
+// mustHold excuses a site that was on old disks only for earlier backups, and only until it says that it has copied everything.
+func (w *world) mustHold(all states, c *cell, id vault.BackupID) bool {
+	return confirmed(all, id) && (w.seen[id].first.After(w.reopened[c.site]) || packdir.SiteWhole(all[c.site][c.id]))
+}
+
+func lacksPack(cells []rsm.Reader, refs refset.Set) bool {
+	for id := range refs {
+		if state := cells[id.Cell()]; state != nil && packdir.Get(state, id) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // confirmed is false while the home waits for a site that was on old disks to fetch the backup's key (R16).
