@@ -187,11 +187,12 @@ func (s *striker) ofCell(count int) []string {
 	return names[:min(count, len(names))]
 }
 
-// entryNodes picks a catalog cell, and one of its second to fifth nodes at each site. Small backups meet there.
+// entryNodes picks a catalog cell, and at each site its second node or, now and then, the third.
+// On one host small backups meet at the second, and at the third for a while after that has failed.
 func (s *striker) entryNodes() (names []string) {
 	cell := s.catalogCell()
 	for _, site := range []string{s.siteName(1), s.siteName(2)} {
-		names = append(names, s.members(site, cell)[1+s.random.IntN(4)])
+		names = append(names, s.members(site, cell)[1+s.random.IntN(4)/3])
 	}
 	return names
 }
