@@ -98,11 +98,11 @@ with `bench night --nodes 1000 --scale 0.4 --nights 2`. Each row is one run, and
 | Controls start only once the suspect is late | 43,000 | **Twelve healthy nodes were demoted.** Most likely the controls missed the stall that the suspect had met |
 | The suspect alone is probed first, and then all afresh | 29,000 and 43,000 | In a stall every suspect is late. A follower's calls touch no disk, so they were no yardstick |
 | That first round has one control, and a late control raises the bar | 7,300 | Requests to be probed still started whole rounds |
-| Requests go through the first round too (kept) | 0, in both of two runs | |
+| Requests go through the first round too (kept) | 0, in each of three runs | |
 
-Other changes made the last two runs' nights half as long, so they were less overloaded than the first four. The one that was counted apart sent 26 probes in its first night, and elected and demoted nobody in either.
-The start of the 1,000 processes still sends 35,000, once. Its nodes really are unequal, since some are still starting.
+Other changes made the last three runs' nights half as long, so they were less overloaded than the first four. Two were counted apart from their start: they sent 26 and 13 probes in the first night, and elected and demoted nobody in either night.
+The start of the 1,000 processes still sends 25,000 to 35,000, once, most likely because nodes that are still starting do lag.
 
-Whoever finds a node stopped now tells its cell, so repair learns of a death from the leader's heartbeats. A ping after 30 s without word covers a lost message. Pings fell to under 2,000 a night.
+Whoever finds a node stopped now tells its cell, so repair learns of a death from the leader's heartbeats. A ping after 30 s without word covers a lost message. Pings fell to 2,000 a night at most.
 
 The first round costs a slow node's clients some time. The slowest backup in simulated time, over ten runs each of a leader and of a follower: slow disk 0.65 s, hung disk 0.72, slow link 1.07, lossy link 1.41.

@@ -1,0 +1,51 @@
+# A node killed or paused at the peak
+
+## The problem
+
+With a leader or an entry node killed at the night's peak, the slowest backup should take under 1 s, and under 2 s if the node is paused. It took up to 1.5 s and 3.3 s.
+
+All figures are from `bench night --scale 0.4 --at-once 1024 --nights 2` with one of its four faults, on 16 nodes and 16 cores, with a new seed each time. Other work shared the disk.
+A trial build wrote down every call that failed or was late, and each slow backup's groups and waits.
+
+## Where the time went
+
+The guess was the election. But **with no fault at all the slowest backup took 1.0 s**, at a median of 0.21. Its trace read: a group of 0.25 s, a wait of 0.43, and another group.
+Cleanup had reclaimed a chunk whose index entry was still there. The backup found out by its claim, took the pack for one still being stored, and waited for it.
+If it then lost the race to replace the entry, it went through a third group. A fault only added its own stall to that chain. After a pause some backups used up
+their three groups and began again as large ones, which was the 3.3 s.
+
+A killed leader's cell had a new one after 0.3 s, of which the election took a few milliseconds. The rest was ticks.
+
+## What was built
+
+The slowest backup in seconds, one run each unless more are given. Each row includes those above it.
+
+| Design | No fault | Leader killed | Entry killed | Leader paused | Entry paused |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.01, 0.94 | 1.40, 1.50 | 1.14 | 3.26, 2.41 | 1.84 |
+| Followers give a refusing leader up at once, and stand in turn. The wait for a winner's pack runs beside the backup's group | 2.19 | 1.17 | 1.09 | 1.78 | 2.22 |
+| A lookup drops what this node's log shows as reclaimed | 1.00 | 0.89 | 0.97 | 1.77 | 1.83 |
+| No wait for slots that this node's log shows as reclaimed | 0.72 | 0.76 | 0.97 | 2.22 | 1.78 |
+| No wait for any pack that has outlived a cleanup | | | 0.72, 0.75 | 1.89, 1.51 | 1.90 |
+| Followers give a silent leader up when the transport does (kept) | | **0.67, 0.78, 0.69** | **0.76, 0.75, 0.78** | **1.22, 1.67, 1.45** | **1.51, 2.35, 1.43** |
+
+The second row's run without a fault was disturbed: its median was twice the others'. From the fourth row on, the build also has other changes to groups and entry nodes.
+In the last row no backup failed, and every listing and restore matched. Earlier runs stopped before the restores.
+
+The fourth row still had waits of 0.24 s, most likely where the other site had swept first. No timer was shortened. In simulated time a killed leader now stalls a proposal for 25 ms, from 300.
+
+## What is left
+
+**A paused entry node missed in one run of three.** The floor is what that fault's clients must wait. In the traces their calls failed after 1.2 s, which is a second's patience and the tick in which
+the node was last heard, and their next try took a median backup's 0.26 s. That makes about 1.45 s, as in the two good runs.
+The bad run was not traced. It alone ended with duplicates, 516 of 1.2 million chunks, so the likely cause is rows that the paused node had published for a pack that it never stored: each costs a further group.
+A pack's ID could name its maker, so that a lookup passed over the unstored packs of a node that is down. That would take random bits from the ID, and was not built.
+
+A shorter patience would buy the rest, and cost false verdicts on every overloaded night.
+
+## What it costs
+
+A shorter wait for a winner could leave more duplicates. On six contested cores, with a median backup of 1.4 s, two runs ended with 0 and 3 of 460,000 chunks duplicated, and two with the whole wait with none.
+
+A refusal does not come of overload, and the transport's verdict already counted at the next tick, so no new reason to elect was added. Sixteen nodes and 4,096 clients on two contested cores, with a median backup
+of 9 to 27 s, elected nobody after the start in two runs, against one election in two runs before. Nobody was demoted. For 1,000 processes see [slow nodes](slow-nodes.md#overload-must-send-no-probes).
