@@ -4,7 +4,59 @@
 
 The rules R3 to R15 close races that need three or four things to go wrong in one order. Tests on real processes reach a few thousand such orders, and cannot replay one. [docs/simulation.md](../docs/simulation.md) says what the simulator checks and how to run it. All times here are from a heavily shared machine.
 
-## Design
+## The design now: whole nodes
+
+The first simulator, [described below](#the-first-design-restated-drivers), restated most of the services. Every change to a protocol had to be made twice, and a mistake
+in the real drivers could not show. Three designs were built and run:
+
+| Design | CPU a seed | Backups a seed | Replays | `gateway` | `twin` | `keys` | `packs` | `index` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Real state machines under restated drivers (last at 44d965d) | 0.3 s | 76 | Exactly | 7% | 14% | 0% | 0% | 0% |
+| Whole nodes with TLS between them (`internal/node`'s power cuts) | 6.1 s | 37 | No | | | | | |
+| Whole nodes, calls carried by the simulation | 1.9 s | 27 | No | 88% | 90% | 85% | 74% | 91% |
+
+The percentages are statements covered, without generated code, by 40 and by 100 seeds. The third design also covers 96% of `group`, 86% of `cleanup` and 84% of `rebuild`.
+
+I expected Raft and Pebble to be what made whole nodes dear, and meant to put a model of the log under them. The profile said otherwise: 28% was
+the index opening an iterator for each of thousands of empty partitions after a restart, and 21% was TLS handshakes. The first was a flaw in the
+product, and is fixed. The second goes if nodes call each other's servers directly, which is also the place to lose and delay whole calls. So the log
+stayed real. It is about a quarter of what is left, and the rest of the profile is flat. A wrapper makes it as unkind as its contract allows.
+
+The clients, their record and its checker are the history check's, so what a promise means is written once. A check from outside alone is too blunt:
+a reclaimed chunk shows only if its backup lives until compaction, and the other site mends it. So a watcher looks at the states too. It needs no
+lock on the world, because simulated time stands still while it runs.
+
+What it cost: a seed no longer replays, and has far fewer backups for its CPU. Against the first, every run keeps a trace. Each failure
+below was explained from its trace, with no second run. Each seed has a process of its own, so a panic or a hang names its seed.
+
+### Planted bugs
+
+All 14 of the first simulator are still caught. They now alter calls and commands, since an overlay of the product's files would break with every edit to those.
+The search skips plans that lack what a bug needs.
+
+Each fell within the first 170 seeds, in a search from seed 0. That varies from run to run: the rarest have also taken over 500.
+
+Four lessons. The history check's own load gave two cleanup cycles in 20 seconds, because slow streams hold epochs, so most runs now have only small backups that are erased at once.
+A forgotten cut-off escaped over a hundred fitting runs, since a case with redactions takes over five seconds; with cases that have nothing to redact, it fell to about the twentieth.
+But each closing turns away all slow saves, and with that officer in every run the bugs that need a slow group hid. So only some runs have one.
+And a planted bug that alters a message goes quiet when the message's type changes, so two of them run in every `go test`.
+
+### What it found in its first hour
+
+| Seeds | Bug | Fix |
+| --- | --- | --- |
+| 1 of 300 | A site on old disks that had forgotten a backup took over its tombstone, and acknowledged the erasure without a drain. A restore from before the restart could go on for up to 4 s. | A node vouches for such a removal only once it has run for a lease's length. |
+| 2 of 100 | A twin went back to disks from the middle of an erasure that its home had finished. It never signed the receipt again. | A twin that is asked to sign finishes its part first. |
+| 3 of a few hundred | A commit whose inherited chunks had been reclaimed was refused as unavailable. The client repeated it for five minutes, and held up cleanup and cases. | The refusal is final, and a folder is saved again at once. |
+
+The first simulator could not have found these: it restated `finish`, had no receipts, and had its own client. The checker was wrong twice. It did not let a home on old disks
+forget an unconfirmed commit whose client was interrupted, or went on to repeat it. Three alarms were the watcher's own mistakes.
+
+After those fixes, 600 seeds at 5aea797 (16,247 backups, 640,555 logged commands), about 480 at 8a082c5 and 200 more broke no promise.
+
+## The first design: restated drivers
+
+The sections from here to the long runs are about the first simulator.
 
 There were two ways, and each has a blind spot, so both exist.
 

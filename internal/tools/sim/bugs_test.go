@@ -97,10 +97,14 @@ func canShow(bug string, p plan) bool {
 	switch bug {
 	case "CutOffForgotten":
 		return p.forgetsCase
+	case "CutOffIgnored":
+		return p.officer && p.churn > 0
+	case "WithdrawalUnlogged":
+		return (p.slow == joinMethod || p.slow == commitGroup) && p.churn > 0 && p.stalled > 0.01
 	case "WallClockTicks":
 		return p.wildClocks && p.churn > 0
 	case "GuessTrusted", "PackTrusted", "TwinsPinAssumed":
-		return p.slow == joinMethod && p.churn > 0
+		return p.slow == joinMethod && p.churn > 0 && !p.officer
 	}
 	return p.churn > 0
 }

@@ -14,6 +14,7 @@ type plan struct {
 	packCell  bool // the last cell holds packs, and no catalog
 
 	people, nightly, churn int // clients
+	officer                bool
 	cleanupGap             time.Duration
 	pause                  time.Duration
 
@@ -39,7 +40,7 @@ func drawPlan(seed uint64) plan {
 		seed: seed, cellCount: pick(r, 1, 1, 1, 2), packCell: pick(r, false, true),
 		people: pick(r, 1, 4), nightly: pick(r, 2, 4), pause: 600 * time.Millisecond,
 		lost: pick(r, 0, 0.001, 0.005), late: pick(r, 0.001, 0.004, 0.015), repeated: pick(r, 0.01, 0.05, 0.15),
-		stalled: pick(r, 0, 0.003, 0.01), death: pick(r, 0, 0.001, 0.004),
+		stalled: pick(r, 0, 0.005, 0.04), death: pick(r, 0, 0.001, 0.004),
 		slow: pick(r, "", joinMethod, joinMethod, "twin.relay", openGroup, commitGroup),
 		gap:  pick(r, 2*time.Second, 5*time.Second, 12*time.Second), wildClocks: pick(r, false, true), oldDisks: pick(r, false, false, true),
 	}
@@ -47,6 +48,7 @@ func drawPlan(seed uint64) plan {
 		p.people, p.nightly, p.churn, p.pause, p.cleanupGap = 0, 0, 6, 150*time.Millisecond, 100*time.Millisecond
 	}
 	p.forgetsCase = p.oldDisks && p.churn > 0 && r.IntN(2) == 0
+	p.officer = p.forgetsCase || r.IntN(5) == 0
 	p.packCell = p.packCell && p.cellCount > 1
 	return p
 }

@@ -86,7 +86,8 @@ func (w *world) run(ctx context.Context) {
 	go w.watch(ctx)
 
 	verdict, err := history.Run(ctx, &stage.Cluster{Config: w.admin, Issue: w.issue}, history.Options{
-		Seed: w.seed, Clients: w.people, Machines: w.nightly, Churn: w.churn, Pause: w.pause, For: stormFor, Record: &w.record, Simulation: w,
+		Seed: w.seed, Clients: w.people, Machines: w.nightly, Churn: w.churn, Officer: w.officer,
+		Pause: w.pause, For: stormFor, Record: &w.record, Simulation: w,
 	})
 	if ctx.Err() == nil {
 		w.take(must(verdict, err))

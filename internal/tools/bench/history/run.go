@@ -23,9 +23,11 @@ type Options struct {
 	Clients int
 	// Machines are further clients, which make one small backup after another.
 	Machines int
-	// Churn, if not 0, replaces the specialists with one officer and so many clients that make and erase
-	// small backups. Few uploads then hold cleanup up.
+	// Churn, if not 0, replaces the specialists with so many clients that make and erase small backups.
+	// Few uploads then hold cleanup up.
 	Churn int
+	// Officer adds one to those. Each case that it closes turns away all the small backups under way.
+	Officer bool
 	// Pause is a client's mean time between requests.
 	Pause time.Duration
 	// The load lasts until Faults have struck or For has passed. Either may be 0.

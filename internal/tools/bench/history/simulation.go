@@ -38,7 +38,9 @@ func (r *run) chooseJobs() []func(*worker, context.Context) error {
 	jobs := specialists()
 	switch {
 	case r.options.Churn > 0:
-		return append(slices.Repeat([]func(*worker, context.Context) error{(*worker).churn}, r.options.Churn), (*worker).hurryCase)
+		if jobs = slices.Repeat([]func(*worker, context.Context) error{(*worker).churn}, r.options.Churn); r.options.Officer {
+			jobs = append(jobs, (*worker).hurryCase)
+		}
 	case r.simulation != nil:
 		rand.New(rand.NewPCG(r.options.Seed, 0)).Shuffle(len(jobs), func(i, j int) { jobs[i], jobs[j] = jobs[j], jobs[i] })
 		return jobs[:simulatedJobs]
