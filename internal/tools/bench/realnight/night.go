@@ -30,8 +30,8 @@ const (
 	// Thinning keeps the last dailies nights, and the first of each week.
 	dailies, week   = 5, 7
 	cleanupPatience = 5 * time.Minute
-	// Two whole cycles reclaim a chunk.
-	cyclesADay = 2
+	// Two whole cycles reclaim a chunk. One may be under way before them, and one always follows.
+	cyclesADay = 3
 )
 
 // Options describe a run.
@@ -184,6 +184,11 @@ func (r *run) window(ctx context.Context, figures *Figures) error {
 
 // day thins the backups, and waits for routine cleanup to reclaim their chunks. Compaction takes its own time.
 func (r *run) day(ctx context.Context, figures *Figures) error {
+	// Asked first, since cleanup may be over before the last erasure has answered.
+	now, err := r.Usage(ctx)
+	if err != nil {
+		return err
+	}
 	thinned := func(s saved) bool { return s.night <= figures.Night-dailies && s.night%week != 1 }
 	if err := stage.Each(ctx, r.kept, len(r.machines), func(ctx context.Context, i int, s saved) (err error) {
 		if thinned(s) {
@@ -191,10 +196,6 @@ func (r *run) day(ctx context.Context, figures *Figures) error {
 		}
 		return err
 	}); err != nil {
-		return err
-	}
-	now, err := r.Usage(ctx)
-	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(r.kept, thinned) {
