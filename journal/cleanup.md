@@ -141,7 +141,16 @@ Marking is now an external sort. A tracer's set becomes a sorted run at 65,536 p
 
 A heap profile at two million packs gave cleanup 40 MB of 240. The rest is the store's own buffers, which are bounded, and its filter, which takes a few bytes a key. Both limits were below the peak, which kept the collector busy. So twenty times the packs take under twice the memory, and the largest run has eight times as many records as memory, against an aim of ten.
 
-Three things still follow the store: that filter, which a node builds at each start by reading all its records; the list of its own shards that a node's compaction makes; and the set of all refs that `check` verifies.
+Those runs could use the machine's page cache. `BenchmarkBeyondMemory` in `bench/cycle` reads the tables and the marks past it, through 16 MiB of cache that count towards the peak. With `GOMEMLIMIT=490MiB`, on four threads of an overloaded machine:
+
+| Packs | Records on disk | Peak memory, cold and warm | Seconds |
+| --- | --- | --- | --- |
+| 2.7 million | 533 MiB | 486 and 474 MiB | 16 and 9 |
+| 27.3 million | 5,384 MiB | 490 and 532 MiB | 331 and 214 |
+
+The larger has 10.1 times its peak. That is what Go's runtime held, without the program's own pages, and writes still pass through the kernel's cache. Its live heap was about 330 MiB, and both runs took what the limit allowed.
+
+Two things still follow the store: that filter, which a node builds in the background after each start, and the set of all refs that `check` verifies. A node's compaction now [works in parts](starting-a-full-disk.md#compaction-in-parts).
 
 ## Check reads each node once
 

@@ -87,6 +87,10 @@ A smaller `--scale` makes smaller packs, and so is no guide. These runs have eve
 | --- | --- | --- | --- | --- |
 | Merge all under 1 MiB | 273 MiB | 53 MiB | 5.2 | 3.4 MiB |
 | Merge for the mean | 88 MiB | 58 MiB | 1.5 | 2.8 MiB |
+| The same, once a backup's tree goes in the pack of its last chunks | 14 MiB | 0.3 MiB | See below | 3.0 MiB |
+
+In the last run there was nothing to merge, and no segment became a third dead. Its 14 MiB are not compaction's. The benchmark takes all growth of the files beyond three times the sealed bytes for rewriting,
+and shards' tables are 0.2% more: the first night alone shows 5.8 MiB, and every later one the same share. So about a tenth of the store is dead after 30 nights and waits, and the deadline's wipe will write it once.
 
 Restores from slow disks were not measured again. A source whose nights bring 128 KiB to 1 MiB each now keeps a pack for each night, unless most of the cell is like it.
 
