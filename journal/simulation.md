@@ -34,7 +34,7 @@ below was explained from its trace, with no second run. Each seed has a process 
 All 14 of the first simulator are still caught. They now alter calls and commands, since an overlay of the product's files would break with every edit to those.
 The search skips plans that lack what a bug needs.
 
-Each fell within the first 170 seeds, in a search from seed 0. That varies from run to run: the rarest have also taken over 500.
+In the last search from seed 0, twelve fell within 150 seeds, the forgotten cut-off at 455 and the assumed pin at 906. That varies much from run to run.
 
 Four lessons. The history check's own load gave two cleanup cycles in 20 seconds, because slow streams hold epochs, so most runs now have only small backups that are erased at once.
 A forgotten cut-off escaped over a hundred fitting runs, since a case with redactions takes over five seconds; with cases that have nothing to redact, it fell to about the twentieth.
@@ -52,7 +52,10 @@ And a planted bug that alters a message goes quiet when the message's type chang
 The first simulator could not have found these: it restated `finish`, had no receipts, and had its own client. The checker was wrong twice. It did not let a home on old disks
 forget an unconfirmed commit whose client was interrupted, or went on to repeat it. Three alarms were the watcher's own mistakes.
 
-After those fixes, 600 seeds at 5aea797 (16,247 backups, 640,555 logged commands), about 480 at 8a082c5 and 200 more broke no promise.
+After those fixes, 600 seeds at 5aea797 (16,247 backups, 640,555 logged commands), about 480 at 8a082c5 and 450 more broke no promise.
+
+One alarm is unexplained. Under the planted bug about cut-offs, seed 437 found a chunk of an open upload's parent missing at a site, in a plan with old disks. Its trace was not kept, and 112 more
+runs of that seed, without the bug, passed. My guess is a parent that the twin had reclaimed before this site could copy it, which the commit's claim would refuse. That is not shown.
 
 ## The first design: restated drivers
 

@@ -75,7 +75,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			require.Contains(t, bugs(), name)
-			for seed, folder := *first, t.TempDir(); seed < *first+most; seed++ {
+			folder := *keep // a long search may also meet a bug that nobody planted
+			if *planted == "" {
+				folder = t.TempDir()
+			}
+			for seed := *first; seed < *first+most; seed++ {
 				if !canShow(name, drawPlan(seed)) {
 					continue
 				}
