@@ -61,6 +61,48 @@ Tests now ask for it with `catalog-cells`, and a site of up to eight hosts has o
 The same circle explains first nights whose slowest backups last the whole window. With 16 nodes and the generator on two cores, groups had two members while 768 backups were under way:
 they were waiting inside the generator, which got a seventh of the CPU. Machines that have their own processors cannot do that.
 
+## On separate machines
+
+Forty machines could not be had, nor the 128 for growth. These runs had 14 of two cores, with 16 nodes in one cell a site, 20 ms apart, and two generators of eight cores. They are one run each at 544b6a2,
+of night 2 without cleanup. Traffic between machines goes through software tunnels.
+
+| Design | Two at once: p50, ms | 128 at once: p50, ms | 2,048 at once: backups a second | Its nodes' CPU a backup, ms |
+|---|---|---|---|---|
+| An upload each (2c308be) | | 149 | 3,930 | 2.2 |
+| **Groups, each leaving when the one ahead is prepared** | 84 | 127 | 4,970 | 1.5 |
+| Up to three groups preparing at once, however small (a trial build) | | 147 | 5,010 | 1.6 |
+| Seven entry nodes a cell, not four (a trial build) | | | 3,520 | 2.1 |
+
+**A backup that has the cluster to itself takes 84 ms,** of which the two crossings are 40. That is over the 70 ms that was the aim for 40 machines, and with 2,048 at once it makes a night last 2.1 s, on any number of them.
+I had guessed that the step from 84 to 127 ms was the wait for the group ahead, and that idle machines could afford more groups. They were slower: all of a cell's groups queue for the same log.
+A whole night there, with every listing and restore checked, took 21.2 s, then 10.4, and 12.2 with cleanup.
+
+**New chunks.** With 112 nodes on the same 14 machines, 16 first backups of 200 MiB stored 2.16 million chunks in 9.3 s, which is 0.23 million a second. A chunk cost the nodes' machines 72 µs, a fifth of it in the
+tunnels, and the generators 38 µs. (That is from the ten machines whose counters could be read, which were 42 to 89% busy.) So 4 million a second would take 290 of the 40 machines' 320 cores, and 150 cores of generators, where eight have 64.
+
+**Growth** was tried on one machine instead, at 36ea151, with the nodes and the generator on cores of their own. 16 nodes on 2 cores made 1,170 backups a second with cleanup, and 128 nodes in eight catalog cells on 16 cores made 5,540,
+with eight times as many at once. That is 59% of linear, but it says little. A backup cost the nodes 1.7 times as much, and it cost the generator, whose work had not changed, 1.8 times: a core is slower when the whole machine is busy.
+What does grow is the index: a group calls each of its owners three times, which is 24 calls with one catalog cell and 192 with eight.
+
+## Where it stands
+
+One run each, one after another on 32 cores that ran nothing else. The runs were stopped before their restores had all been checked.
+
+| Night 2, with cleanup | Window, s | p99, s | Nodes' CPU, s | First night, s |
+|---|---|---|---|---|
+| 1,000 nodes, 2c308be | 35.3 | 6.3 | 643 | 37.5 |
+| 1,000 nodes, 36ea151 | 10.2 | 0.83 | 170 | 23.7 |
+| 16 nodes, 36ea151 | 7.0 | 0.47 | 106 | 17.4 |
+
+| Aim | Result | The floor, and the designs that were run |
+|---|---|---|
+| CPU a backup at most twice that on 16 nodes | Met: 1.6 times | |
+| No cell over 1.5 times the mean | Met: 1.16 to 1.18 | A night of two fifths the size gave 1.3 to 1.5, since a cell then has about twenty packs |
+| 1,000 processes in 7 s, p99 0.5 s | **Missed** | The same night on 16 nodes took all of the 7 s. On top come about 0.8 cores for being idle, and about 17 CPU-seconds in which every cell sweeps and trims. The designs are in the tables above |
+| 40 machines in 2 s, p50 70 ms | **Missed** when last run, [at 4.9 s and 174 ms](catalog-cells.md#few-against-all) | 84 ms and 2.1 s. Three other designs are above, on 14 machines; two, eight and all catalog cells ran on the 40 |
+| 4 million new chunks a second | **Missed** when last run, at 2.5 million | The generators' CPU, as above. Routers gave 1.2 million, and catalog cells on shared hosts 2.0 |
+| 85% of linear from 32 to 256 cores | **Not measured** | No floor is known. [Earlier designs](separate-machines.md) gave 50 to 76% |
+
 ## Not done
 
 - **Keeping to one cell for a stretch of packs.** A site now makes about 13 packs a second, and a round of the log takes a few milliseconds, so no two would share one.
