@@ -74,7 +74,7 @@ of night 2 without cleanup. Traffic between machines goes through software tunne
 | Seven entry nodes a cell, not four (a trial build) | | | 3,520 | 2.1 |
 
 **A backup that has the cluster to itself takes 84 ms,** of which the two crossings are 40. That is over the 70 ms that was the aim for 40 machines, and with 2,048 at once it makes a night last 2.1 s, on any number of them.
-I had guessed that the step from 84 to 127 ms was the wait for the group ahead, and that idle machines could afford more groups. They were slower: all of a cell's groups queue for the same log.
+I had guessed that the step from 84 to 127 ms was the wait for the group ahead, and that idle machines could afford more groups. They were slower, most likely because all of a cell's groups queue for the same log.
 A whole night there, with every listing and restore checked, took 21.2 s, then 10.4, and 12.2 with cleanup.
 
 **New chunks.** With 112 nodes on the same 14 machines, 16 first backups of 200 MiB stored 2.16 million chunks in 9.3 s, which is 0.23 million a second. A chunk cost the nodes' machines 72 µs, a fifth of it in the
@@ -87,6 +87,7 @@ What does grow is the index: a group calls each of its owners three times, which
 ## Where it stands
 
 One run each, one after another on 32 cores that ran nothing else. The runs were stopped before their restores had all been checked.
+A fifth of the night on 1,000 nodes, at 44052b9, ran to its end: both listings and 21,632 restores matched, and no duplicate was left.
 
 | Night 2, with cleanup | Window, s | p99, s | Nodes' CPU, s | First night, s |
 |---|---|---|---|---|
@@ -97,7 +98,7 @@ One run each, one after another on 32 cores that ran nothing else. The runs were
 | Aim | Result | The floor, and the designs that were run |
 |---|---|---|
 | CPU a backup at most twice that on 16 nodes | Met: 1.6 times | |
-| No cell over 1.5 times the mean | Met: 1.16 to 1.18 | A night of two fifths the size gave 1.3 to 1.5, since a cell then has about twenty packs |
+| No cell over 1.5 times the mean | Met: 1.16 to 1.18 | Nights of a fifth and two fifths the size gave 1.3 to 1.5, since a cell then has twenty packs or fewer |
 | 1,000 processes in 7 s, p99 0.5 s | **Missed** | The same night on 16 nodes took all of the 7 s. On top come about 0.8 cores for being idle, and about 17 CPU-seconds in which every cell sweeps and trims. The designs are in the tables above |
 | 40 machines in 2 s, p50 70 ms | **Missed** when last run, [at 4.9 s and 174 ms](catalog-cells.md#few-against-all) | 84 ms and 2.1 s. Three other designs are above, on 14 machines; two, eight and all catalog cells ran on the 40 |
 | 4 million new chunks a second | **Missed** when last run, at 2.5 million | The generators' CPU, as above. Routers gave 1.2 million, and catalog cells on shared hosts 2.0 |
@@ -105,5 +106,5 @@ One run each, one after another on 32 cores that ran nothing else. The runs were
 
 ## Not done
 
-- **Keeping to one cell for a stretch of packs.** A site now makes about 13 packs a second, and a round of the log takes a few milliseconds, so no two would share one.
+- **Keeping to one cell for a stretch of packs.** It was not built. A site now makes about 13 packs a second, and a round of the log takes a few milliseconds, so few would share one.
 - **No epoch entry in a cell without a catalog.** It would save two of the five rounds of a `gc` there. But the cell can become a catalog cell at any time, and an upload under an old epoch could then claim a reclaimed chunk (R10).
