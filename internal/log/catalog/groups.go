@@ -165,6 +165,8 @@ func (m *machine) acceptGroup(id vault.BackupID, c *Decide) error {
 	for _, member := range c.Members {
 		if m.used = 0; !Ended(m, vault.BackupID(member.Id)) {
 			m.add(vault.BackupID(member.Id), member.Backup, member.Refs)
+		} else {
+			m.at.Emit(workEvent) // cleanup may be waiting for the group's end, which nothing else would announce
 		}
 	}
 	u := GetUpload(m, id)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // party is a group whose home is east. Member i is of source "s<i>", and reaches pack 100+i.
@@ -159,6 +160,21 @@ func TestR14_ATwinThatAdoptsAMemberOfAnOpenGroupKeepsItsKey(t *testing.T) {
 	p.carry(p.id)
 	require.False(t, GetBackup(p.at(west), p.members[0]).Keyless(west))
 	require.Equal(t, atBoth, p.secretOpen(0))
+}
+
+// Cleanup waits for a group's end, and looks only when there is an event.
+func TestATwinThatHasAdoptedAllMembersAnnouncesTheirGroupsEnd(t *testing.T) {
+	p := newWorld(t).newParty(1).open()
+	p.commit(0)
+	p.catchUp(west)
+	require.NotNil(t, GetUpload(p.at(west), p.id))
+	events := 0
+	for _, c := range ToDecide(p.at(east), p.id, FirstSequence, false) {
+		_, err := Apply(&p.state[west], &rsm.Entry{Site: west, Emit: func([]byte) { events++ }}, c.Encode())
+		require.NoError(t, err)
+	}
+	require.Nil(t, GetUpload(p.at(west), p.id))
+	require.Positive(t, events)
 }
 
 func TestR16_EitherSiteMayForgetAnyStepsOfAGroup(t *testing.T) {
