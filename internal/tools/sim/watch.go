@@ -175,6 +175,8 @@ func (w *world) checkListed(all states, c *cell, b *catalog.Backup, holders hold
 		w.fail(history.LocksHold, "%v shortened the lock of %v", c, id)
 	case holders.atMost(id) < vault.DataShards && w.mustHold(all, c, id):
 		w.fail(history.SavedTwice, "%v lists %v, and cannot read its key", c, id)
+	case packdir.SiteWhole(state) && b.Keyless(c.site) && confirmed(all, id):
+		w.fail(history.SavedTwice, "%v has caught up, and has not fetched the key of %v", c, id)
 	case !packdir.SiteWhole(state) && w.mustHold(all, c, id) && lacksPack(all[c.site], here.refs):
 		w.fail(history.SavedTwice, "%v lists %v, and has yet to copy its packs", c, id)
 	case fresh && refs != nil && !bytes.Equal(refs.Encode(), here.refs.Encode()):
@@ -192,9 +194,10 @@ func (w *world) checkListed(all states, c *cell, b *catalog.Backup, holders hold
 	}
 }
 
-// mustHold excuses a site that was on old disks only for earlier backups, and only until it says that it has copied everything.
+// mustHold excuses a site that was on old disks for earlier backups. Even once it has caught up,
+// its nodes may be repairing the key of one whose upload was open on those disks.
 func (w *world) mustHold(all states, c *cell, id vault.BackupID) bool {
-	return confirmed(all, id) && (w.seen[id].first.After(w.reopened[c.site]) || packdir.SiteWhole(all[c.site][c.id]))
+	return confirmed(all, id) && w.seen[id].first.After(w.reopened[c.site])
 }
 
 func lacksPack(cells []rsm.Reader, refs refset.Set) bool {
