@@ -60,19 +60,24 @@ func (c *cluster) inDoubt(ctx context.Context, change func(context.Context, *cli
 	}
 }
 
+// slowShards makes disks on which storing a shard takes seconds while slow is set.
+func slowShards(slow *atomic.Bool) func(vfs.FS) vfs.FS {
+	return func(disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slow.Load() && op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "shards") {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		}))
+	}
+}
+
 func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) {
 	for name, size := range map[string]int{"small": 9 << 10, "large": 2 << 20} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var slow atomic.Bool
-				c := newClusterOf(t, shape{mount: func(disk vfs.FS) vfs.FS {
-					return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-						if slow.Load() && op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "shards") {
-							time.Sleep(3 * time.Second)
-						}
-						return nil
-					}))
-				}})
+				c := newClusterOf(t, shape{mount: slowShards(&slow)})
 				defer c.close()
 				admin, east, west := c.client(""), c.site(0), c.site(1)
 				require.NoError(t, admin.WaitHealthy(t.Context(), patience))
@@ -99,6 +104,48 @@ func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) 
 				c.cutPower(east, 100, rand.New(rand.NewPCG(1, 1)))
 				slow.Store(false)
 				require.NoError(t, c.client(siteNames[1]).WriteTar(t.Context(), io.Discard, saved.ID, client.ReadOptions{}, nil))
+			})
+		})
+	}
+}
+
+func TestR16_AHomeOnOldDisksConfirmsNoRepeatedCommitThatItIsStillFetching(t *testing.T) {
+	for name, size := range map[string]int{"small": 9 << 10, "large": 2 << 20} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var slow atomic.Bool
+				c := newClusterOf(t, shape{mount: slowShards(&slow)})
+				defer c.close()
+				admin, east := c.client(""), c.site(0)
+				require.NoError(t, admin.WaitHealthy(t.Context(), patience))
+				images := c.images(east)
+				require.NoError(t, admin.WaitHealthy(t.Context(), patience))
+				for _, m := range east {
+					m.process.ailing.Store(&ailment{delay: 20 * time.Millisecond})
+				}
+				var saved *client.BackupResult
+				home, twin, answer := c.client(siteNames[0]), c.client(siteNames[1]), make(chan error, 1)
+				go func() {
+					var err error
+					saved, err = home.Backup(t.Context(), noise(1, size), client.BackupOptions{Source: "laptop"})
+					answer <- err
+				}()
+				for decided := false; !decided; time.Sleep(time.Millisecond) {
+					for _, err := range twin.List(t.Context(), "") {
+						require.NoError(t, err)
+						decided = true
+					}
+				}
+				c.putBack(east, images)
+				require.Empty(t, answer)
+				slow.Store(true)
+				c.start(east)
+
+				require.NoError(t, <-answer)
+				c.cutPower(c.machines, 100, rand.New(rand.NewPCG(1, 1)))
+				slow.Store(false)
+				c.start(east)
+				require.NoError(t, home.WriteTar(t.Context(), io.Discard, saved.ID, client.ReadOptions{}, nil))
 			})
 		})
 	}

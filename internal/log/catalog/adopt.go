@@ -81,7 +81,7 @@ func ToAdopt(r rsm.Reader, id vault.BackupID) (commands []*Command) {
 			c.Op = &Command_AdoptPart{AdoptPart: c.GetStage()}
 		}
 		b.Keep, b.Lock = b.Keep.remainder(r, now), b.Lock.remainder(r, now)
-		b.Made = &Moment{Earlier: int64(Since(r, now, b.Made))}
+		b.Made = &Moment{Earlier: max(int64(Since(r, now, b.Made)), 1)} // never 0, for Adopted
 	}
 	if b.Sequence > FirstSequence || b.LockedBy != "" {
 		adopt.Done, adopt.Events = doneRequests(r, id)
@@ -219,6 +219,9 @@ func (m *machine) adoptTombstone(id vault.BackupID, mine, theirs *Backup) {
 	}
 	m.putBackup(id, &Backup{Sequence: theirs.Sequence, Gone: gone})
 }
+
+// Adopted reports whether this site has copied the record from its twin.
+func (b *Backup) Adopted() bool { return b.Made.GetEarlier() > 0 }
 
 // Keyless reports whether site s has yet to fetch the backup's key from its twin.
 func (b *Backup) Keyless(s vault.Site) bool { return len(b.Wraps[s].GetNodes()) == 0 }

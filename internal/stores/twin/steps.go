@@ -174,10 +174,12 @@ func (s *Steps) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, 
 	if b == nil {
 		return nil, catalog.NoSuchUpload(id)
 	}
-	if !b.Unconfirmed {
-		return b.Listing(), nil
+	if b.Unconfirmed {
+		err = s.Conclude(ctx, id)
+	} else if b.Adopted() { // this home has lost the commit, and perhaps its key and packs (R16)
+		err = s.Fetch(ctx, []vault.BackupID{id})
 	}
-	if err := s.Conclude(ctx, id); err != nil {
+	if err != nil {
 		return nil, unknownCommit(id, err)
 	}
 	b.Unconfirmed = false
