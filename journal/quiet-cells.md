@@ -84,6 +84,10 @@ tunnels, and the generators 38 µs. (That is from the ten machines whose counter
 with eight times as many at once. That is 59% of linear, but it says little. A backup cost the nodes 1.7 times as much, and it cost the generator, whose work had not changed, 1.8 times: a core is slower when the whole machine is busy.
 What does grow is the index: a group calls each of its owners three times, which is 24 calls with one catalog cell and 192 with eight.
 
+A later attempt on separate machines, at a29e5f5, got none, so growth is still unmeasured. Whoever runs it must say how large the machines are, since catalog cells follow hosts and not cores.
+By [the rule](../docs/scale.md#catalog-cells), 256 cores as 128 hosts have eight catalog cells, but as 32 hosts only two, against one on 32 cores. A site's entry nodes then only double
+while the load grows eightfold. So eight-core hosts need a run with `catalog-cells: 8` beside the default.
+
 ## Where it stands
 
 One run each, one after another on 32 cores that ran nothing else. The runs were stopped before their restores had all been checked.
@@ -102,7 +106,7 @@ A fifth of the night on 1,000 nodes, at 44052b9, ran to its end: both listings a
 | 1,000 processes in 7 s, p99 0.5 s | **Missed** | The same night on 16 nodes took all of the 7 s. On top come about 0.8 cores for being idle, and about 17 CPU-seconds in which every cell sweeps and trims. The designs are in the tables above |
 | 40 machines in 2 s, p50 70 ms | **Missed** when last run, [at 4.9 s and 174 ms](catalog-cells.md#few-against-all) | 84 ms and 2.1 s. Three other designs are above, on 14 machines; two, eight and all catalog cells ran on the 40 |
 | 4 million new chunks a second | **Missed** when last run, at 2.5 million | The generators' CPU, as above. Routers gave 1.2 million, and catalog cells on shared hosts 2.0 |
-| 85% of linear from 32 to 256 cores | **Not measured** | No floor is known. [Earlier designs](separate-machines.md) gave 50 to 76% |
+| 85% of linear from 32 to 256 cores | **Not measured.** The machines could not be had | No floor is known. [Earlier designs](separate-machines.md) gave 50 to 76% |
 
 ## Not done
 
