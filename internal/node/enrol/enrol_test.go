@@ -176,6 +176,23 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 	})
 }
 
+func TestRevokingANameEndsWhatARepeatedRequestGotFromAClockThatWasAhead(t *testing.T) {
+	f := newFixture(t)
+	s, asked := f.services[2], &api.Credential{Serial: pki.NewSerial(), Name: "bob", Roles: uint32(vault.RoleRestore), PublicKey: newKey().PublicKey}
+	var issued []*vault.Identity
+	for _, offset := range []time.Duration{0, site.Year / 2, 0} {
+		f.clock.SetOffset(offset)
+		reply, err := s.issue(t.Context(), admin, &api.IssueRequest{Credentials: []*api.Credential{asked}})
+		require.NoError(t, err)
+		issued = append(issued, f.identify(reply.Certificates[0]))
+	}
+	_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: "bob"})
+	require.NoError(t, err)
+	for _, id := range issued {
+		require.ErrorIs(t, s.Admit(id, wire.Spec{}), vault.Denied)
+	}
+}
+
 func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 	for _, offset := range []time.Duration{0, 10 * site.Year, -10 * site.Year} {
 		synctest.Test(t, func(t *testing.T) {

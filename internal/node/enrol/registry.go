@@ -88,6 +88,7 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 		record.PublicKey = update.PublicKey
 	}
 	record.Revoked = record.Revoked || update.Revoked
+	record.Made = max(record.Made, update.Made) // a repeated request gets a certificate of its own, which a revocation must cover
 	if record.Recovery != nil {
 		record.Recovery.Used = max(record.Recovery.Used, update.Recovery.GetUsed())
 	}
