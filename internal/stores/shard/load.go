@@ -104,9 +104,10 @@ func (s *Store) loadAll() error {
 	}
 	s.updating.Lock()
 	defer s.updating.Unlock()
-	if close(s.loaded); s.summary.segments >= s.saveEvery && s.places.Unflushed() > 0 {
+	if s.summary.segments >= s.saveEvery && s.places.Unflushed() > 0 {
 		s.startSave()
 	}
+	close(s.loaded) // last, or a Close at once would leave the table unsaved
 	return nil
 }
 
