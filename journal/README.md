@@ -7,7 +7,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
-| [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. It gained 10 to 20%, and missed its aims. | |
+| [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. The night is 1.3 times as fast, and missed its aims. One crossing was built, and removed. | |
 | [The upload protocol](upload-protocol.md) | Begin, Query, Put and Commit, with signed grants. Large backups still use it. | For small backups, by [groups](group-commit.md) |
 | [The nightly window](nightly-window.md) | Three releases of tuning one upload for each backup. It missed 5 s. | Mostly, by [groups](group-commit.md) |
 | [A fleet of small commands](fleet.md) | Starting at one node helped; the batches' waits were not the cost. | Its fronts, by [groups](group-commit.md) |
@@ -15,7 +15,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Chunk size](chunk-size.md) | 64 KiB on average, with zstd's fastest level. | |
 | [The tree](tree-format.md) | One sorted stream of entries, and no chunk for each folder. | |
 | [The backup pipeline](backup-pipeline.md) | Memory bounds the bytes under way, and so the speed. | Its one buffer from read to put, by [the real night](real-night.md) |
-| [A night of large machines](real-night.md) | Puts wait at the gateway, and packs follow the new bytes. The aim for its window was missed. | |
+| [A night of large machines](real-night.md) | Puts wait at the gateway, packs follow the new bytes, and the last one takes the tree. The aim for its window was missed. | |
 | [Committing by the change](commit-by-change.md) | Each ref's uses are counted, so a commit reads only the nodes that differ. | |
 | [Resuming a backup](resuming.md) | Cleanup spares what an interrupted upload wrote, for 7 days. | |
 | [Reading the source](reading-the-source.md) | A backup notices memory maps, missing mounts, moved folders and secrets. | |
@@ -50,7 +50,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | --- | --- | --- |
 | [Cleanup beside backups](cleanup.md) | Condemn in one cycle and reclaim in the next, with rescue through the log. No clock plays a part. | |
 | [Coding packs](pack-coding.md) | Each chunk has its own parity, so a node compacts alone. | That small packs stay, by [compaction](compaction.md) |
-| [The shard store](shard-store.md) | Shards are appended to segments, and synced in groups. | That segments are only rewritten, by [compaction](compaction.md) |
+| [The shard store](shard-store.md) | Shards are appended to segments, and synced in groups. | That segments are only rewritten, by [compaction](compaction.md); its start, by [the table of places](starting-a-full-disk.md) |
+| [Starting a full disk](starting-a-full-disk.md) | A saved table says where each shard lies, and the files have the last word. | |
 | [Compaction and merging](compaction.md) | Erased bytes are zeroed in place, expired ones wait, and small packs are merged. | |
 | [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md); its storage, by [one store](one-store.md) |
 | [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | Its reading at start, by [one store](one-store.md) |
@@ -63,12 +64,14 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Old and empty disks](old-disks.md) | Every start assumes an old disk. Cells have seven voters, and nodes keep high-water marks. | |
 | [Catching up from the twin](rebuild.md) | A cell that was wholly down compares itself with its twin before it answers. | |
 | [Choosing a node](client-failover.md) | The client races connections after a delay, and never sends one call to two nodes at once. | |
+| [A node killed or paused at the peak](failover.md) | Stale index entries cost more than the election. A paused entry node missed its aim in one run of three. | |
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
-| [Slow nodes](slow-nodes.md) | Cellmates probe a suspect against each other, and half must agree. | |
+| [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
 | [A thousand nodes](thousand-nodes.md) | Convoys and a lazy log for large clusters. The night missed its aim. | Wholly, by [catalog cells](catalog-cells.md) |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
-| [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. A thousand nodes on one machine still miss their aim. | |
+| [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |
+| [Quiet cells](quiet-cells.md) | Cells that only hold packs give way to the night. A thousand nodes cost 1.6 times the CPU of 16, and still miss their aim. | |
 
 ## Connections and operation
 
@@ -88,7 +91,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [One of each mechanism](mechanisms.md) | One batcher, load meter, retry policy and buffer pool. The aim for timers was met only in part. | |
 | [Runtime tricks](runtime-tricks.md) | Each was taken out in turn. Only the timer slack paid, and stays. | |
 | [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |
-| [Simulation](simulation.md) | Both sites' protocols run from a seed, and a model checks cleanup. | |
+| [Simulation](simulation.md) | Whole nodes run on simulated time under the history check, and a model checks cleanup. | |
+| [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
 | [Timing every command](command-times.md) | Which commands grew with the store, and what was done. | |
 | [The figures of 0.3.0](figures-0.3.0.md) | That release's measurements, with their aims, seeds and misses. | By [today's figures](../docs/figures.md) |

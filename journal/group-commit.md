@@ -115,17 +115,28 @@ so the next found it empty too. In one night 1,638 backups queued, for 1.7 s on 
 Any night could start that way after two collections. It is as old as 74c26f6, and a node's decompressors had the same queue. Since 89945f8 the caller makes its own.
 
 ## Against the earlier releases
-Night 5 in seconds, alternating, with new seeds. The later code is 6afcc28 in the first row and 037ef12 in the second, which differ in no node or client code.
+Night 5 in seconds, alternating, with new seeds. The later code is a29e5f5.
 
 | Earlier code | Earlier | Later |
 | --- | --- | --- |
-| 2c308be | 8.38, 7.05, 10.67 | 5.66, 5.88, 5.98 |
-| 74c26f6 | Stopped unfinished at 140 s from the run's start, 16.40, 16.09 | 5.99, 8.30, 5.66 |
+| 2c308be | 7.37, 6.88, 6.75 | 5.39, 5.27, 5.45 |
+| 74c26f6 | Twice stopped in night 5, at 170 s from the run's start, after fourth nights of 18.6 and 19.5; then 17.32 | 6.20, 5.61, 6.04 |
 
-That is 1.4 times as fast as 2c308be by the medians, and 1.2 against its one undisturbed run. The runs of 74c26f6 were stopped before their restore checks.
+That is 1.3 times as fast as 2c308be, and about 3 times 74c26f6, whose runs were stopped before their restore checks. The first nights were 17.3, 14.6 and 13.4 s against 12.1, 12.2 and 12.3.
+`bench night` polls the status less than 2c308be's did, which flatters the ratio by an amount that I did not measure.
+Before the last changes, at 6afcc28, the first row read 8.38, 7.05 and 10.67 against 5.66, 5.88 and 5.98.
 
-**The stall is still there.** The 10.67 had a p99 of 3.9 s and the 8.30 one of 3.2 s, each with no retry and no extra CPU. So it is a wait, and it outlived the old path.
-I sampled the disk's counters through five more runs, and it did not come again. The disk is my guess, and no more than that.
+## Stalls
+At 037ef12 one night 5 in ten had a p99 of 3.2 s, and so had one of 2c308be's. Neither run was traced, and two causes have been found since. One is the queue for compressors.
+The other is the virtual disk, which [slows sevenfold in stretches](real-night.md) with no Lockvault running.
+
+Ten later runs had no p99 over 0.63 s on night 5. Their windows were 5.27, 5.39, 5.45, 5.51, 5.61, 5.86, 6.04, 6.20, 7.32 and 7.73 s, so **the worst is 1.35 times the median, and the aim was 1.3.**
+In the last two every night was slow, and the processors waited for their host. During the 7.73 a lone 4 KiB sync by another process took 0.6 and 0.7 s.
+
+## What cleanup adds
+Night 5 took 9 to 27% longer than its own night 4, with a median of 15%. Without cleanup it took 4% longer, in one run. So cleanup adds about 11%, and the aim was 10.
+Of the 11 CPU seconds that it added on 16 cores, 2.7 were applying the removals on every replica, 1.5 compaction and 1.4 tracing refsets. The erasures' calls are too small a part to batch further.
+[Compaction now gives way](quiet-cells.md), and backups [no longer wait for reclaimed chunks](failover.md), which took it from 17 to 30%.
 
 ## Left for later
 - A lighter handshake of our own would save about 8%. It would mean owning a cryptographic protocol.

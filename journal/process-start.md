@@ -36,4 +36,16 @@ from one copy, and 1,301 and 23.7 ms from another. For the table, all were copie
 | One thread, from an early initializer | 5 to 9%. It needs a second mechanism to give large backups their cores back. Not kept. |
 | Faulting the heap in with one `MADV_POPULATE_WRITE` | 5% worse: it maps more than is used. |
 
+## The whole thousand
+
+Seconds for 1,000 such processes, 64 at once, against 16 nodes on the idle 32-core machine, with 20 ms between the sites. Three alternating runs of two rounds each:
+
+| Program | Seconds | Median backup, ms |
+| --- | --- | --- |
+| 2c308be | 2.12 to 2.23 | 128 to 134 |
+| a29e5f5 | 1.77 to 1.95 | 106 to 116 |
+
+That is 15% less. Half would need a backup of 70 ms, and the process's own 19 ms and the link's 40 leave 11 for six synced steps.
+[One crossing](group-commit.md#other-designs) took 27 ms off a backup at this load, which would still not reach it.
+
 Not tried: leaving the config's signatures unchecked, which would save about 8% and turn a clear message about a damaged config into a failed handshake.
