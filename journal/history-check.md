@@ -268,6 +268,49 @@ so it had forgotten that it had finished, and its home never asked again. The si
 
 **Each run now has cores of its own,** two for a small cluster and six for 208 nodes. The last batch before had let all runs share all cores, and a script failed at a load average of 1,200 for reasons that nobody could trace.
 
+## The last check of 0.4.0
+
+Someone who had written none of the code read what had changed since 9991fe2, and ran these on one 32-core machine. Simulated seeds found every bug; reading and real processes found none.
+
+**Checks that had grown weaker.** With one entry node on a host, three in four of the faults against entry nodes missed it. They now aim at it, or at its stand-in.
+The new simulator had stopped demanding the packs of a backup that is confirmed while a site catches up, and that a site which has caught up has fetched its keys. It demands both again.
+
+The history check ran as `bench history --clients 7 --machines 2 --pause 400ms`, ten runs on 16 or 32 nodes and one on 208 at once.
+
+| Commit, seeds | Disks | Faults | Requests | Violations | Needless errors |
+| --- | --- | --- | --- | --- | --- |
+| a29e5f5, 18001 to 18010 and 18099 | ext4, saturated | 335 | 156,315 | 0 | 1 |
+| f632b50, 18101 to 18110 and 18199 | tmpfs | 1,032 | 488,164 | 0 | 15 |
+| fd27607, 18201 to 18210 and 18299 | tmpfs | 372 | 207,192 | 0 | 2 |
+
+The first row was stopped when the code changed, so it had no final demands, and I left out 368 errors from the faults that were under way then. Its one needless error was an erasure that
+exited 5 while a leader was paused. The other 17 are refused connections soon after a cell's nodes had been replaced at both sites, within 80 seconds. I take it that those clients knew no living node.
+
+| Simulation | Seeds | Logged commands | Failed seeds |
+| --- | --- | --- | --- |
+| a29e5f5 | 0 to 2,499 | 2.6 million | 227, 551, 1412 |
+| f632b50 | 0 to 9,999 | 10.5 million | 547, 2613, 4606, 6573, 6631, 9997 |
+| fd27607 | 10,000 to 11,199 | 1.3 million | None |
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 551 | A twin that had adopted all of a group's members ended the group with no event. Cleanup waited for it until the cell's next change. | Fixed in f632b50. |
+| 227 | A home on old disks adopted a decided commit, and answered its repeat before it had the key and packs again. | Fixed in f632b50. The alarm itself came from a demand that I had just added, and that was too strong: nodes repair such a key apart from the backfill. It now asks only that no key is left to fetch. |
+| 2613, 6573, 6631 | A repeated request for a credential got a certificate with a later `Made` than its record. After the clocks went back, revoking the name missed it. | Fixed in fd27607. |
+| 4606 | An erasure was refused, its home went back to disks from before that, and a copy of the request arrived 6.6 s later. The lock had ended, so it erased the backup. | **Open.** The twin does not hear of refusals, since they must work while it is away. A fence on changes that are passed to the home would stop copies held by nodes, but not those held on a client's way. |
+| 547 | A home on old disks adopted an erasure that its twin had finished, and acknowledged it while four nodes that had yet to catch up still had their shards. They serve nothing until then. | **Open**, and now stated among the limits. The check is unchanged. |
+| 9997 | A restore was in its site's trail, and missing from a listing 2 s later. The copy at the other site was 2.2 s behind, and the check waits 1.5 s. That the listing read the copy is inferred. | The check is unchanged. |
+| 1412 | A restore's `syncfs` on the saturated disk outlasted the limit of two minutes. | Not the product. |
+
+All 14 planted bugs were caught, each within 225 seeds. The race detector found nothing on the backup path. One run of it hung in a test of `shard`, whose store
+was closed between saying that it had loaded and starting to save its table. fd27607 swaps the two.
+
+**The table of places.** I shrank the segments and the limits, so that a small cluster saves its tables and loads them in the background. Then I killed all nodes 30 times, 20 of them during `gc`'s
+compaction, and left every node's table as it was, deleted, old, rotten, short of a file or with its manifest cut. Each site restored the right bytes, and once all was erased no segment was left.
+A history check of that build, with 50 faults and 27,545 requests, had no violation.
+
+**Real power loss was not repeated**, because no machines could be had. The [last such run](#real-power-loss) was at 837aada, before the new failover and the trees in the last pack.
+
 ## The runs of 0.3.0
 
 | Commit | Where | Faults | Requests | Untrue answers | Data lost, locks freed or erasures undone |
