@@ -98,6 +98,11 @@ func TestPowerLossWithASavedTableLosesNothingAndLeavesNothing(t *testing.T) {
 			fates[key] = f
 		}
 		for step := range 100 {
+			// Saving runs in the background, and could otherwise trail all the steps, so that no cut met a saved table.
+			if step == 50 {
+				require.NoError(t, s.AwaitLoaded(t.Context()))
+				s.awaitSave()
+			}
 			key, raw := testShard(steps.IntN(shards), size)
 			switch f, choice := fates[key], steps.IntN(12); {
 			case choice < 7 && !f.cut && !f.removed:
