@@ -1,12 +1,26 @@
 package packs
 
 import (
+	"context"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 )
 
 // NewPack names a pack whose chunks hold refs to each other.
 func (s *Service) NewPack() vault.PackID { return s.newPack(s.chooseCell()).id }
+
+// NewGroupPack names a pack for a group of small backups, whose trees hold its refs before it is stored.
+func (s *Service) NewGroupPack() vault.PackID { return s.newPack(s.BatchCell()).id }
+
+// Store is AppendAs and Wait.
+func (s *Service) Store(id vault.PackID, chunks []pack.Chunk) (vault.Cycles, error) {
+	pending, err := s.AppendAs(id, chunks)
+	if err != nil {
+		return vault.Cycles{}, err
+	}
+	return pending.Wait(context.Background()) // storing bounds its own time
+}
 
 // AppendAs is Append for the chunks of exactly one pack, under a name that is used once.
 func (s *Service) AppendAs(id vault.PackID, chunks []pack.Chunk) (*Pending, error) {
