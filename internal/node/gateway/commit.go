@@ -80,7 +80,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	}
 	key := keys.NewKey()
 	writing := g.Keys.Write(u.id, &key)
-	rights, err := g.grants.Rights(&g.Twin.Steps, u.id, request.Grants, joined)
+	rights, err := g.grants.Rights(g.Twin, u.id, request.Grants, joined)
 	if err != nil {
 		return commit, err
 	}

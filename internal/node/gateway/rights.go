@@ -19,12 +19,12 @@ type Rights struct {
 }
 
 // Rights joins what an upload's grants cover with what it pins.
-func (s *GrantSigner) Rights(steps *twin.Steps, id vault.BackupID, grants [][]byte, joined twin.Joined) (*Rights, error) {
+func (s *GrantSigner) Rights(logs *twin.Service, id vault.BackupID, grants [][]byte, joined twin.Joined) (*Rights, error) {
 	held, stale, err := s.Redeem(id, grants, joined.Epochs)
 	if err != nil {
 		return nil, err
 	}
-	parent, checkpoint, err := steps.Pinned(id)
+	parent, checkpoint, err := logs.Pinned(id)
 	if vault.KindOf(err) == vault.NotFound {
 		// A repeat of this commit may have ended the upload just now; asking again will tell.
 		return nil, vault.Rekind(vault.Busy, err)
@@ -36,7 +36,7 @@ func (s *GrantSigner) Rights(steps *twin.Steps, id vault.BackupID, grants [][]by
 // Checkpoint makes the granted refs roots as of a date, and lets the upload's old epochs go (R12).
 // claimAll must claim refs under those epochs.
 func (s *GrantSigner) Checkpoint(
-	ctx context.Context, steps *twin.Steps, u *catalog.Upload, grants [][]byte, epochs vault.Cycles, date int64, claimAll func(refset.Set) error,
+	ctx context.Context, logs *twin.Service, u *catalog.Upload, grants [][]byte, epochs vault.Cycles, date int64, claimAll func(refset.Set) error,
 ) error {
 	safe, stale, err := s.Redeem(u.ID(), grants, epochs)
 	if err != nil {
@@ -51,7 +51,7 @@ func (s *GrantSigner) Checkpoint(
 		return err
 	}
 	safe.Subtract(written)
-	return steps.Checkpoint(ctx, u, safe, written.EncodeWritten(steps.PartBytes, date)...)
+	return logs.Checkpoint(ctx, u, safe, written.EncodeWritten(catalog.PartBytes, date)...)
 }
 
 func (r *Rights) allows(ref vault.Ref) bool {

@@ -78,7 +78,7 @@ func (g *Gateway) checkpoint(ctx context.Context, u *upload, grants [][]byte) er
 	if err != nil {
 		return err
 	}
-	return g.grants.Checkpoint(ctx, &g.Twin.Steps, u.Upload, grants, joined.Epochs, g.Clock.Now().UnixMilli(), func(stale refset.Set) error {
+	return g.grants.Checkpoint(ctx, g.Twin, u.Upload, grants, joined.Epochs, g.Clock.Now().UnixMilli(), func(stale refset.Set) error {
 		return g.claimAll(ctx, u, stale, joined.Epochs)
 	})
 }

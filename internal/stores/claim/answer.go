@@ -2,7 +2,6 @@ package claim
 
 import (
 	"context"
-	"iter"
 	"maps"
 	"slices"
 
@@ -29,35 +28,33 @@ func (s *Service) answer(ctx context.Context, _ *vault.Identity, request *Reques
 			return nil, err
 		}
 	}
-	missed, err := Answer(ctx, s.log, s.complete, refs, epoch)
+	missed, err := s.claimHere(ctx, refs, epoch)
 	if err != nil {
 		return nil, err
 	}
 	return &Reply{Missed: missed.Encode()}, nil
 }
 
-// Answer claims refs in the cell of a replica, and returns those that it lacks. complete is as in Config.
-func Answer(
-	ctx context.Context, log rsm.Log, complete func(context.Context, iter.Seq[vault.PackID]) error, refs refset.Set, epoch vault.Cycle,
-) (missed refset.Set, _ error) {
-	v := Judge(log.View, refs, epoch)
+// claimHere claims refs in this node's cell, and returns those that it lacks.
+func (s *Service) claimHere(ctx context.Context, refs refset.Set, epoch vault.Cycle) (missed refset.Set, _ error) {
+	v := Judge(s.log.View, refs, epoch)
 	if v.Unsure || v.Behind {
-		if err := log.Barrier(ctx); err != nil {
+		if err := s.log.Barrier(ctx); err != nil {
 			return nil, err
 		}
-		if complete != nil {
-			if err := complete(ctx, maps.Keys(refs)); err != nil {
+		if s.complete != nil {
+			if err := s.complete(ctx, maps.Keys(refs)); err != nil {
 				return nil, err
 			}
 		}
-		v = Judge(log.View, refs, epoch)
+		v = Judge(s.log.View, refs, epoch)
 	}
 	if v.Behind {
 		return nil, vault.Errorf(vault.Unavailable, "the cell has not applied cleanup cycle %d", epoch)
 	}
 	// Only the log can order a rescue against the sweep.
 	for _, encoded := range v.Condemned.EncodeParts(partBytes) {
-		result, err := (&packdir.Command{Rescue: &packdir.Rescue{Refs: encoded}}).Propose(ctx, log)
+		result, err := (&packdir.Command{Rescue: &packdir.Rescue{Refs: encoded}}).Propose(ctx, s.log)
 		if err != nil {
 			return nil, err
 		}

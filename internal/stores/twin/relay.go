@@ -104,21 +104,21 @@ func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, e
 }
 
 // relayIntent returns the twin's decision, if the intent is outstanding.
-func (s *Steps) relayIntent(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (value []byte, outstanding bool, err error) {
+func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (value []byte, outstanding bool, err error) {
 	if sequence == catalog.FirstSequence {
 		if patched := view(s, func(r rsm.Reader) *catalog.Command { return catalog.ToDecidePatched(r, id) }); patched != nil {
-			if value, err := s.RelayAndSettle(ctx, patched); vault.KindOf(err) != vault.Stale {
+			if value, err := s.relay(ctx, s.decisions, patched); vault.KindOf(err) != vault.Stale {
 				return value, true, err
 			}
 		}
 	}
 	commands := view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
-	value, err = s.RelayAndSettle(ctx, commands...)
+	value, err = s.relay(ctx, s.decisions, commands...)
 	return value, len(commands) > 0, err
 }
 
 // Decide takes an intent to the twin and logs the outcome. It returns the twin's refusal, if any.
-func (s *Steps) Decide(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (*catalog.Refusal, error) {
+func (s *Service) Decide(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (*catalog.Refusal, error) {
 	id = view(s, func(r rsm.Reader) vault.BackupID { return catalog.DecidedAs(r, id) })
 	value, outstanding, err := s.relayIntent(ctx, id, sequence, cancel)
 	if err != nil || !outstanding {
@@ -132,7 +132,7 @@ func (s *Steps) Decide(ctx context.Context, id vault.BackupID, sequence uint64, 
 		return decision.Refusal, s.confirm(ctx, id, &decision)
 	}
 	// The twin has decided a later intent, so this node is behind its own cell.
-	if err := s.Log.Barrier(ctx); err != nil {
+	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	if len(view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })) > 0 {
@@ -142,9 +142,9 @@ func (s *Steps) Decide(ctx context.Context, id vault.BackupID, sequence uint64, 
 }
 
 // confirm settles a decision that has to wait for keys and packs, and fails if a commit is still undecided.
-func (s *Steps) confirm(ctx context.Context, id vault.BackupID, decision *catalog.Decision) error {
+func (s *Service) confirm(ctx context.Context, id vault.BackupID, decision *catalog.Decision) error {
 	if decision.MayLack {
-		if err := s.Fetch(ctx, view(s, func(r rsm.Reader) []vault.BackupID { return catalog.Made(r, id) })); err != nil {
+		if err := s.config.Fetch(ctx, view(s, func(r rsm.Reader) []vault.BackupID { return catalog.Made(r, id) })); err != nil {
 			return vault.Errorf(vault.Unavailable, "a site has yet to copy backup %s from the other: %v", id, err.Error())
 		}
 		decision.MayLack = false

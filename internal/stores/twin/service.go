@@ -8,7 +8,6 @@ package twin
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +58,7 @@ type Config struct {
 	Clock  *clock.Wall
 	Logger *slog.Logger
 	Keys   Keys
-	// Fetch is Steps.Fetch.
+	// Fetch returns once both sites have the keys and packs of some backups.
 	Fetch func(context.Context, []vault.BackupID) error
 	// Credential is the node's own. It signs erasure receipts.
 	Credential *pki.Credential
@@ -67,7 +66,6 @@ type Config struct {
 
 // Service is one node's driver of its cell's catalog.
 type Service struct {
-	Steps
 	config Config
 	site   vault.Site
 	cell   vault.CellID
@@ -90,13 +88,6 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	self := config.Peers.Self()
 	s := &Service{config: config, site: self.SiteID(), cell: self.CellID(), began: time.Now()}
-	s.Steps = Steps{Log: config.Log, Site: s.site, Conclude: s.RollForward, Fetch: config.Fetch, Nonce: rand.Uint64, PartBytes: catalog.PartBytes}
-	s.Relay = func(ctx context.Context, commands ...*catalog.Command) ([]byte, error) {
-		return s.relay(ctx, s.relays, commands...)
-	}
-	s.RelayAndSettle = func(ctx context.Context, commands ...*catalog.Command) ([]byte, error) {
-		return s.relay(ctx, s.decisions, commands...)
-	}
 	s.relays = batch.New(relayLimits, s.relayBatch)
 	s.decisions = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)
@@ -149,22 +140,19 @@ func (s *Service) settings() *site.Settings { return s.config.Peers.Map().Settin
 
 func (s *Service) twin() wire.Caller { return site.Twin(s.config.Peers) }
 
-// replica is a Service, or its Steps.
-type replica interface{ log() rsm.Log }
-
 // view reads this node's state, which may be stale. read must be short.
-func view[T any](s replica, read func(rsm.Reader) T) (result T) {
-	s.log().View(func(r rsm.Reader) { result = read(r) })
+func view[T any](s *Service, read func(rsm.Reader) T) (result T) {
+	s.config.Log.View(func(r rsm.Reader) { result = read(r) })
 	return result
 }
 
 // find reads a record, and makes sure that one which seems absent is.
-func find[T any](ctx context.Context, s replica, id vault.BackupID, get func(rsm.Reader, vault.BackupID) *T) (*T, error) {
+func find[T any](ctx context.Context, s *Service, id vault.BackupID, get func(rsm.Reader, vault.BackupID) *T) (*T, error) {
 	read := func(r rsm.Reader) *T { return get(r, id) }
 	if found := view(s, read); found != nil {
 		return found, nil
 	}
-	if err := s.log().Barrier(ctx); err != nil {
+	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, vault.NoEffect(err)
 	}
 	return view(s, read), nil

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -11,31 +12,14 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// Steps takes an upload through the logs of both sites. It has no goroutine, clock or
-// chance of its own, so it can be tested by itself.
-type Steps struct {
-	Log  rsm.Log
-	Site vault.Site
-	// Relay logs commands at the twin, in order, and returns the last one's result.
-	Relay func(context.Context, ...*catalog.Command) ([]byte, error)
-	// RelayAndSettle also logs that result here, as the twin's decision.
-	RelayAndSettle func(context.Context, ...*catalog.Command) ([]byte, error)
-	// Fetch returns once both sites have the keys and packs of some backups.
-	Fetch func(context.Context, []vault.BackupID) error
-	// Conclude is Service.RollForward.
-	Conclude  func(context.Context, vault.BackupID) error
-	Nonce     func() uint64
-	PartBytes int
-}
+// These are the steps that take an upload through the logs of both sites.
 
-func (s *Steps) log() rsm.Log { return s.Log }
-
-func (s *Steps) propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
-	return s.Log.Propose(ctx, rsm.Catalog, command.Encode())
+func (s *Service) propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
+	return s.config.Log.Propose(ctx, rsm.Catalog, command.Encode())
 }
 
 // OpenUpload logs a Begin.
-func (s *Steps) OpenUpload(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
+func (s *Service) OpenUpload(ctx context.Context, id vault.BackupID, begin *catalog.Begin) (*catalog.Upload, error) {
 	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: begin}})
 	if err != nil {
 		return nil, vault.NoEffect(err)
@@ -48,7 +32,7 @@ func (s *Steps) OpenUpload(ctx context.Context, id vault.BackupID, begin *catalo
 }
 
 // Upload returns an open upload, as this node last saw it.
-func (s *Steps) Upload(ctx context.Context, id vault.BackupID) (*catalog.Upload, error) {
+func (s *Service) Upload(ctx context.Context, id vault.BackupID) (*catalog.Upload, error) {
 	u, err := find(ctx, s, id, catalog.GetUpload)
 	if u == nil && err == nil {
 		err = catalog.NoSuchUpload(id)
@@ -58,10 +42,10 @@ func (s *Steps) Upload(ctx context.Context, id vault.BackupID) (*catalog.Upload,
 
 // Join opens the upload at the twin if need be, and brings it up to u.Checkpoints.
 // For one count of checkpoints it always gives the same epochs, or Busy if that count is stale.
-func (s *Steps) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
+func (s *Service) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 	commands := []*catalog.Command{catalog.ToJoin(u)}
 	for {
-		value, err := s.Relay(ctx, commands...)
+		value, err := s.relay(ctx, s.relays, commands...)
 		if err != nil {
 			return Joined{}, vault.NoEffect(err)
 		}
@@ -74,7 +58,7 @@ func (s *Steps) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 		}
 		if there.Checkpoints == u.Checkpoints {
 			joined := Joined{ParentPinned: len(u.Parent) > 0 && len(there.Parent) > 0 && view(s, packdir.SiteWhole)}
-			joined.Epochs[s.Site], joined.Epochs[s.Site.Other()] = vault.Cycle(u.Epoch), vault.Cycle(there.Epoch)
+			joined.Epochs[s.site], joined.Epochs[s.site.Other()] = vault.Cycle(u.Epoch), vault.Cycle(there.Epoch)
 			return joined, nil
 		}
 		commands = view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToCheckpoint(r, u.ID(), there.Checkpoints+1) })
@@ -85,9 +69,9 @@ func (s *Steps) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
 }
 
 // Pinned returns the refsets of an upload's parent and of its checkpoints.
-func (s *Steps) Pinned(id vault.BackupID) (parent, checkpoint refset.Set, err error) {
+func (s *Service) Pinned(id vault.BackupID) (parent, checkpoint refset.Set, err error) {
 	var encoded *catalog.Pins
-	s.Log.View(func(r rsm.Reader) { encoded = catalog.Pinned(r, id) })
+	s.config.Log.View(func(r rsm.Reader) { encoded = catalog.Pinned(r, id) })
 	if encoded == nil {
 		return nil, nil, catalog.NoSuchUpload(id)
 	}
@@ -100,8 +84,8 @@ func (s *Steps) Pinned(id vault.BackupID) (parent, checkpoint refset.Set, err er
 
 // Checkpoint makes refs roots at both sites, and moves the upload to their current epochs (R12).
 // written holds further refs, which are spared if the upload is interrupted. It fails as Busy if u.Checkpoints is stale.
-func (s *Steps) Checkpoint(ctx context.Context, u *catalog.Upload, refs refset.Set, written ...[]byte) error {
-	commands := catalog.CheckpointCommands(u.ID(), u.Checkpoints+1, s.Nonce(), append(refs.EncodeParts(s.PartBytes), written...))
+func (s *Service) Checkpoint(ctx context.Context, u *catalog.Upload, refs refset.Set, written ...[]byte) error {
+	commands := catalog.CheckpointCommands(u.ID(), u.Checkpoints+1, rand.Uint64(), append(refs.EncodeParts(catalog.PartBytes), written...))
 	value, err := s.proposeInOrder(ctx, commands)
 	if err != nil {
 		return vault.NoEffect(err)
@@ -115,7 +99,7 @@ func (s *Steps) Checkpoint(ctx context.Context, u *catalog.Upload, refs refset.S
 }
 
 // proposeInOrder returns the last command's result.
-func (s *Steps) proposeInOrder(ctx context.Context, commands []*catalog.Command) (value []byte, err error) {
+func (s *Service) proposeInOrder(ctx context.Context, commands []*catalog.Command) (value []byte, err error) {
 	for _, command := range commands {
 		if value, err = s.propose(ctx, command); err != nil {
 			return nil, err
@@ -125,15 +109,15 @@ func (s *Steps) proposeInOrder(ctx context.Context, commands []*catalog.Command)
 }
 
 // Abort ends an upload. The leader tells the twin (R7). It fails if the upload was committed.
-func (s *Steps) Abort(ctx context.Context, id vault.BackupID) error {
+func (s *Service) Abort(ctx context.Context, id vault.BackupID) error {
 	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Abort{Abort: &catalog.Abort{}}})
 	return err
 }
 
 // UnlessBehind lets a denial stand only if it was judged by all of the upload's checkpoints.
 // This replica may have lacked the last, and the client no longer has the grants that went into it.
-func (s *Steps) UnlessBehind(ctx context.Context, u *catalog.Upload, denial error) error {
-	if err := s.Log.Barrier(ctx); err != nil {
+func (s *Service) UnlessBehind(ctx context.Context, u *catalog.Upload, denial error) error {
+	if err := s.config.Log.Barrier(ctx); err != nil {
 		return err
 	}
 	now, err := s.Upload(ctx, u.ID())
@@ -147,9 +131,9 @@ func (s *Steps) UnlessBehind(ctx context.Context, u *catalog.Upload, denial erro
 }
 
 // LogCommit logs an upload's record with its encoded refset, and returns once both sites have.
-func (s *Steps) LogCommit(ctx context.Context, id vault.BackupID, commit *catalog.Commit, parts [][]byte) (*api.Backup, error) {
+func (s *Service) LogCommit(ctx context.Context, id vault.BackupID, commit *catalog.Commit, parts [][]byte) (*api.Backup, error) {
 	pins := view(s, func(r rsm.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
-	ahead, refs := catalog.StagedOrPatched(pins, id, s.Nonce(), parts)
+	ahead, refs := catalog.StagedOrPatched(pins, id, rand.Uint64(), parts)
 	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
 		return nil, vault.NoEffect(err)
 	}
@@ -166,7 +150,7 @@ func (s *Steps) LogCommit(ctx context.Context, id vault.BackupID, commit *catalo
 
 // Committed returns the backup that an upload became, once both sites have logged it. It rolls
 // an undecided commit forward (R5), and fails as NotFound if the upload became none.
-func (s *Steps) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
+func (s *Service) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
 	b, err := find(ctx, s, id, catalog.GetBackup)
 	if err != nil {
 		return nil, unknownCommit(id, err)
@@ -175,9 +159,9 @@ func (s *Steps) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, 
 		return nil, catalog.NoSuchUpload(id)
 	}
 	if b.Unconfirmed {
-		err = s.Conclude(ctx, id)
+		err = s.RollForward(ctx, id)
 	} else if b.Adopted() { // this home has lost the commit, and perhaps its key and packs (R16)
-		err = s.Fetch(ctx, []vault.BackupID{id})
+		err = s.config.Fetch(ctx, []vault.BackupID{id})
 	}
 	if err != nil {
 		return nil, unknownCommit(id, err)
@@ -188,7 +172,7 @@ func (s *Steps) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, 
 
 // Outcome answers a commit whose upload has ended, perhaps by this very commit. It fails as NotFound only if
 // the ID is no backup and never was. Of one that has been erased or has expired since, it returns the ID alone.
-func (s *Steps) Outcome(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
+func (s *Service) Outcome(ctx context.Context, id vault.BackupID) (*api.Backup, error) {
 	backup, err := s.Committed(ctx, id)
 	if vault.KindOf(err) == vault.NotFound {
 		switch view(s, func(r rsm.Reader) catalog.Fate { return catalog.FateOf(r, id) }) {

@@ -90,8 +90,6 @@ func (c *caller) reaches() bool { return c.to.serving() != nil && !c.cut() }
 
 func (c *caller) Down() bool { return c.failed.Load() && !c.reaches() }
 
-func (c *caller) Stopped() bool { return c.Down() && !c.cut() }
-
 func (c *caller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	sent := make([]byte, request.SizeVT())
 	must(request.MarshalToSizedBufferVT(sent))
