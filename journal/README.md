@@ -89,7 +89,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
 | [One of each mechanism](mechanisms.md) | One batcher, load meter, retry policy and buffer pool. The aim for timers was met only in part. | |
-| [Runtime tricks](runtime-tricks.md) | Each was taken out in turn. Only the timer slack paid, and stays. | |
+| [Runtime tricks](runtime-tricks.md) | Each was taken out in turn. Only the timer slack and Pebble's test-only scheduler paid, and stay. | |
 | [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |
 | [Simulation](simulation.md) | Whole nodes run on simulated time under the history check, and a model checks cleanup. | |
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |

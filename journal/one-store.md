@@ -33,7 +33,7 @@ Applying did not get cheaper. Lookups now try the kept layers before the filter,
 
 | Mechanism | What it was worth | Outcome |
 | --- | --- | --- |
-| Pebble's test-only scheduler | An idle node with two databases takes 1.7 ms of processor time a second without it, and 0.02 with it. That is 0.2% of a night on 16 nodes, but 1.7 cores for 1,000 nodes on one machine | Removed |
+| Pebble's test-only scheduler | An idle node with two databases takes 1.7 ms of processor time a second without it, and 0.02 with it. That is 0.2% of a night on 16 nodes, but 1.7 cores for 1,000 nodes on one machine | Removed, and [put back](quiet-cells.md#an-idle-node-woke-twenty-times-a-second) for the thousand |
 | Sleeping in compactions' writes | Twenty nights make three compactions. It was for replicas that share a disk, and each node now has its own | Removed |
 | Parsing a parent's record by hand | 0.5 µs a backup on each replica, or 8 µs on 16 | Removed |
 | `os.Exit` when Pebble gives up on the index | | The node ends as it does for the cell |

@@ -30,6 +30,8 @@ Two were tried again later, switched from night to night in one run (5bb53ae). N
 | Growing stacks ahead | 5.82, 6.29; 7.55, 7.08 | 5.87; 7.19 |
 | Batch scheduling of the nodes | 5.95, 5.80; 7.14, 7.04 | 5.84; 8.49 |
 
+Pebble's test-only scheduler went too, and [came back](quiet-cells.md#an-idle-node-woke-twenty-times-a-second): on 1,000 nodes it took the CPU of the cells without a catalog from 52 s to about 30.
+
 ## What it costs
 The night of large machines is about 7% slower without them. A profile of night 5 shows 3% of the nodes' time in growing stacks, which the workers had avoided.
 I took both losses: the window did not get longer, and `GOGC` and `GOMEMLIMIT` now mean on a node what they mean anywhere.
