@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lockvault/lockvault/internal/base/guard"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -213,7 +214,10 @@ func (r *Reader) readAhead() error {
 			r.ahead = append(r.ahead, b)
 			go func() {
 				defer close(b.done)
-				b.leaves, b.err = loadChildren(r.ctx, r.fetch, leaves, 1)
+				b.err = guard.Run(func() (err error) {
+					b.leaves, err = loadChildren(r.ctx, r.fetch, leaves, 1)
+					return err
+				})
 			}()
 		}
 	}

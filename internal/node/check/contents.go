@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/base/guard"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -89,10 +90,10 @@ func (c *contents) openSoon(ctx context.Context, beside *errgroup.Group, pointer
 		c.spare.Add(-1)
 		return c.openChunks(ctx, pointers)
 	}
-	beside.Go(func() error {
+	beside.Go(guard.Work(func() error {
 		defer c.spare.Add(-1)
 		return c.openChunks(ctx, pointers)
-	})
+	}))
 	return nil
 }
 
