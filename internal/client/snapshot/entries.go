@@ -67,6 +67,9 @@ func (s *Snapshot) Select(paths ...string) (Selection, error) {
 	return selection, nil
 }
 
+// Lookup returns the entry at a path of the tree.
+func (s *Snapshot) Lookup(name string) (*tree.Entry, error) { return s.reader().Lookup(name) }
+
 // Contains reports whether a path is selected.
 func (s Selection) Contains(name string) bool {
 	at, found := slices.BinarySearchFunc(s, name, tree.Compare)

@@ -1,0 +1,173 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// The destination stands for the backup's top, which may differ from one source or night to the next.
+// A restore that would change a folder which plainly stands for another is refused.
+
+// fitting compares a destination that holds somebody's files with the backup's top.
+type fitting struct {
+	*job
+	dest  string
+	found os.FileInfo // of dest
+	names []string    // in dest
+	top   string      // without the first slash
+	// absolute holds those of Paths that are the source's own, likewise.
+	absolute []string
+	oneFile  bool  // the backup is of one named file
+	failure  error // of a look into the backup
+}
+
+// checkFit changes nothing.
+func (j *job) checkFit(dest string) error {
+	origin := j.snapshot.Manifest.Origin()
+	if !j.Overwrite || origin.Named == nil {
+		return nil
+	}
+	f := &fitting{job: j, dest: dest, top: origin.Top}
+	if blank, err := f.look(); blank || err != nil {
+		return err
+	}
+	if root := f.lookup(""); root != nil && root.Implied && slices.Contains(origin.Named, f.top) {
+		f.top, _ = tree.Split(f.top)
+		f.oneFile = true
+	}
+	for _, name := range j.Paths {
+		if name, absolute := strings.CutPrefix(path.Clean(api.Slashed([]byte(name))), "/"); absolute {
+			if tree.Within(name, f.top) || tree.Within(f.top, name) {
+				f.absolute = append(f.absolute, name)
+			}
+		}
+	}
+	meant := ""
+	if !f.isDest(f.top) {
+		meant = cmp.Or(f.aboveTop(), f.belowTop(), f.otherThanChosen())
+	}
+	if f.failure != nil || meant == "" {
+		return f.failure
+	}
+	return fmt.Errorf("the destination stands for the backup's top, %q, and does not fit it, so nothing was changed: restore to %q instead, or to an empty folder",
+		localPath(f.top), meant)
+}
+
+func (f *fitting) look() (blank bool, err error) {
+	if f.found, err = os.Stat(f.dest); err != nil {
+		return true, nil //nolint:nilerr // the restore makes it, or says why it cannot
+	}
+	folder, found, err := openPath(f.dest)
+	if err != nil {
+		return false, nil //nolint:nilerr // its mode may keep out only those who do not change it
+	}
+	defer folder.closeTop()
+	names, err := folder.names()
+	f.names = slices.DeleteFunc(names, func(name string) bool { return isBlank(folder, found, []string{name}) })
+	return len(f.names) == 0, err
+}
+
+// aboveTop returns the top's place under a destination that holds it, here or on a machine's mounted disk.
+func (f *fitting) aboveTop() string {
+	rollsBack := f.Delete || len(f.absolute) > 0
+	if !rollsBack && (f.oneFile || !f.selection.Contains("")) { // a few files may be wanted anywhere
+		return ""
+	}
+	for start := range len(f.top) {
+		if start > 0 && f.top[start-1] != '/' {
+			continue
+		}
+		rest := f.top[start:]
+		meant := filepath.Join(f.dest, rest)
+		first, _, _ := strings.Cut(rest, "/")
+		found, err := os.Stat(meant)
+		there := err == nil && found.IsDir()
+		if f.isDest(f.top[:start]) && (there || f.holdsOthers()) || rollsBack && there && f.lookup(first) == nil {
+			return meant
+		}
+	}
+	return ""
+}
+
+// belowTop returns the top, if the destination is a folder of the backup that was to be rolled back.
+func (f *fitting) belowTop() string {
+	absolute, _ := filepath.Abs(f.dest)
+	resolved, _ := filepath.EvalSymlinks(absolute)
+	for _, dest := range []string{absolute, resolved} {
+		dest = strings.Trim(api.Slashed([]byte(dest)), "/")
+		if dest == "" || !tree.Within(dest, f.top) {
+			continue
+		}
+		chosen := slices.ContainsFunc(f.absolute, func(name string) bool { return tree.Within(name, dest) })
+		if (f.Delete || chosen) && f.holdsUnder(strings.TrimPrefix(dest[len(f.top):], "/")) {
+			return localPath(f.top)
+		}
+	}
+	return ""
+}
+
+// otherThanChosen covers an absolute path that stands for the whole backup. It promises that
+// nothing beside it changes, so the destination must have the top's name, or hold nothing else.
+func (f *fitting) otherThanChosen() string {
+	if f.top == "" || !slices.ContainsFunc(f.absolute, func(name string) bool { return tree.Within(f.top, name) }) {
+		return ""
+	}
+	absolute, _ := filepath.Abs(f.dest)
+	if filepath.Base(absolute) == path.Base(f.top) || !f.holdsOthers() {
+		return ""
+	}
+	return filepath.Join(f.dest, f.top)
+}
+
+// localPath turns a path of api.Origin into this machine's.
+func localPath(onSource string) string {
+	if filepath.VolumeName(onSource) != "" {
+		return filepath.Clean(onSource + "/")
+	}
+	return filepath.Clean("/" + onSource)
+}
+
+func (f *fitting) isDest(onSource string) bool {
+	found, err := os.Stat(localPath(onSource))
+	return err == nil && os.SameFile(found, f.found)
+}
+
+// holdsOthers reports whether the destination may hold a name that the backup's top lacks.
+func (f *fitting) holdsOthers() bool {
+	return len(f.names) == 0 || slices.ContainsFunc(f.names, func(name string) bool { return f.lookup(name) == nil })
+}
+
+// lookup returns nil for what the backup lacks, or has lost.
+func (f *fitting) lookup(name string) *tree.Entry {
+	e, err := f.snapshot.Lookup(name)
+	if kind := vault.KindOf(err); err != nil && kind != vault.NotFound && kind != vault.Damaged {
+		f.failure = err
+	}
+	if err != nil {
+		return nil
+	}
+	return e
+}
+
+// holdsUnder reports whether the backup may have anything in a folder.
+func (f *fitting) holdsUnder(folder string) bool {
+	for e, err := range f.snapshot.Entries(snapshot.Selection{folder}, false) {
+		if err != nil && vault.KindOf(err) != vault.Damaged {
+			f.failure = err
+		}
+		if err != nil || e.Path != folder {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,73 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// madeOf gives every backup the manifest of one whose top was named, or else holds the named paths.
+func (g *gateways) madeOf(top string, named ...string) *api.Coverage {
+	manifest := &api.Manifest{Coverage: &api.Coverage{TopBytes: uint32(len(top))}}
+	for _, name := range named {
+		manifest.Paths = append(manifest.Paths, []byte(top+"/"+name))
+	}
+	if named == nil {
+		manifest.Paths = [][]byte{[]byte(top)}
+	}
+	g.manifest.Store(manifest)
+	return manifest.Coverage
+}
+
+func TestADestinationThatDoesNotFitTheTopIsRefused(t *testing.T) {
+	g, root, mounted, bare := newGateways(t), t.TempDir(), t.TempDir(), t.TempDir()
+	home := root + "/home"
+	g.madeOf(home)
+	id := g.save(folder("ana", 0o700), g.file("ana/notes", []byte("saved")))
+	for _, machine := range []string{root, mounted} {
+		write(t, machine, map[string]string{"etc/fstab": "x", "home/ana/notes": "today", "home/new": ""})
+	}
+	write(t, bare, map[string]string{"etc/fstab": "x"})
+	restore := func(dest string, options client.RestoreOptions, paths ...string) error {
+		options.Paths = paths
+		_, err := g.client("").Restore(t.Context(), id, dest, options)
+		return err
+	}
+	overwrite, remove := client.RestoreOptions{Overwrite: true}, client.RestoreOptions{Delete: true}
+	for _, c := range []struct {
+		dest, meant string
+		options     client.RestoreOptions
+		paths       []string
+	}{
+		{root, home, remove, []string{home}},
+		{root, home, overwrite, []string{home}},
+		{root, home, overwrite, []string{home + "/ana"}},
+		{root, home, remove, nil},
+		{root, home, overwrite, nil},
+		{mounted, mounted + "/home", remove, []string{home}},
+		{mounted, mounted + "/home", remove, nil},
+		{bare, bare + home, remove, []string{home}},
+		{home + "/ana", home, remove, nil},
+		{home + "/ana", home, overwrite, []string{home + "/ana/notes"}},
+	} {
+		for _, c.options.DryRun = range []bool{true, false} {
+			before, was := contents(t, c.dest), statOf(t, c.dest)
+			require.ErrorContains(t, restore(c.dest, c.options, c.paths...), fmt.Sprintf("restore to %q instead", c.meant), c)
+			require.Equal(t, before, contents(t, c.dest))
+			require.Equal(t, was.Ctim, statOf(t, c.dest).Ctim)
+		}
+	}
+	for _, dest := range []string{home, mounted + "/home", t.TempDir()} {
+		for range 2 {
+			require.NoError(t, restore(dest, remove, home))
+			require.Equal(t, map[string]string{"ana": "/", "ana/notes": "saved"}, contents(t, dest))
+		}
+	}
+	require.NoError(t, restore(root, overwrite, "ana/notes"))
+}
