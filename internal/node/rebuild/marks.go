@@ -24,6 +24,9 @@ func removedIn(r rsm.Reader) uint64 {
 	return removed
 }
 
+// resetMark is the only thing that lowers a mark. It is for a node whose cell is known to be current.
+func (s *Service) resetMark() error { return s.Mark.Reset(view(s, removedIn)) }
+
 // forgotten returns the cell's highest mark, and how many removals the catalog lacks by it.
 // It returns none that an operator has accepted.
 func (s *Service) forgotten(ctx context.Context) (mark, count uint64, err error) {
