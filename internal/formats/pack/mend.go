@@ -37,7 +37,14 @@ func (s *Shards) Uneven() (uneven refset.Slots) {
 
 // Patched returns the shard with the patch's pieces in place of its own, for the slots that both
 // have. Both come from Parse.
-func (s *Shard) Patched(patch *Shard) []byte {
+func (s *Shard) Patched(patch *Shard) []byte { return s.merged(patch, s.Slots) }
+
+// With is Patched, and also adds the slots that only the patch has.
+func (s *Shard) With(patch *Shard) []byte {
+	return s.merged(patch, slices.Clone(s.Slots).Or(patch.Slots))
+}
+
+func (s *Shard) merged(patch *Shard, slots refset.Slots) []byte {
 	var entries, pieces []byte
 	cursors := []Shard{*s, *patch}
 	for slot := range slices.Clone(s.Slots).Or(patch.Slots).All() {
@@ -49,9 +56,9 @@ func (s *Shard) Patched(patch *Shard) []byte {
 				piece, c.pieces = c.pieces[:e.pieceBytes()], c.pieces[e.pieceBytes():]
 			}
 		}
-		if s.Slots.Has(slot) {
+		if slots.Has(slot) {
 			entries, pieces = append(entries, e...), append(pieces, piece...)
 		}
 	}
-	return (&Shard{Pack: s.Pack, Index: s.Index, Slots: s.Slots, entries: entries, pieces: pieces}).Bytes()
+	return (&Shard{Pack: s.Pack, Index: s.Index, Slots: slots, entries: entries, pieces: pieces}).Bytes()
 }

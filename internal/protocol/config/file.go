@@ -114,6 +114,9 @@ func WriteJSON(path string, value any) error { return writeJSON(path, value, nil
 // writeJSON gives the file the owner and mode of like, if that is not nil.
 func writeJSON(path string, value any, like fs.FileInfo) error {
 	raw, err := json.MarshalIndent(value, "", " ")
+	if err == nil && len(raw) >= maxFileBytes {
+		err = fmt.Errorf("it would be larger than %d MiB, and could not be read back", maxFileBytes>>20)
+	}
 	if err == nil {
 		err = replace(path, append(raw, '\n'), like)
 	}

@@ -24,6 +24,9 @@ func (s *Service) Store(id vault.PackID, chunks []pack.Chunk) (vault.Cycles, err
 
 // AppendAs is Append for the chunks of exactly one pack, under a name that is used once.
 func (s *Service) AppendAs(id vault.PackID, chunks []pack.Chunk) (*Pending, error) {
+	if len(chunks) > vault.MaxSlots {
+		return nil, vault.Errorf(vault.Invalid, "a pack cannot hold %d chunks; the limit is %d", len(chunks), vault.MaxSlots)
+	}
 	if _, err := s.admit(chunks); err != nil {
 		return nil, err
 	}

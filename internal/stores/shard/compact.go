@@ -99,6 +99,9 @@ func (s *Store) Compact(ctx context.Context, judge Judge, effort Effort) (clean 
 	if awaited {
 		s.hurried.Add(-1)
 	}
+	if err := s.loadUnlisted(); err != nil {
+		return false, err
+	}
 	clean = true
 	for from := uint64(0); from != endOfSegments; {
 		held, to, failed := s.part(from, endOfSegments)
@@ -147,8 +150,8 @@ func (s *Store) compactPart(ctx context.Context, from, to uint64, keep Cuts, eff
 		return nil
 	})
 	both.Go(func() error { return s.rewriteAll(ctx, rewrites, keep, awaited) })
-	if err = both.Wait(); err == nil {
-		err = s.rewriteAll(ctx, unwiped, keep, awaited)
+	if err = both.Wait(); err == nil || errors.Is(err, errUnread) {
+		err = cmp.Or(s.rewriteAll(ctx, unwiped, keep, awaited), err)
 	}
 	if s.spoilt.Load() {
 		return false, s.tableError(errSpoilt)
@@ -169,7 +172,10 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 		workers = min(max((space.Free+space.Headroom)/(2*segmentBytes), 1), rewriters)
 	}
 	all, ctx := errgroup.WithContext(ctx)
-	var next atomic.Int64
+	var (
+		next   atomic.Int64
+		unread atomic.Bool // it holds up no other segment
+	)
 	for range workers {
 		all.Go(func() error {
 			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
@@ -178,7 +184,9 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 				if !s.giveWay(ctx, awaited, share) {
 					return errInterrupted
 				}
-				if err := s.rewriteSegment(plans[i-1], keep); err != nil {
+				if err := s.rewriteSegment(plans[i-1], keep); errors.Is(err, errUnread) {
+					unread.Store(true)
+				} else if err != nil {
 					return err
 				}
 			}
@@ -186,6 +194,9 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 		})
 	}
 	err := all.Wait()
+	if err == nil && unread.Load() {
+		err = errUnread
+	}
 	return cmp.Or(folder.Sync(s.FS, s.Dir), err)
 }
 

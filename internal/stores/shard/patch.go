@@ -27,6 +27,14 @@ func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [vault.TotalSh
 	return all.Wait()
 }
 
+// Give has a node add some pieces to its shard, as Store.Put does.
+func (c *Cell) Give(ctx context.Context, node uint32, raw []byte, begun uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
+	defer cancel()
+	_, err := putMethod.Call(ctx, c.peers.Node(vault.NodeID(node)), &PutRequest{Shard: raw, Begun: begun})
+	return err
+}
+
 func (s *Store) servePatch(ctx context.Context, _ *vault.Identity, request *PutRequest) (*PutReply, error) {
 	patch, err := pack.Parse(request.Shard)
 	if err != nil {

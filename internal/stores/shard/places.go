@@ -115,6 +115,8 @@ type place struct {
 	damaged        bool
 }
 
+func (p place) end() uint32 { return p.offset + p.length }
+
 // is reports whether two places are the same, whatever has been found out about them.
 func (p place) is(other place) bool {
 	p.damaged = other.damaged

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -18,8 +21,10 @@ const (
 	trailerMagic   = "LVSE"
 	headerBytes    = 44
 	trailerBytes   = 8 // the magic and the number of records
-	// maxSegmentBytes bounds what is read of a file; no segment is written this long.
-	maxSegmentBytes = 128 << 20
+	// maxSegmentBytes is as far as a header's offset and length reach.
+	maxSegmentBytes = math.MaxUint32
+	// scanBytes is how much of a file is searched at a time.
+	scanBytes = 256 << 10
 )
 
 // Key names a shard. Its content depends on nothing else, but for the slots left out.
@@ -103,24 +108,28 @@ func parseFooter(footer []byte, start int64) (records []record) {
 
 // scanRecords finds the records of a segment without a footer, stepping over torn and rotten
 // stretches. It tells which shards fail their checks.
-func scanRecords(raw []byte, found func(r record, whole bool)) error {
-	for at := 0; ; {
-		skip := bytes.Index(raw[at:], []byte(recordMagic))
-		if skip < 0 {
-			return nil
-		}
-		at += skip
-		r, ok, err := parseRecord(raw[at:])
+func scanRecords(file io.ReaderAt, size int64, found func(r record, whole bool)) error {
+	var buffer []byte
+	read := func(at, length int64) []byte {
+		buffer = slices.Grow(buffer[:0], int(min(length, size-at)))
+		n, _ := file.ReadAt(buffer[:min(length, size-at)], at) // what is cut short fails its checks
+		return buffer[:n]
+	}
+	for at := int64(0); at < size; {
+		r, ok, err := parseRecord(read(at, headerBytes))
 		if err != nil {
 			return err
 		}
-		if !ok || int(r.offset) != at+headerBytes {
-			at++
-			continue
+		if ok && int64(r.offset) == at+headerBytes {
+			found(r, r.key.matches(pack.Parse(read(int64(r.offset), int64(r.length)))))
+			at = r.end()
+		} else if skip := bytes.Index(read(at+1, scanBytes), []byte(recordMagic)); skip >= 0 {
+			at += 1 + int64(skip)
+		} else {
+			at += scanBytes - int64(len(recordMagic))
 		}
-		at = int(min(r.end(), int64(len(raw))))
-		found(r, r.key.matches(pack.Parse(raw[r.offset:at])))
 	}
+	return nil
 }
 
 // matches reports whether parsing gave the shard that k names.

@@ -243,8 +243,10 @@ func (x *Get) GetIdsOnly() bool {
 
 // GetReply answers the first of the gets, as many as fit: no bytes mean no such shard.
 type GetReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        [][]byte               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards [][]byte               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The positions of those that may have more than the disk would give.
+	Unread        []uint32 `protobuf:"varint,140,rep,packed,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (*GetReply) Descriptor() ([]byte, []int) {
 func (x *GetReply) GetShards() [][]byte {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *GetReply) GetUnread() []uint32 {
+	if x != nil {
+		return x.Unread
 	}
 	return nil
 }
@@ -464,9 +473,10 @@ const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\fR\x05slots\x12\x19\n" +
-	"\bids_only\x18\x04 \x01(\bR\aidsOnly\"\"\n" +
+	"\bids_only\x18\x04 \x01(\bR\aidsOnly\";\n" +
 	"\bGetReply\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shards\"A\n" +
+	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x17\n" +
+	"\x06unread\x18\x8c\x01 \x03(\rR\x06unread\"A\n" +
 	"\x05Wipes\x128\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1c.lockvault.shard.SegmentWipeR\bsegments\"Y\n" +
 	"\vSegmentWipe\x12\x16\n" +

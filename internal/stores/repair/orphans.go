@@ -1,0 +1,41 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+// dropOrphans forgets shards that have no place. One that fails to hand over its pieces stays.
+func (s *Service) dropOrphans(ctx context.Context, orphans []shard.Held) (err error) {
+	var spent []shard.Held
+	for _, h := range orphans {
+		failed := s.handOver(ctx, h)
+		if err = cmp.Or(err, failed); failed == nil {
+			spent = append(spent, h)
+		}
+	}
+	s.store.Remove(spent)
+	return err
+}
+
+// handOver gives an orphan's pieces of lost slots to the node that took its place, which could not rebuild them.
+func (s *Service) handOver(ctx context.Context, h shard.Held) error {
+	begun := s.config.Log.Applied()
+	p := s.packs.Record(h.Pack)
+	if p.GetStripe() == nil || !p.Lost || int(h.Index) >= len(p.Stripe.Nodes) {
+		return nil
+	}
+	reader := s.store.NewReader()
+	defer reader.Close()
+	raw, err := reader.Read(h.Key, p.KeptSlots(), false)
+	if err != nil || raw == nil {
+		return err
+	}
+	if held, err := pack.Parse(raw); err != nil || held.Slots.Empty() {
+		return err
+	}
+	return s.packs.Cell().Give(ctx, p.Stripe.Nodes[h.Index], raw, begun)
+}

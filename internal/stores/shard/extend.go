@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+)
+
+// Put stores a shard durably. Of an earlier copy it keeps the sound pieces that the new one lacks, since they may be
+// the last. begun is the log index that its writer had applied. A repair may use half of the headroom, and an urgent pack a quarter.
+func (s *Store) Put(ctx context.Context, raw []byte, begun uint64, repair bool) error {
+	return s.extend(ctx, raw, everySlot, begun, repair)
+}
+
+// Repair is Put for a caller that knows which slots are still needed. It keeps no others of an earlier copy.
+func (s *Store) Repair(ctx context.Context, raw []byte, needed refset.Slots, begun uint64) error {
+	return s.extend(ctx, raw, needed, begun, true)
+}
+
+func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, begun uint64, repair bool) error {
+	parsed, err := pack.Parse(raw)
+	if err != nil {
+		return err
+	}
+	key := Key{parsed.Pack, uint8(parsed.Index)}
+	done, err := s.takeTurn(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer done()
+	earlier, err := s.earlier(key, refset.Slots(nil).Or(needed).AndNot(parsed.Slots))
+	if err != nil {
+		return err
+	}
+	slots := parsed.Slots.Len()
+	if earlier != nil {
+		raw, slots = earlier.With(parsed), slots+earlier.Slots.Len()
+	}
+	return s.append(ctx, put{key, begun, uint16(slots), raw, nil}, repair)
+}
+
+// earlier returns the stored copy's sound pieces of some slots, or nil if it has none.
+func (s *Store) earlier(key Key, slots refset.Slots) (*pack.Shard, error) {
+	if _, known, err := s.find(key); err != nil || !known || slots.Empty() {
+		return nil, err
+	}
+	reader := s.NewReader()
+	defer reader.Close()
+	raw, err := reader.Read(key, slots, false)
+	if err != nil || raw == nil {
+		return nil, err
+	}
+	held, err := pack.Parse(raw)
+	if err != nil || held.Slots.Empty() {
+		return nil, err
+	}
+	return held, nil
+}
+
+// takeTurn waits for any other put of the shard, which this one would undo.
+func (s *Store) takeTurn(ctx context.Context, key Key) (done func(), _ error) {
+	mine := make(chan struct{})
+	for {
+		other, taken := s.putting.LoadOrStore(key, mine)
+		if !taken {
+			return func() { s.putting.Delete(key); close(mine) }, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, vault.Errorf(vault.Unavailable, "storing %s: %v", key, context.Cause(ctx))
+		}
+	}
+}
