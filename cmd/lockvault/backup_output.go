@@ -15,10 +15,11 @@ import (
 // outputPatience is how long a backup waits for the reader of its notes.
 const outputPatience = 5 * time.Second
 
+const linesMissing = "lockvault: some lines are missing here, as they were not being read\n"
+
 // outliveOutput keeps a closed pipe, a reader that has stopped or a lost terminal from ending or holding up a backup.
 func (a *app) outliveOutput() {
-	// Unlike signal.Ignore, this is not inherited by the command that is backed up.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
+	outliveReaders()
 	if human.IsTerminal(a.stderr) {
 		return
 	}
@@ -27,6 +28,12 @@ func (a *app) outliveOutput() {
 		a.stdout = notes
 	}
 	a.stderr = notes
+}
+
+// outliveReaders keeps a closed pipe or a lost terminal from ending the process.
+func outliveReaders() {
+	// Unlike signal.Ignore, this is not inherited by the command that is backed up.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
 }
 
 func sameFile(a, b io.Writer) bool {
@@ -62,7 +69,7 @@ func (w *lossyWriter) Write(text []byte) (int, error) {
 	}
 	own, done := slices.Clone(text), make(chan struct{})
 	if w.dropped {
-		own = append([]byte("lockvault: some lines are missing here, as they were not being read\n"), text...)
+		own = append([]byte(linesMissing), text...)
 	}
 	go func() {
 		defer close(done)

@@ -58,12 +58,14 @@ type services struct {
 
 // assemble builds the services from the bottom up.
 func (n *node) assemble() error {
-	for _, step := range []func() error{n.placeKeys, n.openState, n.openCell, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway} {
+	for _, step := range []func() error{
+		n.stampDataFolder, n.openCell, n.tagDataFolder, // the log says whose an untagged folder is
+		n.placeKeys, n.openState, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway,
+	} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	n.tagDataFolder()
 	var err error
 	n.status, err = status.New(status.Config{
 		Peers: n.peers, Server: n.server, Clock: &n.clock, FS: n.host.FS, Dir: n.config.DataDir, Report: n.report,
@@ -159,7 +161,7 @@ func (n *node) openStorage() (err error) {
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.keyDir(), Logger: n.logger,
-		Master: n.config.Derive(KeyWrapping), Mark: n.mark, Clients: n.clients,
+		Master: n.config.Derive(KeyWrapping), Mark: n.mark, Clients: n.clients, Stop: n.abandon,
 	}); err != nil {
 		return err
 	}

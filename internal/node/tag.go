@@ -2,23 +2,63 @@ package node
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
-// tagDataFolder marks the node's folder, and so any copy of it, as one that backups skip.
+const (
+	maxTagBytes = 1 << 10
+	// ownerLine follows config.DataTag.
+	ownerLine = "Node %d\n"
+)
+
+func (n *node) readTag() ([]byte, error) {
+	file, err := n.host.FS.Open(n.dir(config.DataTagName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	tag, err := io.ReadAll(io.LimitReader(file, maxTagBytes))
+	return tag, errors.Join(err, file.Close())
+}
+
+// checkTag refuses a data folder that names another cluster or node. Where the tag is missing or
+// damaged, the cached map names the cluster, and the log the node.
+func (n *node) checkTag() error {
+	tag, err := n.readTag()
+	if err != nil {
+		return fmt.Errorf("read whose %s is: %w", n.config.DataDir, err)
+	}
+	var (
+		cluster []byte
+		owner   vault.NodeID
+	)
+	read, _ := fmt.Sscanf(string(tag), config.DataTagLine+ownerLine, &cluster, &owner) // read says how far it got
+	const advice = "use that one's config, or another folder"
+	switch {
+	case len(cluster) == len(n.config.Map.ClusterId) && !bytes.Equal(cluster, n.config.Map.ClusterId):
+		return vault.Errorf(vault.Invalid, "%s holds the data of another cluster, %x: %s", n.config.DataDir, cluster, advice)
+	case read == 2 && owner != n.config.ID:
+		return vault.Errorf(vault.Invalid, "%s belongs to node %d, not to node %d: %s", n.config.DataDir, owner, n.config.ID, advice)
+	}
+	return nil
+}
+
+// tagDataFolder says whose the folder is, and marks it, and so any copy of it, as one that backups skip.
 // A disk too full for that must not keep the node from serving.
-func (n *node) tagDataFolder() {
-	path, tag := n.dir(config.DataTagName), config.DataTag(n.config.Map)
-	if file, err := n.host.FS.Open(path); err == nil {
-		has, _ := io.ReadAll(io.LimitReader(file, int64(len(tag)))) // what is not read does not match
-		if _ = file.Close(); bytes.Equal(has, tag) {
-			return
-		}
+func (n *node) tagDataFolder() error {
+	path, tag := n.dir(config.DataTagName), fmt.Appendf(config.DataTag(n.config.Map), ownerLine, n.config.ID)
+	if has, err := n.readTag(); err != nil || bytes.Equal(has, tag) {
+		return err
 	}
 	file, err := n.host.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err == nil {
@@ -27,4 +67,5 @@ func (n *node) tagDataFolder() {
 	if err != nil {
 		n.logger.Warn("the data folder could not be tagged", "error", err)
 	}
+	return nil
 }

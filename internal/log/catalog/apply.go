@@ -13,11 +13,9 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// formatVersion is the first byte of a command, and of the cell's counters. Version 1 has the same
-// layout, but a release that writes it would pass over groups and more.
-const formatVersion = 2
-
-func knownFormat(raw []byte) bool { return len(raw) > 0 && raw[0] >= 1 && raw[0] <= formatVersion }
+// formatVersion is the first byte of a command, and of the cell's counters. Earlier versions have the same
+// layout, but a release that writes one would pass over fields that later ones rely on.
+const formatVersion = 3
 
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
 // is the ID of a backup of which a secret may have closed. A longer one is a new backup's ID
@@ -86,8 +84,8 @@ type machine struct {
 
 // Apply implements rsm.Apply.
 func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
-	if !knownFormat(raw) {
-		return nil, vault.Errorf(vault.Invalid, "the catalog command's format is not known to this release")
+	if err := rsm.CheckFormat("a command of the catalog", raw, formatVersion); err != nil {
+		return nil, err
 	}
 	var command Command
 	if err := command.UnmarshalVTUnsafe(raw[1:]); err != nil {

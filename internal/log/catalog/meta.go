@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -34,8 +33,8 @@ func readMeta(r rsm.Reader) (m meta) {
 	if raw == nil {
 		return m
 	}
-	if !knownFormat(raw) {
-		panic(fmt.Sprintf("the catalog has format %d, which needs a newer release of Lockvault", raw[0]))
+	if err := rsm.CheckFormat("the catalog", raw, formatVersion); err != nil {
+		panic(err)
 	}
 	for i, field := range m.fields() {
 		*field = binary.BigEndian.Uint64(raw[1+8*i:])

@@ -61,8 +61,8 @@ func key(table byte, id []byte) []byte {
 
 // Apply is the directory's rsm.Apply.
 func Apply(store rsm.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
-	if len(command) == 0 || command[0] != formatVersion {
-		return nil, vault.Errorf(vault.Invalid, "pack directory: the command's format is not known to this release")
+	if err := rsm.CheckFormat("a command of the pack directory", command, formatVersion); err != nil {
+		return nil, err
 	}
 	var c Command
 	if err := c.UnmarshalVTUnsafe(command[1:]); err != nil {

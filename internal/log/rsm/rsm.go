@@ -43,7 +43,7 @@ type Entry struct {
 
 // Apply runs one command. It is deterministic, reads no clock, and must give the
 // right outcome if the same command comes again at any later time. It may keep
-// slices of command. A refusal is an error, and changes nothing.
+// slices of command. A refusal is an error, and changes nothing. See also ErrNewerFormat.
 type Apply func(store Writer, at *Entry, command []byte) (result []byte, err error)
 
 // Log is one node's replica of its cell's log.

@@ -21,8 +21,8 @@ func encode(c *api.Case) ([]byte, error) {
 }
 
 func decode(raw []byte) (*api.Case, error) {
-	if len(raw) == 0 || raw[0] != formatVersion {
-		return nil, vault.Errorf(vault.Failed, "a case's format is not known to this release")
+	if err := rsm.CheckFormat("a case", raw, formatVersion); err != nil {
+		return nil, err
 	}
 	c := new(api.Case)
 	if err := c.UnmarshalVT(raw[1:]); err != nil {

@@ -30,8 +30,8 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 }
 
 func decodeRecord(raw []byte) (*Record, error) {
-	if len(raw) == 0 || raw[0] != formatVersion {
-		return nil, vault.Errorf(vault.Invalid, "cleanup cycle: the record's format is not known to this release")
+	if err := rsm.CheckFormat("a cleanup cycle's record", raw, formatVersion); err != nil {
+		return nil, err
 	}
 	record := new(Record)
 	if err := record.UnmarshalVT(raw[1:]); err != nil {

@@ -25,8 +25,8 @@ func encode(m interface{ MarshalVT() ([]byte, error) }) ([]byte, error) {
 }
 
 func decode(raw []byte, into interface{ UnmarshalVT([]byte) error }) error {
-	if len(raw) == 0 || raw[0] != formatVersion {
-		return vault.Errorf(vault.Invalid, "a credential record is not in format %d, which this program reads", formatVersion)
+	if err := rsm.CheckFormat("a credential record", raw, formatVersion); err != nil {
+		return err
 	}
 	if err := into.UnmarshalVT(raw[1:]); err != nil {
 		return fmt.Errorf("read a credential record: %w", err)

@@ -31,7 +31,7 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	case len(command) == 1+8 && command[0] == acceptCommand:
 		store.Set(acceptedKey, command)
 	default:
-		return nil, vault.Errorf(vault.Invalid, "the rebuild command's format is not known to this release")
+		return nil, vault.Errorf(vault.Invalid, "a rebuild command is not known to this program: %w", rsm.ErrNewerFormat)
 	}
 	return nil, nil
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/hex"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -20,8 +20,10 @@ const (
 	// Other text around a config makes it a document, once there is this much.
 	maxPastedBytes = 64 << 10
 
-	// DataTagName is a file in each node's data folder. It holds DataTag.
+	// DataTagName is a file in each node's data folder. It starts with DataTag.
 	DataTagName = "LOCKVAULT.TAG"
+	// DataTagLine is the format of DataTag, and takes the cluster's ID.
+	DataTagLine = "Lockvault data folder, version 1, of cluster %x\n"
 
 	// Key shards are in slots of this size, each with a CRC-32C at its end, and the file grows by many at a time.
 	slotBytes, slotFileStep = 64, 32 << 10
@@ -30,7 +32,7 @@ const (
 
 // DataTag returns what marks a folder as the data of one of a cluster's nodes.
 func DataTag(m *site.Map) []byte {
-	return []byte("Lockvault data folder, version 1, of cluster " + hex.EncodeToString(m.ClusterId) + "\n")
+	return fmt.Appendf(nil, DataTagLine, m.ClusterId)
 }
 
 // SecretFiles recognizes what must stay out of a client's own cluster. Whoever could restore a

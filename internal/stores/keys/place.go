@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,18 +100,12 @@ func (p Place) moveInto(file vfs.File, path string) (err error) {
 	} else if err != nil {
 		return err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
 	source, err := p.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
-	end := (info.Size() + SlotSize - 1) / SlotSize * SlotSize
-	_, err = io.Copy(io.NewOffsetWriter(file, end), io.NewSectionReader(source, 0, old.Size()))
-	if err = errors.Join(err, file.Sync(), folder.Sync(p.FS, p.Dir)); err != nil {
+	if err = errors.Join(appendSlots(file, source), folder.Sync(p.FS, p.Dir)); err != nil {
 		return err
 	}
 	zeros := make([]byte, growSlots*SlotSize)
@@ -123,4 +118,15 @@ func (p Place) moveInto(file vfs.File, path string) (err error) {
 		return err
 	}
 	return p.FS.Remove(path)
+}
+
+// appendSlots adds all of one slot file to the end of another, durably.
+func appendSlots(to, from vfs.File) error {
+	info, err := to.Stat()
+	if err != nil {
+		return err
+	}
+	end := (info.Size() + SlotSize - 1) / SlotSize * SlotSize
+	_, err = io.Copy(io.NewOffsetWriter(to, end), io.NewSectionReader(from, 0, math.MaxInt64))
+	return errors.Join(err, to.Sync())
 }

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,36 +13,30 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
 	cacheName     = "map"
 	maxCacheBytes = 16 << 20
+	// cacheVersion covers all of the node's folder, since every release reads this file before it writes
+	// to any. Version 1 has the same layout.
+	cacheVersion = 2
 )
 
 // Cached returns the newer of the map that a node was configured with and the one
 // on its disk. A damaged cache counts as none, since the cell has the map too.
 func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
-	path := disk.PathJoin(dir, cacheName)
-	file, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return first, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("read the cluster's map: %w", err)
+	body, err := readCache(disk, dir)
+	if err != nil || body == nil {
+		return first, err
 	}
-	raw, err := io.ReadAll(io.LimitReader(file, maxCacheBytes))
-	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	cached := new(site.Map)
+	if err := cmp.Or(rsm.CheckFormat("it", body, cacheVersion), cached.UnmarshalVT(body[1:])); err != nil {
+		return nil, fmt.Errorf("read the cluster's map in %s: %w", dir, err)
 	}
-	body := raw[:max(len(raw)-sha256.Size, 0)]
-	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], raw[len(body):]) {
-		return first, nil
-	}
-	cached, err := decodeMap(body)
 	switch {
-	case err != nil:
-		return nil, fmt.Errorf("%s: %w", path, err)
 	case !bytes.Equal(cached.ClusterId, first.ClusterId):
 		return nil, vault.Errorf(vault.Invalid, "%s holds the data of another cluster", dir)
 	case cached.Version > first.Version:
@@ -50,12 +45,41 @@ func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
 	return first, nil
 }
 
+// readCache returns the file without its hash, or nil if it is missing or damaged.
+func readCache(disk vfs.FS, dir string) ([]byte, error) {
+	path := disk.PathJoin(dir, cacheName)
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read the cluster's map: %w", err)
+	}
+	raw, err := io.ReadAll(io.LimitReader(file, maxCacheBytes))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	body := raw[:max(len(raw)-sha256.Size, 0)]
+	if sum := sha256.Sum256(body); len(body) == 0 || !bytes.Equal(sum[:], raw[len(body):]) {
+		return nil, nil
+	}
+	return body, nil
+}
+
+// Stamp caches the map unless this release has cached one there. Earlier releases, and other clusters, then refuse the folder.
+func Stamp(disk vfs.FS, dir string, m *site.Map) error {
+	if body, err := readCache(disk, dir); err != nil || body != nil && body[0] == cacheVersion {
+		return err
+	}
+	return Cache(disk, dir, m)
+}
+
 // Cache stores a map for Cached.
 func Cache(disk vfs.FS, dir string, m *site.Map) error {
-	body, err := encodeMap(m)
+	raw, err := m.MarshalVT()
 	if err != nil {
 		return err
 	}
+	body := append([]byte{cacheVersion}, raw...)
 	if err := folder.Make(disk, dir); err != nil {
 		return err
 	}

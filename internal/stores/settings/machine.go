@@ -65,8 +65,8 @@ func encodeMap(m *site.Map) ([]byte, error) {
 }
 
 func decodeMap(raw []byte) (*site.Map, error) {
-	if len(raw) == 0 || raw[0] != formatVersion {
-		return nil, vault.Errorf(vault.Invalid, "the cluster's map was stored by a newer release")
+	if err := rsm.CheckFormat("the cluster's map", raw, formatVersion); err != nil {
+		return nil, err
 	}
 	m := &site.Map{}
 	if err := m.UnmarshalVT(raw[1:]); err != nil {

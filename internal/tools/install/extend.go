@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
@@ -32,7 +33,7 @@ func ReadHardware(file string) (*Hardware, error) {
 // Each takes the first ports, from the plan's, that none of the staying nodes has on its host.
 // Without a metrics-port, it serves metrics as the cluster's newest node does.
 func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string]config.Installation) (nodes []*site.Node, err error) {
-	taken, metricsOffset := map[string]bool{}, 0
+	taken, metricsOffset, inUse := map[string]bool{}, 0, map[*site.Node]disk{}
 	for _, n := range m.Nodes {
 		d, err := diskOf(n, installed[n.Name])
 		if err != nil {
@@ -43,6 +44,7 @@ func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string
 		}
 		if slices.Contains(staying, n) {
 			d.take(taken)
+			inUse[n] = d
 		}
 	}
 	for _, plan := range h.plan.sites {
@@ -51,6 +53,11 @@ func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string
 			return nil, err
 		}
 		for _, d := range plan.disks {
+			for _, n := range staying {
+				if used := inUse[n]; d.overlaps(used) {
+					return nil, vault.Errorf(vault.Invalid, "line %d: %s on %s overlaps %s, the folder of %s: list only new disks", d.line, d.dir, d.host, used.dir, n.Name)
+				}
+			}
 			if d.metricsPort == 0 && metricsOffset != 0 {
 				d.metricsPort = d.port + metricsOffset
 			}
@@ -71,6 +78,11 @@ func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string
 		return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(h.disks[a.Address].host, h.disks[b.Address].host))
 	})
 	return nodes, nil
+}
+
+// overlaps reports whether one's folder is the other's, or lies inside it. A folder that is not known overlaps none.
+func (d disk) overlaps(other disk) bool {
+	return d.host == other.host && other.dir != "" && (strings.HasPrefix(d.dir+"/", other.dir+"/") || strings.HasPrefix(other.dir, d.dir+"/"))
 }
 
 func (d disk) address() string { return net.JoinHostPort(d.host, strconv.Itoa(d.port)) }

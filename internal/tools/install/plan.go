@@ -217,7 +217,7 @@ func (p *parser) addDisk(s *sitePlan, d disk, dir *yaml.Node) (err error) {
 	}
 	others := p.disksOn[d.host]
 	for _, other := range others {
-		if strings.HasPrefix(d.dir+"/", other.dir+"/") || strings.HasPrefix(other.dir, d.dir+"/") {
+		if d.overlaps(other) {
 			return planfile.Wrong(dir, "%s on %s overlaps %s on line %d", d.dir, d.host, other.dir, other.line)
 		}
 	}
