@@ -24,6 +24,7 @@ const (
 	Cases    Machine = 'x'
 	Rebuild  Machine = 'r'
 	Rehearse Machine = 'h'
+	Requests Machine = 'q'
 )
 
 // MaxCommandBytes bounds a command.

@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// The catalog lends its run time and its audit trail to the requests of all the cell's machines (R18).
+
+// TicketValid reports whether a request could act under a ticket now.
+func TicketValid(r rsm.Reader, t *api.Ticket) bool { return requests.Valid(r, t, Now(r).RunTime) }
+
+// Fulfil is another machine's last step before it carries a request out: it marks the request as used,
+// and records its events. It changes nothing for one that may not act, or that is a repeat. q may be nil.
+func Fulfil(store rsm.Writer, at *rsm.Entry, q *requests.Request) (repeat bool, err error) {
+	if repeat, err = q.Used(store); repeat || err != nil {
+		return repeat, err
+	}
+	if err := q.Admit(store, Now(store).RunTime); err != nil {
+		return false, err
+	}
+	q.Use(store)
+	for _, event := range q.GetEvents() {
+		(&machine{Writer: store, at: at}).record(event)
+	}
+	return false, nil
+}
+
+// intendUnder is intend for a client's request. One whose intent was cancelled may try again while it has a ticket.
+func (m *machine) intendUnder(t *api.Ticket, id vault.BackupID, in *Intent) error {
+	q := &requests.Request{Ticket: t}
+	if _, err := q.Used(m); err != nil {
+		return err
+	}
+	if err := q.Admit(m, int64(m.meta.runTime)); err != nil {
+		return err
+	}
+	if err := m.intend(id, in); err != nil {
+		return err
+	}
+	q.Use(m)
+	return nil
+}

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// RequestIDBytes is the size of a request's ID.
+const RequestIDBytes = 16
+
+// The calls that begin and end a change (R18). Any node passes them on to the judge.
+var (
+	GetTicket = wire.NewMethod[TicketRequest, Ticket]("request.ticket", vault.AnyUser, wire.NeedsLeader)
+	// Withdraw keeps every copy of a request from acting, unless one has already.
+	Withdraw = wire.NewMethod[Ticket, Withdrawal]("request.withdraw", vault.RoleCompliance|vault.RoleAdmin, wire.Ordinary)
+)
+
+// Check refuses a ticket that is absent or malformed.
+func (t *Ticket) Check() error {
+	if t == nil {
+		return vault.Errorf(vault.Failed, "this client is too old to make changes safely: upgrade it. Its backups and restores still work")
+	}
+	if len(t.Request) != RequestIDBytes {
+		return vault.Errorf(vault.Invalid, "a request ID has %d bytes, not %d", RequestIDBytes, len(t.Request))
+	}
+	if t.Site >= vault.Sites {
+		return vault.Errorf(vault.Invalid, "there is no site %d", t.Site)
+	}
+	return nil
+}
+
+// Known returns a copy without the fields that this release does not know, which is fit to be logged.
+func (t *Ticket) Known() *Ticket {
+	return &Ticket{Request: t.Request, Site: t.Site, Cell: t.Cell, Token: t.Token, Issued: t.Issued}
+}
