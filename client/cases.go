@@ -17,9 +17,13 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const casesPatience = 3 * time.Second
+
+// casesJudge is the first site's cell 0. A change to a case does nothing the second time.
+var casesJudge = remote.Judge{Remembers: true}
 
 // Case is a request to erase some paths from every backup, within 30 days of its receipt.
 type Case struct {
@@ -181,7 +185,7 @@ func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources 
 	if !received.IsZero() {
 		request.Received = received.UnixMilli()
 	}
-	if _, err := api.OpenCase.Call(ctx, c.anywhere(0), request); err != nil {
+	if _, err := judged(ctx, c.anywhere(0), casesJudge, api.OpenCase, request, &request.Ticket); err != nil {
 		return nil, err
 	}
 	_ = c.ReviewCase(ctx, reference) // the case is open all the same, and shows as due
@@ -226,7 +230,8 @@ func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2
 // AddToCase notes a backup in a case. Call it before erasing or redacting that, so that the
 // case has the receipt whatever happens to the caller.
 func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) error {
-	_, err := api.ChangeCase.Call(ctx, c.anywhere(0).With(remote.Query), &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
+	change := &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}}
+	_, err := judged(ctx, c.anywhere(0), casesJudge, api.ChangeCase, change, &change.Ticket)
 	return err
 }
 
@@ -238,20 +243,26 @@ func (c *Client) CloseCase(ctx context.Context, open *Case) error {
 
 // CloseCaseWaiting is CloseCase that tells, about every second, how many running backups it waits for.
 func (c *Client) CloseCaseWaiting(ctx context.Context, open *Case, waiting func(backups int)) error {
-	return c.review(ctx, &api.CaseChange{Reference: open.Reference, Close: true}, waiting)
+	change := &api.CaseChange{Reference: open.Reference, Close: true}
+	return c.anywhere(0).With(twoSiteChange).Change(ctx, casesJudge, func(to wire.Caller, ticket *api.Ticket) error {
+		change.Ticket = ticket
+		return review(ctx, to, change, waiting)
+	})
 }
 
 // ReviewCase has the servers search for a case's paths, and bring its RetainedUntil up to date.
 func (c *Client) ReviewCase(ctx context.Context, reference string) error {
-	return c.review(ctx, &api.CaseChange{Reference: reference, Review: true}, func(int) {})
+	return review(ctx, c.anywhere(0).With(twoSiteChange), &api.CaseChange{Reference: reference, Review: true}, func(int) {})
 }
 
-func (c *Client) review(ctx context.Context, change *api.CaseChange, waiting func(int)) error {
+// review leaves in change the progress that it has made.
+func review(ctx context.Context, to wire.Caller, change *api.CaseChange, waiting func(int)) error {
 	for change.InSteps = true; ; {
-		reply, err := api.ChangeCase.Call(ctx, c.anywhere(0).With(twoSiteChange), change)
-		if change.Progress = reply.GetProgress(); err != nil || len(change.Progress) == 0 {
+		reply, err := api.ChangeCase.Call(ctx, to, change)
+		if err != nil || len(reply.Progress) == 0 {
 			return err
 		}
+		change.Progress = reply.Progress
 		waiting(int(reply.Uploads))
 	}
 }
@@ -317,8 +328,8 @@ func (c *Client) Redact(ctx context.Context, id BackupID, paths []string) (repla
 
 // RedactCase is Redact for an open case's paths and other names.
 func (c *Client) RedactCase(ctx context.Context, id BackupID, of *Case) (replacement *Listing, erased *Receipt, err error) {
-	request := &api.RedactRequest{Backup: id[:], Request: newRequestID(), Paths: cleanPaths(of.Paths), Links: of.links}
-	reply, err := finalAnswer(ctx, c, api.Redact, id, request)
+	request := &api.RedactRequest{Backup: id[:], Paths: cleanPaths(of.Paths), Links: of.links}
+	reply, err := finalAnswer(ctx, c, api.Redact, id, request, &request.Ticket)
 	if err != nil {
 		return nil, nil, err
 	}

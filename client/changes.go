@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -13,11 +11,11 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-const (
-	requestIDBytes = 16
-	// changePatience lets a change outlast the death of its node and then an election.
-	changePatience = 6 * time.Second
-)
+// changePatience lets a change outlast the death of its node and then an election.
+const changePatience = 6 * time.Second
+
+// mapJudge orders the changes to the map, and those to credentials.
+var mapJudge = remote.Judge{}
 
 var twoSiteChange = remote.RetryPolicy{Patience: changePatience, OnceReached: remote.ElectionPatience}
 
@@ -67,27 +65,36 @@ func (c *Client) routeTo(id BackupID) remote.Route {
 	return c.anywhere(id.Cell()).Prefer(id.Home())
 }
 
-func newRequestID() []byte {
-	id := make([]byte, requestIDBytes)
-	rand.Read(id)
-	return id
-}
-
 func (c *Client) change(
 	ctx context.Context, method wire.Method[api.ChangeRequest, api.ChangeReply], id BackupID, request *api.ChangeRequest,
 ) (*api.ChangeReply, error) {
-	request.Backup, request.Request = id[:], newRequestID()
-	return finalAnswer(ctx, c, method, id, request)
+	request.Backup = id[:]
+	return finalAnswer(ctx, c, method, id, request, &request.Ticket)
 }
 
-// finalAnswer repeats a request, under its one ID, until some node says how it ended.
+// judged makes a change in one call. ticket is the request's field for that.
+func judged[Request, Reply any](
+	ctx context.Context, route remote.Route, judge remote.Judge, method wire.Method[Request, Reply], request *Request, ticket **api.Ticket,
+) (reply *Reply, err error) {
+	err = route.Change(ctx, judge, func(to wire.Caller, fresh *api.Ticket) (err error) {
+		*ticket = fresh
+		reply, err = method.Call(ctx, to, request)
+		return err
+	})
+	return reply, err
+}
+
+// finalAnswer repeats a request to change a backup until some node says how it ended.
 func finalAnswer[Request any](
-	ctx context.Context, c *Client, method wire.Method[Request, api.ChangeReply], id BackupID, request *Request,
+	ctx context.Context, c *Client, method wire.Method[Request, api.ChangeReply], id BackupID, request *Request, ticket **api.Ticket,
 ) (*api.ChangeReply, error) {
-	reply, err := method.Call(ctx, c.routeTo(id).Gathered().With(twoSiteChange), request)
+	home := remote.Judge{Site: id.Home(), Cell: id.Cell(), Remembers: true} // its twin knows which requests were done
+	reply, err := judged(ctx, c.routeTo(id).Gathered().With(twoSiteChange), home, method, request, ticket)
 	switch {
-	case KindOf(err) == Unknown && !strings.Contains(err.Error(), id.String()):
+	case KindOf(err) == Unknown:
 		return nil, vault.Errorf(Unknown, "the change to backup %s may or may not take effect: %w", id, err)
+	case KindOf(err) == NotFound:
+		return nil, vault.Errorf(NotFound, "no such backup: %s", id)
 	case err != nil:
 		return nil, err
 	case reply.Refused != 0:

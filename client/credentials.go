@@ -112,7 +112,9 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 				Serial: id.Serial, Name: id.Name, Roles: uint32(id.Roles), Source: id.Source, PublicKey: pki.PublicKey(keys[i]),
 			})
 		}
-		reply, err := api.IssueCredentials.Call(ctx, c.anywhere(0).With(remote.Query), request)
+		// A repeat has the same serials.
+		judge := remote.Judge{AnySite: request.RecoverySeconds != 0, Remembers: true}
+		reply, err := judged(ctx, c.anywhere(0), judge, api.IssueCredentials, request, &request.Ticket)
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +145,7 @@ func (c *Client) Register(ctx context.Context) error {
 // not empty, it lists those with that name or serial. It needs RoleAdmin or RoleAuditor.
 // A site that is down keeps its recovery credentials to itself.
 func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
-	records, failures := c.atEachSite(true, func(at remote.Route) (records []*api.Credential, err error) {
+	records, failures := c.atEachSite(true, func(_ vault.Site, at remote.Route) (records []*api.Credential, err error) {
 		for request := (&api.ListCredentialsRequest{Match: match}); ; {
 			page, err := api.ListCredentials.Call(ctx, at, request)
 			if err != nil {
@@ -165,17 +167,23 @@ func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, e
 // Revoke ends the credential with a serial, or all with a name, tokens and those made from the secrets
 // file included, and returns those on record. Their backups stay. It needs RoleAdmin and both sites.
 func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential, error) {
-	list, err := api.RevokeCredential.Call(ctx, c.anywhere(0), &api.RevokeRequest{Match: nameOrSerial})
+	request := &api.RevokeRequest{Match: nameOrSerial}
+	list, err := judged(ctx, c.anywhere(0), mapJudge, api.RevokeCredential, request, &request.Ticket)
 	if err != nil {
 		return nil, err
+	}
+	if len(list.Credentials) == 0 {
+		return nil, vault.Errorf(NotFound,
+			"no credential on record has the name or serial %q: check the spelling. Any that was made under that name with --secrets is revoked all the same", nameOrSerial)
 	}
 	return c.credentialsOf(list.Credentials), nil
 }
 
 // RevokeRecovery ends the recovery credentials with a name or serial that the sites in reach have issued. It needs RoleAdmin.
 func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Credential, error) {
-	records, failures := c.atEachSite(false, func(at remote.Route) ([]*api.Credential, error) {
-		list, err := api.RevokeCredential.Call(ctx, at, &api.RevokeRequest{Match: nameOrSerial, Recovery: true})
+	records, failures := c.atEachSite(false, func(issuer vault.Site, at remote.Route) ([]*api.Credential, error) {
+		request := &api.RevokeRequest{Match: nameOrSerial, Recovery: true}
+		list, err := judged(ctx, at, remote.Judge{Site: issuer}, api.RevokeCredential, request, &request.Ticket)
 		return list.GetCredentials(), err
 	})
 	for _, err := range failures {
@@ -190,9 +198,11 @@ func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Cre
 }
 
 // atEachSite merges the records of the sites that answer. Of two with one serial, it keeps the further advanced.
-func (c *Client) atEachSite(noEffect bool, ask func(remote.Route) ([]*api.Credential, error)) (records []*api.Credential, failures []error) {
+func (c *Client) atEachSite(
+	noEffect bool, ask func(vault.Site, remote.Route) ([]*api.Credential, error),
+) (records []*api.Credential, failures []error) {
 	for _, at := range c.cluster.Sites() {
-		found, err := ask(c.anywhere(0).At(at).With(remote.RetryPolicy{Patience: statusPatience, OnceReached: remote.ElectionPatience, NoEffect: noEffect}))
+		found, err := ask(at, c.anywhere(0).At(at).With(remote.RetryPolicy{Patience: statusPatience, OnceReached: remote.ElectionPatience, NoEffect: noEffect}))
 		if records = append(records, found...); err != nil {
 			failures = append(failures, err)
 		}

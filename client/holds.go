@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -23,8 +22,7 @@ func (c *Client) ReleaseSources(ctx context.Context, sources, name, reason strin
 }
 
 func (c *Client) changeHolds(ctx context.Context, change *api.SourceHoldChange) ([]Hold, error) {
-	change.Nonce = rand.Uint64()
-	return holdsOf(api.HoldSources.Call(ctx, c.anywhere(0).With(twoSiteChange), change))
+	return holdsOf(judged(ctx, c.anywhere(0).With(twoSiteChange), mapJudge, api.HoldSources, change, &change.Ticket))
 }
 
 // SourceHolds returns the holds on whole sources, oldest first.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"iter"
-	"math/rand/v2"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -54,8 +53,7 @@ func (c *Client) UndoPolicy(ctx context.Context, seen *Policies, name string) (*
 }
 
 func (c *Client) changePolicy(ctx context.Context, change *api.PolicyChange) (*Policies, error) {
-	change.Request = rand.Uint64()
-	return api.ChangePolicy.Call(ctx, c.anywhere(0).At(0).With(twoSiteChange), change)
+	return judged(ctx, c.anywhere(0).At(0).With(twoSiteChange), mapJudge, api.ChangePolicy, change, &change.Ticket)
 }
 
 // PreviewPolicies yields what a set of policies would expire and lock, once all its changes took effect.

@@ -24,7 +24,8 @@ type Usage struct {
 
 // SetQuota sets a quota, or with 0 bytes removes it. It removes no backup.
 func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
-	_, err := api.SetQuota.Call(ctx, c.anywhere(0), &api.QuotaChange{Sources: quota.Sources, Bytes: quota.Bytes})
+	change := &api.QuotaChange{Sources: quota.Sources, Bytes: quota.Bytes}
+	_, err := judged(ctx, c.anywhere(0), mapJudge, api.SetQuota, change, &change.Ticket)
 	return err
 }
 

@@ -44,6 +44,7 @@ var whoMayCall = map[string]string{
 	"peers.doubt": "srcua",
 
 	"hearsay.removed": "srcua", "rebuild.accept": "a",
+	"request.ticket": "srcua", "request.withdraw": "ca",
 }
 
 // declaredCalls finds every call in the product's source, so that a new one cannot be left out of the table.

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/cell"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/node/check"
@@ -94,6 +95,7 @@ func (n *node) openCell() (err error) {
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: status.ApplyRehearsal,
+			rsm.Requests: requests.Apply,
 		},
 	})
 	if err == nil {
@@ -104,9 +106,16 @@ func (n *node) openCell() (err error) {
 	return err
 }
 
+// trailOf is the cell's audit trail, for a service that is built before the one that keeps it.
+type trailOf struct{ *node }
+
+func (t trailOf) OwnDate() int64                { return t.twin.OwnDate() }
+func (t trailOf) CopyTrail(ctx context.Context) { t.twin.CopyTrail(ctx) }
+
 func (n *node) openSettings() (err error) {
 	n.settings, err = settings.New(settings.Config{
 		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
+		Trail: trailOf{n},
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)
@@ -198,7 +207,7 @@ func (n *node) openCatalog() (err error) {
 	n.cleaner = cleaner
 	shaper := reshape.New(reshape.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger,
-		Settings: n.settings, Rebuild: n.rebuild, Enlist: cleaner.Enlist, Audit: n.twin.Audit,
+		Settings: n.settings, Rebuild: n.rebuild, Enlist: cleaner.Enlist,
 	})
 	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)
@@ -213,7 +222,7 @@ func (n *node) openEnrolment() error {
 	}
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
-		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
+		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit, Trail: n.twin,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
@@ -227,7 +236,7 @@ func (n *node) openGateway() error {
 		return err
 	}
 	quotas, err := quota.New(quota.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update, Audit: n.twin.Audit,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update,
 	})
 	if err != nil {
 		return err

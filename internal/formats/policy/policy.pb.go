@@ -26,9 +26,7 @@ type Set struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Policies []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
 	// Counts changes, so that a late request misses.
-	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The last few requests that were carried out, so that a repeat succeeds.
-	Requests      []uint64 `protobuf:"fixed64,3,rep,packed,name=requests,proto3" json:"requests,omitempty"`
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,13 +73,6 @@ func (x *Set) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
-}
-
-func (x *Set) GetRequests() []uint64 {
-	if x != nil {
-		return x.Requests
-	}
-	return nil
 }
 
 type Policy struct {
@@ -371,11 +362,10 @@ var File_internal_formats_policy_policy_proto protoreflect.FileDescriptor
 
 const file_internal_formats_policy_policy_proto_rawDesc = "" +
 	"\n" +
-	"$internal/formats/policy/policy.proto\x12\x10lockvault.policy\"s\n" +
+	"$internal/formats/policy/policy.proto\x12\x10lockvault.policy\"]\n" +
 	"\x03Set\x124\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x18.lockvault.policy.PolicyR\bpolicies\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x03 \x03(\x06R\brequests\"\x80\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevisionJ\x04\b\x03\x10\x04\"\x80\x01\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05rules\x18\x02 \x01(\v2\x17.lockvault.policy.RulesR\x05rules\x123\n" +

@@ -179,9 +179,9 @@ func (m *machine) runAtHome(id vault.BackupID, c *Command) ([]byte, error) {
 	case *Command_CommitGroup:
 		return m.commitGroup(id, op.CommitGroup)
 	case *Command_Intend:
-		return nil, m.intend(id, op.Intend)
+		return nil, m.intendUnder(c.Ticket, id, op.Intend)
 	case *Command_Refuse:
-		return nil, m.refuse(id, op.Refuse)
+		return nil, m.refuseEvenAbsent(id, op.Refuse)
 	case *Command_Settle:
 		m.settle(id, op.Settle)
 		return nil, nil

@@ -8,6 +8,7 @@ package catalog
 
 import (
 	audit "github.com/lockvault/lockvault/internal/formats/audit"
+	api "github.com/lockvault/lockvault/internal/protocol/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -29,6 +30,8 @@ type Command struct {
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// On what comes from the other site: it is refused unless this is the cell's fence.
 	Fence *uint64 `protobuf:"fixed64,34,opt,name=fence,proto3,oneof" json:"fence,omitempty"`
+	// On what a client asks for: it is refused unless this is valid (R18).
+	Ticket *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Batch
@@ -107,6 +110,13 @@ func (x *Command) GetFence() uint64 {
 		return *x.Fence
 	}
 	return 0
+}
+
+func (x *Command) GetTicket() *api.Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -1421,9 +1431,11 @@ func (x *Refusals) GetRefusals() []*Refusal {
 
 // Refuse ends a request that has no intent outstanding.
 type Refuse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Intent        *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
-	Refusal       *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Intent  *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
+	Refusal *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// It is logged even if the ID is no backup.
+	Absent        bool `protobuf:"varint,150,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1482,13 @@ func (x *Refuse) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Refuse) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 // Decide asks the twin for its Decision on an intent.
@@ -2197,10 +2216,11 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\"\xb3\f\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xe3\f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
-	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x120\n" +
+	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.lockvault.catalog.BeginH\x00R\x05begin\x120\n" +
 	"\x05touch\x18\x04 \x01(\v2\x18.lockvault.catalog.TouchH\x00R\x05touch\x120\n" +
@@ -2289,10 +2309,11 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\v2\x19.lockvault.catalog.CommitR\x06commit\"\\\n" +
 	"\bRefusals\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x126\n" +
-	"\brefusals\x18\x02 \x03(\v2\x1a.lockvault.catalog.RefusalR\brefusals\"q\n" +
+	"\brefusals\x18\x02 \x03(\v2\x1a.lockvault.catalog.RefusalR\brefusals\"\x8a\x01\n" +
 	"\x06Refuse\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\"\x8d\x02\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x17\n" +
+	"\x06absent\x18\x96\x01 \x01(\bR\x06absent\"\x8d\x02\n" +
 	"\x06Decide\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x121\n" +
@@ -2385,69 +2406,71 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Mirror)(nil),      // 26: lockvault.catalog.Mirror
 	(*Adopt)(nil),       // 27: lockvault.catalog.Adopt
 	(*Release)(nil),     // 28: lockvault.catalog.Release
-	(*Intent)(nil),      // 29: lockvault.catalog.Intent
-	(*Upload)(nil),      // 30: lockvault.catalog.Upload
-	(*SourceHolds)(nil), // 31: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 32: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 33: lockvault.catalog.Refusal
-	(*Wrap)(nil),        // 34: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 35: lockvault.audit.Event
+	(*api.Ticket)(nil),  // 29: lockvault.api.Ticket
+	(*Intent)(nil),      // 30: lockvault.catalog.Intent
+	(*Upload)(nil),      // 31: lockvault.catalog.Upload
+	(*SourceHolds)(nil), // 32: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 33: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 34: lockvault.catalog.Refusal
+	(*Wrap)(nil),        // 35: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 36: lockvault.audit.Event
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	1,  // 0: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
-	4,  // 1: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
-	5,  // 2: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
-	6,  // 3: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
-	10, // 4: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	29, // 5: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	17, // 6: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	20, // 7: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	22, // 8: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	14, // 9: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	30, // 10: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	18, // 11: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
-	8,  // 12: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
-	9,  // 13: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	21, // 14: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	23, // 15: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	24, // 16: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	25, // 17: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	26, // 18: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	11, // 19: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
-	12, // 20: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	31, // 21: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	27, // 22: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 23: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	26, // 24: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	28, // 25: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 26: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 27: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	30, // 28: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 29: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	32, // 30: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 31: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	13, // 32: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	15, // 33: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 34: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	33, // 35: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	29, // 36: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	33, // 37: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	29, // 38: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	32, // 39: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 40: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	19, // 41: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	32, // 42: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	33, // 43: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	34, // 44: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	35, // 45: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	32, // 46: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 47: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	35, // 48: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	29, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
+	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
+	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
+	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
+	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
+	30, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	17, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	20, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	22, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	14, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	31, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	18, // 12: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	8,  // 13: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
+	9,  // 14: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
+	21, // 15: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	23, // 16: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	24, // 17: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	25, // 18: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	26, // 19: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	11, // 20: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	12, // 21: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	32, // 22: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	27, // 23: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 24: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	26, // 25: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	28, // 26: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 27: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 28: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	31, // 29: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 30: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	33, // 31: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 32: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	13, // 33: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	15, // 34: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 35: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	34, // 36: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	30, // 37: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	34, // 38: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	30, // 39: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	33, // 40: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 41: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	19, // 42: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	33, // 43: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	34, // 44: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	35, // 45: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	36, // 46: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	33, // 47: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 48: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	36, // 49: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }

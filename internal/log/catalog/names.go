@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Limits on what users write into the catalog.
@@ -13,7 +14,7 @@ const (
 	MaxNameBytes   = 255
 	MaxReasonBytes = 1024
 	MaxHolds       = 64
-	RequestIDBytes = 16
+	RequestIDBytes = api.RequestIDBytes
 )
 
 // CheckName accepts the name of a source or a hold: short UTF-8 text without control characters.

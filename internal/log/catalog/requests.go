@@ -43,3 +43,19 @@ func (m *machine) intendUnder(t *api.Ticket, id vault.BackupID, in *Intent) erro
 	q.Use(m)
 	return nil
 }
+
+// refuseEvenAbsent is refuse, also for an ID that is no backup. It may yet become one while a copy of the request is on its way.
+func (m *machine) refuseEvenAbsent(id vault.BackupID, c *Refuse) error {
+	if err := m.refuse(id, c); err != nil {
+		return err
+	}
+	if c.Absent && liveBackup(m, id) == nil && UnloggedAbsence(m, id, c.Intent.Request) {
+		m.Set(verdictKey(id, c.Intent.Request), encode(&Verdict{Ended: true, Refusal: c.Refusal}))
+	}
+	return nil
+}
+
+// UnloggedAbsence reports whether "no such backup" must be logged before a request is told it.
+func UnloggedAbsence(r rsm.Reader, id vault.BackupID, request []byte) bool {
+	return GetVerdict(r, id, request) == nil && !WasRemoved(r, id)
+}

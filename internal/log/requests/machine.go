@@ -99,9 +99,12 @@ func encode(c *Command) []byte {
 
 // Apply implements rsm.Apply.
 func Apply(store rsm.Writer, _ *rsm.Entry, raw []byte) ([]byte, error) {
+	if err := rsm.CheckFormat("a command about requests", raw, formatVersion); err != nil {
+		return nil, err
+	}
 	var command Command
-	if len(raw) == 0 || raw[0] != formatVersion || command.UnmarshalVT(raw[1:]) != nil {
-		return nil, vault.Errorf(vault.Invalid, "the command about requests has a format that is not known to this release")
+	if err := command.UnmarshalVT(raw[1:]); err != nil {
+		return nil, vault.Errorf(vault.Invalid, "malformed command about requests: %w", err)
 	}
 	switch op := command.Op.(type) {
 	case *Command_Void:

@@ -7,6 +7,7 @@
 package cases
 
 import (
+	requests "github.com/lockvault/lockvault/internal/log/requests"
 	api "github.com/lockvault/lockvault/internal/protocol/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -21,6 +22,60 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+// Command merges a case into the log's.
+type Command struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Case  *api.Case              `protobuf:"bytes,1,opt,name=case,proto3" json:"case,omitempty"`
+	// Only at the first site, which judges it.
+	Request       *requests.Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command) Reset() {
+	*x = Command{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command) ProtoMessage() {}
+
+func (x *Command) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command.ProtoReflect.Descriptor instead.
+func (*Command) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Command) GetCase() *api.Case {
+	if x != nil {
+		return x.Case
+	}
+	return nil
+}
+
+func (x *Command) GetRequest() *requests.Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
 
 // Review is how far the servers' search for a case's paths has come. The client carries it, sealed.
 type Review struct {
@@ -37,7 +92,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[0]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +104,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[0]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +117,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{0}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Review) GetNonce() uint64 {
@@ -115,7 +170,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -127,7 +182,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -140,7 +195,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Share) GetSite() uint32 {
@@ -224,7 +279,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +291,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +304,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShareRequest) GetSearch() *api.SearchRequest {
@@ -275,17 +330,15 @@ func (x *ShareRequest) GetShare() *Share {
 
 // HoldList is what the cluster's map holds, sealed, of the holds on whole sources.
 type HoldList struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Holds []*api.Hold            `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
-	// The nonces of the last few changes, so that a repeat succeeds.
-	Requests      []uint64 `protobuf:"fixed64,2,rep,packed,name=requests,proto3" json:"requests,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         []*api.Hold            `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldList) Reset() {
 	*x = HoldList{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +350,7 @@ func (x *HoldList) String() string {
 func (*HoldList) ProtoMessage() {}
 
 func (x *HoldList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,19 +363,12 @@ func (x *HoldList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
 func (*HoldList) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HoldList) GetHolds() []*api.Hold {
 	if x != nil {
 		return x.Holds
-	}
-	return nil
-}
-
-func (x *HoldList) GetRequests() []uint64 {
-	if x != nil {
-		return x.Requests
 	}
 	return nil
 }
@@ -338,7 +384,7 @@ type SealedHolds struct {
 
 func (x *SealedHolds) Reset() {
 	*x = SealedHolds{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +396,7 @@ func (x *SealedHolds) String() string {
 func (*SealedHolds) ProtoMessage() {}
 
 func (x *SealedHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +409,7 @@ func (x *SealedHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedHolds.ProtoReflect.Descriptor instead.
 func (*SealedHolds) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SealedHolds) GetRevision() uint64 {
@@ -392,7 +438,7 @@ type SearchTicket struct {
 
 func (x *SearchTicket) Reset() {
 	*x = SearchTicket{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +450,7 @@ func (x *SearchTicket) String() string {
 func (*SearchTicket) ProtoMessage() {}
 
 func (x *SearchTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +463,7 @@ func (x *SearchTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTicket.ProtoReflect.Descriptor instead.
 func (*SearchTicket) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SearchTicket) GetSearch() []byte {
@@ -438,7 +484,10 @@ var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\"x\n" +
+	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"i\n" +
+	"\aCommand\x12'\n" +
+	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x125\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\"x\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +
@@ -459,10 +508,9 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\fShareRequest\x124\n" +
 	"\x06search\x18\x01 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12,\n" +
-	"\x05share\x18\x03 \x01(\v2\x16.lockvault.cases.ShareR\x05share\"Q\n" +
+	"\x05share\x18\x03 \x01(\v2\x16.lockvault.cases.ShareR\x05share\";\n" +
 	"\bHoldList\x12)\n" +
-	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"A\n" +
+	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsJ\x04\b\x02\x10\x03\"A\n" +
 	"\vSealedHolds\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\":\n" +
@@ -482,27 +530,32 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_node_cases_cases_proto_goTypes = []any{
-	(*Review)(nil),            // 0: lockvault.cases.Review
-	(*Share)(nil),             // 1: lockvault.cases.Share
-	(*ShareRequest)(nil),      // 2: lockvault.cases.ShareRequest
-	(*HoldList)(nil),          // 3: lockvault.cases.HoldList
-	(*SealedHolds)(nil),       // 4: lockvault.cases.SealedHolds
-	(*SearchTicket)(nil),      // 5: lockvault.cases.SearchTicket
-	(*api.SearchRequest)(nil), // 6: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 7: lockvault.api.Hold
+	(*Command)(nil),           // 0: lockvault.cases.Command
+	(*Review)(nil),            // 1: lockvault.cases.Review
+	(*Share)(nil),             // 2: lockvault.cases.Share
+	(*ShareRequest)(nil),      // 3: lockvault.cases.ShareRequest
+	(*HoldList)(nil),          // 4: lockvault.cases.HoldList
+	(*SealedHolds)(nil),       // 5: lockvault.cases.SealedHolds
+	(*SearchTicket)(nil),      // 6: lockvault.cases.SearchTicket
+	(*api.Case)(nil),          // 7: lockvault.api.Case
+	(*requests.Request)(nil),  // 8: lockvault.requests.Request
+	(*api.SearchRequest)(nil), // 9: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 10: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	1, // 0: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	6, // 1: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
-	1, // 2: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	7, // 3: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7,  // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	8,  // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	2,  // 2: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
+	9,  // 3: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	2,  // 4: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
+	10, // 5: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -516,7 +569,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,12 +2,16 @@ package cases
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// formatVersion is the first byte of a command and of a stored case.
-const formatVersion = 1
+// The first byte of a stored case, which is also a command that merges it, and that of a Command.
+const (
+	formatVersion  = 1
+	commandVersion = 2
+)
 
 func caseKey(reference string) []byte { return append([]byte{byte(rsm.Cases), 'c'}, reference...) }
 
@@ -31,17 +35,40 @@ func decode(raw []byte) (*api.Case, error) {
 	return c, nil
 }
 
+func (c *Command) encode() ([]byte, error) {
+	raw, err := c.MarshalVT()
+	return append([]byte{commandVersion}, raw...), err
+}
+
+func decodeCommand(raw []byte) (c *Command, err error) {
+	if err := rsm.CheckFormat("a change to a case", raw, commandVersion); err != nil {
+		return nil, err
+	}
+	if c = new(Command); raw[0] == formatVersion {
+		c.Case, err = decode(raw)
+	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil {
+		err = vault.Errorf(vault.Failed, "a change to a case is malformed")
+	}
+	return c, err
+}
+
 // Apply merges a case into the one stored under its reference, and returns the result without
 // its backups. The first opening stays, backups are only added, the latest review counts, and a closed
 // case stays closed. So the commands may come in any order, any number of times.
-func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
-	sent, err := decode(command)
+func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
+	command, err := decodeCommand(encoded)
 	if err != nil {
 		return nil, err
 	}
+	sent := command.Case
 	merged, err := get(store, sent.Reference)
+	// A request to open a case that exists, or to close one that is closed, does nothing, and so is not recorded.
+	idle := err == nil && (sent.Deadline != 0 || sent.Closed != 0 && merged.Closed != 0)
 	if vault.KindOf(err) == vault.NotFound && sent.Deadline != 0 {
 		merged, err = sent.CloneVT(), nil
+	}
+	if err == nil && !idle {
+		_, err = catalog.Fulfil(store, at, command.Request) // a repeat merges to the same
 	}
 	if err != nil {
 		return nil, err

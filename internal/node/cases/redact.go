@@ -26,7 +26,7 @@ const (
 var errNoSuchPath = errors.New("no such path")
 
 func (s *service) passToHome(ctx context.Context, from *vault.Identity, request *api.RedactRequest) (*api.ChangeReply, error) {
-	home, err := s.Twin.HomeOf(request.Backup, request.Request)
+	home, err := s.Twin.HomeOf(request.Backup, request.Ticket)
 	if err == nil {
 		_, err = checkScope(request.Paths, request.Links)
 	}
@@ -47,8 +47,14 @@ func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.Re
 	if err != nil {
 		return nil, err
 	}
+	if err := request.Ticket.Check(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ticket := s.Twin.KeepFresh(ctx, request.Ticket.Known()) // a large tree may take longer than a ticket lasts
 	for range maxCopies {
-		if reply, err := s.swap(ctx, id, in, request); !errors.Is(err, twin.ErrCopyLost) {
+		if reply, err := s.swap(ctx, id, in, request, ticket); !errors.Is(err, twin.ErrCopyLost) {
 			return reply, err
 		}
 	}
@@ -56,18 +62,23 @@ func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.Re
 }
 
 // swap makes a copy of a backup without the paths, and asks for the erasure that puts it in the original's place.
-func (s *service) swap(ctx context.Context, id vault.BackupID, in scope, request *api.RedactRequest) (*api.ChangeReply, error) {
+func (s *service) swap(
+	ctx context.Context, id vault.BackupID, in scope, request *api.RedactRequest, ticket func() *api.Ticket,
+) (*api.ChangeReply, error) {
 	protection, err := s.Twin.Protection(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var original *catalog.Backup
 	s.Log.View(func(r rsm.Reader) {
-		if catalog.GetVerdict(r, id, request.Request) == nil {
+		if catalog.GetVerdict(r, id, request.Ticket.Request) == nil {
 			original = catalog.GetBackup(r, id)
 		}
 	})
-	erasure := &twin.Change{Id: request.Backup, Intent: &catalog.Intent{Action: catalog.Action_ERASE, Request: request.Request, By: request.By, Redacts: true}}
+	erasure := &twin.Change{
+		Id: request.Backup, Ticket: ticket(),
+		Intent: &catalog.Intent{Action: catalog.Action_ERASE, Request: request.Ticket.Request, By: request.By, Redacts: true},
+	}
 	if original == nil {
 		return s.Twin.Carry(ctx, erasure)
 	}
@@ -90,6 +101,7 @@ func (s *service) swap(ctx context.Context, id vault.BackupID, in scope, request
 	case err != nil:
 		erasure.Refusal = catalog.Refused(vault.KindOf(err), "%v", err)
 	}
+	erasure.Ticket = ticket()
 	return s.Twin.Carry(ctx, erasure)
 }
 

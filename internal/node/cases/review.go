@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -28,14 +29,14 @@ const (
 	reviewsPoll = time.Hour
 )
 
-// review returns the case, or only its progress if the review has not ended.
-func (s *service) review(ctx context.Context, change *api.CaseChange, by string, today int64) (*api.Case, error) {
+// review returns the case, or only its progress if the review has not ended. closing is the request to close it, if any.
+func (s *service) review(ctx context.Context, closing *requests.Request, change *api.CaseChange, by string, today int64) (*api.Case, error) {
 	c, err := s.withPaths(ctx, change.Reference)
 	if err != nil {
 		return nil, err
 	}
 	if c.Closed != 0 {
-		return s.merge(ctx, &api.Case{Reference: c.Reference, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
+		return s.merge(ctx, nil, &api.Case{Reference: c.Reference, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
 	}
 	r := s.resume(c, change, today)
 	for began := time.Now(); !r.ended(); {
@@ -59,8 +60,10 @@ func (s *service) review(ctx context.Context, change *api.CaseChange, by string,
 			return nil, vault.Errorf(vault.Unavailable, "case %q stays open: %v", c.Reference, err.Error())
 		}
 		outcome.Closed, outcome.ClosedBy = today, by
+	} else {
+		closing = nil
 	}
-	if c, err = s.merge(ctx, outcome); err != nil || !r.Close || c.Closed != 0 {
+	if c, err = s.merge(ctx, closing, outcome); err != nil || !r.Close || c.Closed != 0 {
 		return c, err
 	}
 	kind := vault.Locked
@@ -184,7 +187,7 @@ func (s *service) reviewRetained(ctx context.Context, _ uint64) {
 				continue
 			}
 			for change := (&api.CaseChange{Reference: c.Reference, InSteps: true}); ; {
-				reply, _ := s.review(ctx, change, "", s.Twin.OwnDate())
+				reply, _ := s.review(ctx, nil, change, "", s.Twin.OwnDate())
 				if change.Progress = reply.GetProgress(); change.Progress == nil {
 					break
 				}

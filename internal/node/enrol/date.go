@@ -52,7 +52,7 @@ func (s *Service) keepDate(ctx context.Context, _ uint64) {
 		if s.date.age(from) < dateStep || from == 0 || date <= from {
 			continue
 		}
-		_, err := s.config.UpdateMap(ctx, func(m *site.Map) error {
+		_, err := s.config.UpdateMap(ctx, nil, func(m *site.Map) error {
 			state := m.Credentials
 			state.Date = max(state.Date, date)
 			state.Revoked = slices.DeleteFunc(state.Revoked, func(r *site.Revocation) bool { return r.Until != 0 && r.Until < state.Date })

@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -31,7 +32,7 @@ const (
 const callPatience = 30 * time.Second
 
 var (
-	logRecords  = wire.NewMethod[api.CredentialList, api.Empty]("enrol.log", vault.RoleNode, wire.Ordinary)
+	logRecords  = wire.NewMethod[Command, api.Empty]("enrol.log", vault.RoleNode, wire.Ordinary)
 	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList]("enrol.find", vault.RoleNode, wire.ForClient)
 )
 
@@ -46,9 +47,10 @@ type Config struct {
 	Issuer      *pki.Authority
 	DedupSecret [32]byte
 	// UpdateMap changes the map at both sites.
-	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
+	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
 	// Audit adds an event to the audit trail.
 	Audit func(context.Context, *catalog.Event) error
+	Trail requests.Trail
 }
 
 // Service answers the credential calls. Its Admit must screen every call to the node.
@@ -100,11 +102,8 @@ func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request,
 	}
 }
 
-func (s *Service) logHere(ctx context.Context, _ *vault.Identity, list *api.CredentialList) (*api.Empty, error) {
-	command, err := encode(list)
-	if err == nil {
-		_, err = s.config.Log.Propose(ctx, rsm.Enrol, command)
-	}
+func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*api.Empty, error) {
+	_, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, func() ([]byte, error) { return encode(command) })
 	return new(api.Empty), err
 }
 
@@ -119,10 +118,11 @@ func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.
 
 var bothSites = []vault.Site{decidingSite, decidingSite.Other()}
 
-// log merges records into some sites' registries, in order.
-func (s *Service) log(ctx context.Context, sites []vault.Site, records ...*api.Credential) error {
+// log merges records into some sites' registries, in order. The first judges the request, which may be nil.
+func (s *Service) log(ctx context.Context, request *requests.Request, sites []vault.Site, records ...*api.Credential) error {
 	for _, at := range sites {
-		if _, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &api.CredentialList{Credentials: records}); vault.KindOf(err) == vault.Denied {
+		_, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &Command{Credentials: records, Request: request})
+		if request = nil; vault.KindOf(err) == vault.Denied {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[at].Name, err)

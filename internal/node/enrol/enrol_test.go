@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -45,6 +47,23 @@ type peers struct {
 
 func (p peers) Map() *site.Map { return p.f.current.Load() }
 
+// uncopied is a trail that stays at its site.
+type uncopied struct{}
+
+func (uncopied) OwnDate() int64            { return time.Now().UnixMilli() }
+func (uncopied) CopyTrail(context.Context) {}
+
+// lastEvent returns the end of the trail of a site's cell 0.
+func (f *fixture) lastEvent(at vault.Site) (event *catalog.Event) {
+	s := f.services[slices.IndexFunc(f.services, func(s *Service) bool { return s.site() == at && s.config.Peers.Self().Cell == 0 })]
+	s.config.Log.View(func(r rsm.Reader) {
+		length, _ := catalog.TrailEnd(r, s.site())
+		event = new(catalog.Event)
+		_ = event.UnmarshalVT(catalog.TrailEntry(r, s.site(), length))
+	})
+	return event
+}
+
 func newFixture(t *testing.T) *fixture { return newFixtureFor(t.Context(), t) }
 
 // newFixtureFor has leaders whose reigns end with ctx.
@@ -58,12 +77,12 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 	require.NoError(t, err)
 	for _, node := range f.net.Nodes {
 		service, err := New(Config{
-			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer,
+			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer, Trail: uncopied{},
 			Audit: func(_ context.Context, event *catalog.Event) error {
 				f.audited.Store(event)
 				return nil
 			},
-			UpdateMap: func(_ context.Context, change func(*site.Map) error) (*site.Map, error) {
+			UpdateMap: func(_ context.Context, _ *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 				f.updating.Lock()
 				defer f.updating.Unlock()
 				next := f.current.Load().CloneVT()
@@ -89,6 +108,7 @@ func newKey() *api.CertifyRequest { return &api.CertifyRequest{PublicKey: pki.Pu
 
 func (f *fixture) issue(name string, tokenLife time.Duration) *vault.Identity {
 	reply, err := f.services[3].issue(f.Context(), admin, &api.IssueRequest{
+		Ticket:       testnet.Ticket(),
 		TokenSeconds: int64(tokenLife / time.Second),
 		Credentials: []*api.Credential{
 			{Serial: pki.NewSerial(), Name: name, Source: name, Roles: uint32(vault.RoleSource), PublicKey: newKey().PublicKey},
@@ -142,6 +162,7 @@ func TestNoClientCredentialNamesANode(t *testing.T) {
 	f := newFixture(t)
 	for _, roles := range []vault.Roles{0, vault.RoleNode, vault.RoleAdmin | vault.RoleNode, vault.RoleInvited} {
 		_, err := f.services[0].issue(t.Context(), admin, &api.IssueRequest{
+			Ticket:      testnet.Ticket(),
 			Credentials: []*api.Credential{{Serial: pki.NewSerial(), Name: "x", Roles: uint32(roles), PublicKey: newKey().PublicKey}},
 		})
 		require.ErrorIs(t, err, vault.Invalid)
@@ -161,7 +182,7 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 		require.Equal(t, "credential-renew", f.audited.Load().Action)
 		require.Contains(t, f.audited.Load().Detail, first.Serial)
 
-		revoked, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: "laptop"})
+		revoked, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: "laptop"})
 		require.NoError(t, err)
 		require.Len(t, revoked.Credentials, 2)
 		require.NoError(t, s.Admit(other, wire.Spec{}))
@@ -182,11 +203,11 @@ func TestRevokingANameEndsWhatARepeatedRequestGotFromAClockThatWasAhead(t *testi
 	var issued []*vault.Identity
 	for _, offset := range []time.Duration{0, site.Year / 2, 0} {
 		f.clock.SetOffset(offset)
-		reply, err := s.issue(t.Context(), admin, &api.IssueRequest{Credentials: []*api.Credential{asked}})
+		reply, err := s.issue(t.Context(), admin, &api.IssueRequest{Ticket: testnet.Ticket(), Credentials: []*api.Credential{asked}})
 		require.NoError(t, err)
 		issued = append(issued, f.identify(reply.Certificates[0]))
 	}
-	_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: "bob"})
+	_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: "bob"})
 	require.NoError(t, err)
 	for _, id := range issued {
 		require.ErrorIs(t, s.Admit(id, wire.Spec{}), vault.Denied)
@@ -204,7 +225,10 @@ func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 			}
 			fromSecrets := func(name string) *vault.Identity { return made(name, f.current.Load().Credentials.LeastMade(name)) }
 			revoke := func(name string) error {
-				_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Match: name})
+				list, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: name})
+				if err == nil && len(list.Credentials) == 0 {
+					return vault.NotFound // as the client reports it
+				}
 				return err
 			}
 			ahead := made("bob", time.Now().Add(time.Hour).UnixMilli())
@@ -237,11 +261,12 @@ func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 
 func (f *fixture) recovery(through *Service, life time.Duration) *vault.Identity {
 	reply, err := through.issue(f.Context(), admin, &api.IssueRequest{
+		Ticket:          testnet.Ticket(),
 		RecoverySeconds: int64(life / time.Second), TokenSeconds: 1,
 		Credentials: []*api.Credential{{Serial: pki.NewSerial(), Name: "web", Source: "web", Roles: uint32(vault.RoleSource), PublicKey: newKey().PublicKey}},
 	})
 	require.NoError(f, err)
-	require.Contains(f, f.audited.Load().Detail, `to restore "web"`)
+	require.Contains(f, f.lastEvent(through.site()).Detail, `to restore "web"`)
 	token := f.identify(reply.Certificates[0])
 	enrolled, err := through.enrol(f.Context(), token, newKey())
 	require.NoError(f, err)
@@ -263,6 +288,7 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		east, west, westToo := f.services[0], f.services[3], f.services[1]
 		f.net.Cut.Store(true)
 		_, err := east.issue(t.Context(), admin, &api.IssueRequest{
+			Ticket:      testnet.Ticket(),
 			Credentials: []*api.Credential{{Serial: pki.NewSerial(), Name: "x", Roles: uint32(vault.RoleAdmin), PublicKey: newKey().PublicKey}},
 		})
 		require.ErrorIs(t, err, vault.Unavailable)
@@ -277,7 +303,7 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		}
 
 		require.NoError(t, reads(westToo, revoked))
-		_, err = west.revoke(t.Context(), admin, &api.RevokeRequest{Match: revoked.Serial, Recovery: true})
+		_, err = west.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: revoked.Serial, Recovery: true})
 		require.NoError(t, err)
 		require.Error(t, westToo.Admit(revoked, api.Read.Spec), "no lease outlasts the command")
 		require.ErrorIs(t, reads(westToo, revoked), vault.Denied)
@@ -293,7 +319,7 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		require.NoError(t, reads(east, lasting))
 		require.ErrorIs(t, reads(east, revoked), vault.Denied)
 		require.ErrorIs(t, reads(east, brief), vault.Denied)
-		_, err = east.revoke(t.Context(), admin, &api.RevokeRequest{Match: "web"})
+		_, err = east.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: "web"})
 		require.NoError(t, err)
 		require.ErrorIs(t, east.Admit(lasting, api.Read.Spec), vault.Denied)
 		require.Empty(t, westToo.running())
@@ -307,7 +333,7 @@ func TestARecoveryCredentialIsForOneSourceAndAWeekAtMost(t *testing.T) {
 		source  string
 		seconds int64
 	}{{vault.RoleSource, "*", 1}, {vault.RoleRestore, "", 1}, {vault.RoleSource | vault.RoleAdmin, "x", 1}, {vault.RoleSource, "x", -1}, {vault.RoleSource, "x", 8 * 86400}} {
-		_, err := f.services[0].issue(t.Context(), admin, &api.IssueRequest{RecoverySeconds: test.seconds, Credentials: []*api.Credential{
+		_, err := f.services[0].issue(t.Context(), admin, &api.IssueRequest{Ticket: testnet.Ticket(), RecoverySeconds: test.seconds, Credentials: []*api.Credential{
 			{Serial: pki.NewSerial(), Name: "x", Source: test.source, Roles: uint32(test.roles), PublicKey: newKey().PublicKey},
 		}})
 		require.ErrorIs(t, err, vault.Invalid)

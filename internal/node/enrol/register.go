@@ -44,5 +44,5 @@ func (s *Service) recordAt(ctx context.Context, at vault.Site, id *vault.Identit
 	if record, err := s.lookUp(ctx, at, id.Serial); record != nil || err != nil {
 		return err
 	}
-	return s.log(ctx, []vault.Site{at}, recordOf(id))
+	return s.log(ctx, nil, []vault.Site{at}, recordOf(id))
 }

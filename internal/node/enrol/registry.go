@@ -3,8 +3,10 @@ package enrol
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -37,9 +39,15 @@ func decode(raw []byte, into interface{ UnmarshalVT([]byte) error }) error {
 // Apply merges a list of records into the registry. A record only ever gains a key,
 // once, a revocation and used time, so a command may come again at any time.
 func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
-	var list api.CredentialList
+	var list Command
 	if err := decode(command, &list); err != nil {
 		return nil, err
+	}
+	// A repeat may have matched credentials that were issued after its revocation.
+	if used, err := list.Request.Used(store); err != nil {
+		return nil, err
+	} else if used && slices.ContainsFunc(list.Credentials, (*api.Credential).GetRevoked) {
+		return nil, nil
 	}
 	values, running := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials))
 	for i, update := range list.Credentials {
@@ -51,6 +59,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		if values[i], err = encode(merged); err != nil {
 			return nil, err
 		}
+	}
+	if _, err := catalog.Fulfil(store, entry, list.Request); err != nil {
+		return nil, err
 	}
 	for i, update := range list.Credentials {
 		store.Set(recordKey(update.Serial), values[i])

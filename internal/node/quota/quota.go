@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -40,9 +41,8 @@ type Config struct {
 	Log    rsm.Log
 	// Size returns the stored bytes of chunks.
 	Size func(context.Context, refset.Set) (uint64, error)
-	// UpdateMap changes the map at both sites, and Audit adds to the audit trail.
-	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
-	Audit     func(context.Context, *catalog.Event) error
+	// UpdateMap changes the map at both sites.
+	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
 }
 
 // Service judges one gateway's uploads.
@@ -124,7 +124,16 @@ func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.Quo
 	if err := policy.CheckPatterns([]string{change.Sources}); err != nil {
 		return nil, err
 	}
-	_, err := s.config.UpdateMap(ctx, func(m *site.Map) error {
+	request, err := requests.For(from, change)
+	if err != nil {
+		return nil, err
+	}
+	detail := fmt.Sprintf("%q: %d bytes", change.Sources, change.Bytes)
+	if change.Bytes == 0 {
+		detail = fmt.Sprintf("%q: removed", change.Sources)
+	}
+	request.Events = []*catalog.Event{{Action: "quota", By: from.Name, Detail: detail}}
+	_, err = s.config.UpdateMap(ctx, request, func(m *site.Map) error {
 		m.Quotas = slices.DeleteFunc(m.Quotas, func(q *site.Quota) bool { return q.Sources == change.Sources })
 		if change.Bytes == 0 {
 			return nil
@@ -138,13 +147,6 @@ func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.Quo
 	})
 	if err != nil {
 		return nil, err
-	}
-	detail := fmt.Sprintf("%q: %d bytes", change.Sources, change.Bytes)
-	if change.Bytes == 0 {
-		detail = fmt.Sprintf("%q: removed", change.Sources)
-	}
-	if err := s.config.Audit(ctx, &catalog.Event{Action: "quota", By: from.Name, Detail: detail}); err != nil {
-		return nil, vault.Errorf(vault.Unknown, "the quota is set, but that is not yet in the audit trail: %v", err)
 	}
 	return new(api.Empty), nil
 }

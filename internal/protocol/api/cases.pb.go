@@ -47,8 +47,10 @@ type Case struct {
 	Reviewed      int64 `protobuf:"varint,13,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
 	RetainedUntil int64 `protobuf:"varint,14,opt,name=retained_until,json=retainedUntil,proto3" json:"retained_until,omitempty"`
 	// Only in the reply to a CaseChange that has not ended: what to send next, and how many uploads it waits for.
-	Progress      []byte `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
-	Uploads       uint32 `protobuf:"varint,16,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	Progress []byte `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
+	Uploads  uint32 `protobuf:"varint,16,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	// Only in the request that opens it.
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *Case) GetUploads() uint32 {
 	return 0
 }
 
+func (x *Case) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 // Link is another name of a file. In another backup it counts only while its size and time are the same.
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -268,8 +277,10 @@ type CaseChange struct {
 	// Only bring retained_until up to date.
 	Review bool `protobuf:"varint,4,opt,name=review,proto3" json:"review,omitempty"`
 	// The caller goes on asking, with each reply's progress, until one has none.
-	InSteps       bool   `protobuf:"varint,5,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
-	Progress      []byte `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	InSteps  bool   `protobuf:"varint,5,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
+	Progress []byte `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Not needed for a review alone.
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +353,13 @@ func (x *CaseChange) GetInSteps() bool {
 func (x *CaseChange) GetProgress() []byte {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *CaseChange) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -695,12 +713,11 @@ func (x *Finding) GetLinks() []*Link {
 type RedactRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	// As in ChangeRequest.
-	Request []byte   `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Paths   [][]byte `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	Paths  [][]byte               `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Set by the node that passes it on to the backup's home.
 	By            string  `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
 	Links         []*Link `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,13 +759,6 @@ func (x *RedactRequest) GetBackup() []byte {
 	return nil
 }
 
-func (x *RedactRequest) GetRequest() []byte {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
 func (x *RedactRequest) GetPaths() [][]byte {
 	if x != nil {
 		return x.Paths
@@ -766,6 +776,13 @@ func (x *RedactRequest) GetBy() string {
 func (x *RedactRequest) GetLinks() []*Link {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *RedactRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -1187,12 +1204,11 @@ func (x *Match) GetMinor() uint32 {
 type SourceHoldChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A source's name, or the start of several followed by *.
-	Sources string `protobuf:"bytes,1,opt,name=sources,proto3" json:"sources,omitempty"`
-	Name    string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Release bool   `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
-	// Random. It tells a repeat from a second request.
-	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Sources       string  `protobuf:"bytes,1,opt,name=sources,proto3" json:"sources,omitempty"`
+	Name          string  `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Reason        string  `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Release       bool    `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,11 +1271,11 @@ func (x *SourceHoldChange) GetRelease() bool {
 	return false
 }
 
-func (x *SourceHoldChange) GetNonce() uint64 {
+func (x *SourceHoldChange) GetTicket() *Ticket {
 	if x != nil {
-		return x.Nonce
+		return x.Ticket
 	}
-	return 0
+	return nil
 }
 
 type SourceHoldsReply struct {
@@ -1310,7 +1326,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xd5\x03\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x04\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1328,11 +1344,12 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\breviewed\x18\r \x01(\x03R\breviewed\x12%\n" +
 	"\x0eretained_until\x18\x0e \x01(\x03R\rretainedUntil\x12\x1a\n" +
 	"\bprogress\x18\x0f \x01(\fR\bprogress\x12\x18\n" +
-	"\auploads\x18\x10 \x01(\rR\auploads\"J\n" +
+	"\auploads\x18\x10 \x01(\rR\auploads\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"J\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
-	"\bmodified\x18\x03 \x01(\x03R\bmodified\"\xa9\x01\n" +
+	"\bmodified\x18\x03 \x01(\x03R\bmodified\"\xd9\x01\n" +
 	"\n" +
 	"CaseChange\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
@@ -1340,7 +1357,8 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05close\x18\x03 \x01(\bR\x05close\x12\x16\n" +
 	"\x06review\x18\x04 \x01(\bR\x06review\x12\x19\n" +
 	"\bin_steps\x18\x05 \x01(\bR\ainSteps\x12\x1a\n" +
-	"\bprogress\x18\x06 \x01(\fR\bprogress\"B\n" +
+	"\bprogress\x18\x06 \x01(\fR\bprogress\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"B\n" +
 	"\fCasesRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"a\n" +
@@ -1367,13 +1385,13 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"unreadable\x12\x17\n" +
 	"\aheld_as\x18\x04 \x01(\fR\x06heldAs\x12\x12\n" +
 	"\x04held\x18\x05 \x03(\fR\x04held\x12)\n" +
-	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\x92\x01\n" +
+	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\xae\x01\n" +
 	"\rRedactRequest\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12)\n" +
-	"\x05links\x18\x05 \x03(\v2\x13.lockvault.api.LinkR\x05links\">\n" +
+	"\x05links\x18\x05 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03\">\n" +
 	"\x0eCasesInRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\".\n" +
@@ -1410,13 +1428,13 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x04torn\x18\f \x01(\bR\x04torn\x12\x18\n" +
 	"\aimplied\x18\r \x01(\bR\aimplied\x12\x14\n" +
 	"\x05major\x18\x0e \x01(\rR\x05major\x12\x14\n" +
-	"\x05minor\x18\x0f \x01(\rR\x05minor\"\x88\x01\n" +
+	"\x05minor\x18\x0f \x01(\rR\x05minor\"\xa8\x01\n" +
 	"\x10SourceHoldChange\x12\x18\n" +
 	"\asources\x18\x01 \x01(\tR\asources\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\bR\arelease\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"=\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"=\n" +
 	"\x10SourceHoldsReply\x12)\n" +
 	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
@@ -1450,24 +1468,29 @@ var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*Match)(nil),            // 13: lockvault.api.Match
 	(*SourceHoldChange)(nil), // 14: lockvault.api.SourceHoldChange
 	(*SourceHoldsReply)(nil), // 15: lockvault.api.SourceHoldsReply
-	(*Backup)(nil),           // 16: lockvault.api.Backup
-	(*Hold)(nil),             // 17: lockvault.api.Hold
+	(*Ticket)(nil),           // 16: lockvault.api.Ticket
+	(*Backup)(nil),           // 17: lockvault.api.Backup
+	(*Hold)(nil),             // 18: lockvault.api.Hold
 }
 var file_internal_protocol_api_cases_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
-	0,  // 1: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
-	1,  // 2: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
-	7,  // 3: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
-	16, // 4: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
-	1,  // 5: lockvault.api.Finding.links:type_name -> lockvault.api.Link
-	1,  // 6: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
-	13, // 7: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
-	17, // 8: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 1: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
+	16, // 2: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
+	0,  // 3: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
+	1,  // 4: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
+	7,  // 5: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
+	17, // 6: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
+	1,  // 7: lockvault.api.Finding.links:type_name -> lockvault.api.Link
+	1,  // 8: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
+	16, // 9: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
+	13, // 10: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
+	16, // 11: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
+	18, // 12: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }
@@ -1476,6 +1499,7 @@ func file_internal_protocol_api_cases_proto_init() {
 		return
 	}
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -219,13 +219,12 @@ func (x *ListReply) GetAlone() bool {
 
 // ChangeRequest locks, holds, releases or erases. Any node takes it.
 type ChangeRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	// 16 random bytes. Every repeat of a request carries the same ones, and gets the same answer.
-	Request       []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Lock          *Span  `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
-	Hold          string `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Lock          *Span                  `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	Hold          string                 `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Ticket        *Ticket                `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,13 +266,6 @@ func (x *ChangeRequest) GetBackup() []byte {
 	return nil
 }
 
-func (x *ChangeRequest) GetRequest() []byte {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
 func (x *ChangeRequest) GetLock() *Span {
 	if x != nil {
 		return x.Lock
@@ -293,6 +285,13 @@ func (x *ChangeRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ChangeRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 // ChangeReply is a request's final answer. An error in its place says nothing
@@ -662,7 +661,7 @@ var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xf1\x01\n" +
+	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xf1\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -679,13 +678,13 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12\x14\n" +
-	"\x05alone\x18\x14 \x01(\bR\x05alone\"\x96\x01\n" +
+	"\x05alone\x18\x14 \x01(\bR\x05alone\"\xb2\x01\n" +
 	"\rChangeRequest\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\x12'\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12'\n" +
 	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x12\n" +
 	"\x04hold\x18\x04 \x01(\tR\x04hold\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xa0\x01\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03\"\xa0\x01\n" +
 	"\vChangeReply\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\rR\arefused\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -738,18 +737,20 @@ var file_internal_protocol_api_catalog_proto_goTypes = []any{
 	(*TrailReply)(nil),     // 8: lockvault.api.TrailReply
 	(*Backup)(nil),         // 9: lockvault.api.Backup
 	(*Span)(nil),           // 10: lockvault.api.Span
+	(*Ticket)(nil),         // 11: lockvault.api.Ticket
 }
 var file_internal_protocol_api_catalog_proto_depIdxs = []int32{
 	9,  // 0: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
 	10, // 1: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
-	9,  // 2: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
-	5,  // 3: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
-	6,  // 4: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 2: lockvault.api.ChangeRequest.ticket:type_name -> lockvault.api.Ticket
+	9,  // 3: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
+	5,  // 4: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
+	6,  // 5: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_catalog_proto_init() }
@@ -758,6 +759,7 @@ func file_internal_protocol_api_catalog_proto_init() {
 		return
 	}
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -267,7 +267,8 @@ type IssueRequest struct {
 	// If set, the certificates are one-time tokens that last this many seconds.
 	TokenSeconds int64 `protobuf:"varint,2,opt,name=token_seconds,json=tokenSeconds,proto3" json:"token_seconds,omitempty"`
 	// If set, they are recovery credentials that last this many seconds, and the other site is not needed.
-	RecoverySeconds int64 `protobuf:"varint,3,opt,name=recovery_seconds,json=recoverySeconds,proto3" json:"recovery_seconds,omitempty"`
+	RecoverySeconds int64   `protobuf:"varint,3,opt,name=recovery_seconds,json=recoverySeconds,proto3" json:"recovery_seconds,omitempty"`
+	Ticket          *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -321,6 +322,13 @@ func (x *IssueRequest) GetRecoverySeconds() int64 {
 		return x.RecoverySeconds
 	}
 	return 0
+}
+
+func (x *IssueRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type IssueReply struct {
@@ -538,7 +546,8 @@ type RevokeRequest struct {
 	// A serial, or a name for all the credentials that have it.
 	Match string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
 	// Only the recovery credentials that the site which is asked has issued.
-	Recovery      bool `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery      bool    `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,11 +596,18 @@ func (x *RevokeRequest) GetRecovery() bool {
 	return false
 }
 
+func (x *RevokeRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\xa7\x02\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xa7\x02\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -612,11 +628,12 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\x04used\x18\x03 \x01(\x03R\x04used\"a\n" +
 	"\x0eCredentialList\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x9b\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xcb\x01\n" +
 	"\fIssueRequest\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12#\n" +
 	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\x12)\n" +
-	"\x10recovery_seconds\x18\x03 \x01(\x03R\x0frecoverySeconds\"0\n" +
+	"\x10recovery_seconds\x18\x03 \x01(\x03R\x0frecoverySeconds\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"0\n" +
 	"\n" +
 	"IssueReply\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"/\n" +
@@ -631,10 +648,11 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1f\n" +
 	"\vonly_serial\x18\t \x01(\bR\n" +
-	"onlySerial\"G\n" +
+	"onlySerial\"w\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
-	"\brecovery\x18\x02 \x01(\bR\brecoveryJ\x04\b\x03\x10\x04B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\brecovery\x18\x02 \x01(\bR\brecovery\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x03\x10\x04B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_credentials_proto_rawDescOnce sync.Once
@@ -659,18 +677,21 @@ var file_internal_protocol_api_credentials_proto_goTypes = []any{
 	(*CertifyReply)(nil),           // 6: lockvault.api.CertifyReply
 	(*ListCredentialsRequest)(nil), // 7: lockvault.api.ListCredentialsRequest
 	(*RevokeRequest)(nil),          // 8: lockvault.api.RevokeRequest
-	(*site.Map)(nil),               // 9: lockvault.site.Map
+	(*Ticket)(nil),                 // 9: lockvault.api.Ticket
+	(*site.Map)(nil),               // 10: lockvault.site.Map
 }
 var file_internal_protocol_api_credentials_proto_depIdxs = []int32{
-	1, // 0: lockvault.api.Credential.recovery:type_name -> lockvault.api.Recovery
-	0, // 1: lockvault.api.CredentialList.credentials:type_name -> lockvault.api.Credential
-	0, // 2: lockvault.api.IssueRequest.credentials:type_name -> lockvault.api.Credential
-	9, // 3: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1,  // 0: lockvault.api.Credential.recovery:type_name -> lockvault.api.Recovery
+	0,  // 1: lockvault.api.CredentialList.credentials:type_name -> lockvault.api.Credential
+	0,  // 2: lockvault.api.IssueRequest.credentials:type_name -> lockvault.api.Credential
+	9,  // 3: lockvault.api.IssueRequest.ticket:type_name -> lockvault.api.Ticket
+	10, // 4: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
+	9,  // 5: lockvault.api.RevokeRequest.ticket:type_name -> lockvault.api.Ticket
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_credentials_proto_init() }
@@ -678,6 +699,7 @@ func file_internal_protocol_api_credentials_proto_init() {
 	if File_internal_protocol_api_credentials_proto != nil {
 		return
 	}
+	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -31,9 +31,8 @@ type PolicyChange struct {
 	// Withdraw the waiting change instead.
 	Undo bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
 	// The revision of the policies that the caller saw.
-	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Random, and the same in every repeat.
-	Request       uint64 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
+	Revision      uint64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,11 +95,11 @@ func (x *PolicyChange) GetRevision() uint64 {
 	return 0
 }
 
-func (x *PolicyChange) GetRequest() uint64 {
+func (x *PolicyChange) GetTicket() *Ticket {
 	if x != nil {
-		return x.Request
+		return x.Ticket
 	}
-	return 0
+	return nil
 }
 
 // PreviewRequest asks what some rules, in place of all others, would do in the answering node's cell.
@@ -276,13 +275,13 @@ var File_internal_protocol_api_policy_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_policy_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/policy.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a$internal/formats/policy/policy.proto\"\x9b\x01\n" +
+	"\"internal/protocol/api/policy.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a$internal/formats/policy/policy.proto\x1a\"internal/protocol/api/ticket.proto\"\xb7\x01\n" +
 	"\fPolicyChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05rules\x18\x02 \x01(\v2\x17.lockvault.policy.RulesR\x05rules\x12\x12\n" +
 	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x18\n" +
-	"\arequest\x18\x05 \x01(\x06R\arequest\"U\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"U\n" +
 	"\x0ePreviewRequest\x12-\n" +
 	"\x05rules\x18\x01 \x03(\v2\x17.lockvault.policy.RulesR\x05rules\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"S\n" +
@@ -313,18 +312,20 @@ var file_internal_protocol_api_policy_proto_goTypes = []any{
 	(*PreviewReply)(nil),   // 2: lockvault.api.PreviewReply
 	(*Effect)(nil),         // 3: lockvault.api.Effect
 	(*policy.Rules)(nil),   // 4: lockvault.policy.Rules
-	(*Backup)(nil),         // 5: lockvault.api.Backup
+	(*Ticket)(nil),         // 5: lockvault.api.Ticket
+	(*Backup)(nil),         // 6: lockvault.api.Backup
 }
 var file_internal_protocol_api_policy_proto_depIdxs = []int32{
 	4, // 0: lockvault.api.PolicyChange.rules:type_name -> lockvault.policy.Rules
-	4, // 1: lockvault.api.PreviewRequest.rules:type_name -> lockvault.policy.Rules
-	3, // 2: lockvault.api.PreviewReply.effects:type_name -> lockvault.api.Effect
-	5, // 3: lockvault.api.Effect.backup:type_name -> lockvault.api.Backup
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: lockvault.api.PolicyChange.ticket:type_name -> lockvault.api.Ticket
+	4, // 2: lockvault.api.PreviewRequest.rules:type_name -> lockvault.policy.Rules
+	3, // 3: lockvault.api.PreviewReply.effects:type_name -> lockvault.api.Effect
+	6, // 4: lockvault.api.Effect.backup:type_name -> lockvault.api.Backup
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_policy_proto_init() }
@@ -333,6 +334,7 @@ func file_internal_protocol_api_policy_proto_init() {
 		return
 	}
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

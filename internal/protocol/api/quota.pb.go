@@ -26,6 +26,7 @@ type QuotaChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sources       string                 `protobuf:"bytes,1,opt,name=sources,proto3" json:"sources,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Ticket        *Ticket                `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +73,13 @@ func (x *QuotaChange) GetBytes() uint64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *QuotaChange) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 // UsageRequest asks the source's own cell.
@@ -184,10 +192,11 @@ var File_internal_protocol_api_quota_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_quota_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/quota.proto\x12\rlockvault.api\"=\n" +
+	"!internal/protocol/api/quota.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"m\n" +
 	"\vQuotaChange\x12\x18\n" +
 	"\asources\x18\x01 \x01(\tR\asources\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"&\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"&\n" +
 	"\fUsageRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\"M\n" +
 	"\x05Usage\x12\x14\n" +
@@ -212,13 +221,15 @@ var file_internal_protocol_api_quota_proto_goTypes = []any{
 	(*QuotaChange)(nil),  // 0: lockvault.api.QuotaChange
 	(*UsageRequest)(nil), // 1: lockvault.api.UsageRequest
 	(*Usage)(nil),        // 2: lockvault.api.Usage
+	(*Ticket)(nil),       // 3: lockvault.api.Ticket
 }
 var file_internal_protocol_api_quota_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: lockvault.api.QuotaChange.ticket:type_name -> lockvault.api.Ticket
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_quota_proto_init() }
@@ -226,6 +237,7 @@ func file_internal_protocol_api_quota_proto_init() {
 	if File_internal_protocol_api_quota_proto != nil {
 		return
 	}
+	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

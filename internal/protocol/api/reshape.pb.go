@@ -32,7 +32,8 @@ type ReshapeRequest struct {
 	// With lost set, the new nodes are all at one site, and take the place of all the nodes of their cells.
 	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// With lost: that site gets a new incarnation (R8).
-	WholeSite     bool `protobuf:"varint,4,opt,name=whole_site,json=wholeSite,proto3" json:"whole_site,omitempty"`
+	WholeSite     bool    `protobuf:"varint,4,opt,name=whole_site,json=wholeSite,proto3" json:"whole_site,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,17 +96,25 @@ func (x *ReshapeRequest) GetWholeSite() bool {
 	return false
 }
 
+func (x *ReshapeRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 var File_internal_protocol_api_reshape_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_reshape_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\x81\x01\n" +
+	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xb1\x01\n" +
 	"\x0eReshapeRequest\x12&\n" +
 	"\x03add\x18\x01 \x03(\v2\x14.lockvault.site.NodeR\x03add\x12\x14\n" +
 	"\x05drain\x18\x02 \x03(\rR\x05drain\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1d\n" +
 	"\n" +
-	"whole_site\x18\x04 \x01(\bR\twholeSiteB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"whole_site\x18\x04 \x01(\bR\twholeSite\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_reshape_proto_rawDescOnce sync.Once
@@ -123,14 +132,16 @@ var file_internal_protocol_api_reshape_proto_msgTypes = make([]protoimpl.Message
 var file_internal_protocol_api_reshape_proto_goTypes = []any{
 	(*ReshapeRequest)(nil), // 0: lockvault.api.ReshapeRequest
 	(*site.Node)(nil),      // 1: lockvault.site.Node
+	(*Ticket)(nil),         // 2: lockvault.api.Ticket
 }
 var file_internal_protocol_api_reshape_proto_depIdxs = []int32{
 	1, // 0: lockvault.api.ReshapeRequest.add:type_name -> lockvault.site.Node
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: lockvault.api.ReshapeRequest.ticket:type_name -> lockvault.api.Ticket
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_reshape_proto_init() }
@@ -138,6 +149,7 @@ func file_internal_protocol_api_reshape_proto_init() {
 	if File_internal_protocol_api_reshape_proto != nil {
 		return
 	}
+	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

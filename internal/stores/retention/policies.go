@@ -2,28 +2,22 @@ package retention
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// rememberedRequests is how many policy changes can be told from their repeats.
-const rememberedRequests = 32
-
 // checksPerDelay is how often the policies are looked at during the delay of a change.
 const checksPerDelay = 10
-
-var errRepeat = errors.New("the change has been made already")
 
 // timesPolicies reports whether this is the cell on whose run time policy changes wait.
 func (s *Service) timesPolicies() bool { return s.site == 0 && s.cell == 0 }
@@ -68,6 +62,10 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 	if err := s.checkPolicyChange(from, change); err != nil {
 		return nil, err
 	}
+	request, err := requests.For(from, change)
+	if err != nil {
+		return nil, err
+	}
 	dated, err := s.config.Catalog.ReadClocks(ctx)
 	if err != nil {
 		return nil, err
@@ -84,27 +82,17 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 		}
 		event.Detail = fmt.Sprintf("%q will become: %s", change.Name, change.Rules.Summary(human.SpanText))
 	}
-	var result *policy.Set
-	_, err = s.config.UpdateMap(ctx, func(m *site.Map) error {
+	request.Events = []*catalog.Event{event}
+	changed, err := s.config.UpdateMap(ctx, request, func(m *site.Map) error {
 		if m.Policies == nil {
 			m.Policies = new(policy.Set)
 		}
-		switch result = m.Policies; {
-		case slices.Contains(result.Requests, change.Request):
-			return errRepeat
-		case result.Revision != change.Revision:
+		if m.Policies.Revision != change.Revision {
 			return vault.Errorf(vault.Failed, "the policies have changed meanwhile: look at them, and try again")
 		}
-		result.Requests = append(result.Requests[max(len(result.Requests)+1-rememberedRequests, 0):], change.Request)
-		return result.Propose(change.Name, pending)
+		return m.Policies.Propose(change.Name, pending)
 	})
-	if err != nil && !errors.Is(err, errRepeat) {
-		return nil, err
-	}
-	if err := s.config.Catalog.AuditOnce(ctx, change.Request, event); err != nil {
-		return nil, vault.Errorf(vault.Unknown, "policy %q was changed, but that is not yet in the audit trail: %v", change.Name, err.Error())
-	}
-	return result, nil
+	return changed.GetPolicies(), err
 }
 
 // policyGap is how often the leader looks at the policies.
@@ -129,18 +117,15 @@ func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
 		if p.Pending == nil || waited < time.Duration(p.Pending.Delay) || reached < p.Pending.NotBefore {
 			continue
 		}
-		_, err := s.config.UpdateMap(ctx, func(m *site.Map) error {
+		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(human.SpanText))
+		_, err := s.config.UpdateMap(ctx, requests.Own(&catalog.Event{Date: date, Action: "policy", By: p.Pending.By, Detail: detail}), func(m *site.Map) error {
 			if m.Policies.GetRevision() != set.Revision {
 				return vault.Errorf(vault.Busy, "the policies have changed meanwhile")
 			}
 			m.Policies.Activate(p.Name)
 			return nil
 		})
-		if err != nil {
-			return 0, err
-		}
-		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(human.SpanText))
-		return 0, s.config.Catalog.AuditOnce(ctx, rand.Uint64(), &catalog.Event{Date: date, Action: "policy", By: p.Pending.By, Detail: detail})
+		return 0, err
 	}
 	return 0, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -35,7 +36,6 @@ type Catalog interface {
 	// Drive carries out an intent that no client asked for, and returns its refusal, if any.
 	Drive(ctx context.Context, id vault.BackupID, in *catalog.Intent) (*catalog.Refusal, error)
 	CheckLock(span *api.Span) (time.Duration, error)
-	AuditOnce(ctx context.Context, request uint64, event *catalog.Event) error
 }
 
 // Config is what a Service needs.
@@ -46,7 +46,7 @@ type Config struct {
 	Logger  *slog.Logger
 	Catalog Catalog
 	// UpdateMap changes the map, which holds the policies, at both sites.
-	UpdateMap func(context.Context, func(*site.Map) error) (*site.Map, error)
+	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
 }
 
 // Service is one node's part in retention.

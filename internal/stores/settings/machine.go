@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -19,8 +20,25 @@ func nonceKey(version uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{byte(rsm.Settings), 'n'}, version)
 }
 
+// A command's first byte is commandVersion. Earlier releases wrote none, so theirs start with the tag of the map.
+const (
+	commandVersion = 2
+	mapTag         = 0x0a
+)
+
+func (c *Command) encode() ([]byte, error) {
+	raw, err := c.MarshalVT()
+	return append([]byte{commandVersion}, raw...), err
+}
+
 // Apply is the settings' rsm.Apply.
 func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
+	if !bytes.HasPrefix(raw, []byte{mapTag}) {
+		if err := rsm.CheckFormat("a change to the map", raw, commandVersion); err != nil {
+			return nil, err
+		}
+		raw = raw[1:]
+	}
 	command := &Command{}
 	if err := command.UnmarshalVT(raw); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed settings command: %w", err)
@@ -42,6 +60,11 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	encoded, err := encodeMap(next)
 	if err != nil {
 		return nil, err
+	}
+	if repeat, err := catalog.Fulfil(store, at, command.Request); err != nil {
+		return nil, err
+	} else if repeat {
+		return (&Outcome{Conflict: true}).MarshalVT()
 	}
 	store.Set(mapKey, encoded)
 	if command.Base != 0 {

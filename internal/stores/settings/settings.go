@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -28,6 +29,7 @@ type Config struct {
 	FS     vfs.FS
 	Dir    string
 	Logger *slog.Logger
+	Trail  requests.Trail
 	// OnChange is given each newer map, in order, and must hand it to Peers. New may call it.
 	OnChange func(*site.Map)
 }

@@ -7,6 +7,7 @@
 package settings
 
 import (
+	requests "github.com/lockvault/lockvault/internal/log/requests"
 	site "github.com/lockvault/lockvault/internal/protocol/site"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -29,7 +30,9 @@ type Command struct {
 	// If set, the map must follow this version directly. Otherwise any older map gives way.
 	Base uint64 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
 	// Random. With base, it lets a repeated command know that it has succeeded.
-	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Only with base.
+	Request       *requests.Request `protobuf:"bytes,150,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +88,13 @@ func (x *Command) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Command) GetRequest() *requests.Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Another change came first.
@@ -135,7 +145,9 @@ type FetchRequest struct {
 	// Only a map past this version is sent.
 	Have uint64 `protobuf:"varint,1,opt,name=have,proto3" json:"have,omitempty"`
 	// Reads cell 0's log linearizably, instead of the node's cache.
-	Logged        bool `protobuf:"varint,2,opt,name=logged,proto3" json:"logged,omitempty"`
+	Logged bool `protobuf:"varint,2,opt,name=logged,proto3" json:"logged,omitempty"`
+	// With logged: the reply says whether it has acted.
+	Request       *requests.Request `protobuf:"bytes,150,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,11 +196,19 @@ func (x *FetchRequest) GetLogged() bool {
 	return false
 }
 
+func (x *FetchRequest) GetRequest() *requests.Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type FetchReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Map   *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// The version that the node has.
 	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Used          bool   `protobuf:"varint,150,opt,name=used,proto3" json:"used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +255,13 @@ func (x *FetchReply) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *FetchReply) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
 }
 
 // Offer is a map for a node that has an older one.
@@ -367,20 +394,23 @@ var File_internal_stores_settings_settings_proto protoreflect.FileDescriptor
 
 const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\n" +
-	"'internal/stores/settings/settings.proto\x12\x12lockvault.settings\x1a internal/protocol/site/map.proto\"Z\n" +
+	"'internal/stores/settings/settings.proto\x12\x12lockvault.settings\x1a internal/protocol/site/map.proto\x1a$internal/log/requests/requests.proto\"\x92\x01\n" +
 	"\aCommand\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"%\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x126\n" +
+	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\"%\n" +
 	"\aOutcome\x12\x1a\n" +
-	"\bconflict\x18\x01 \x01(\bR\bconflict\":\n" +
+	"\bconflict\x18\x01 \x01(\bR\bconflict\"r\n" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x16\n" +
-	"\x06logged\x18\x02 \x01(\bR\x06logged\"M\n" +
+	"\x06logged\x18\x02 \x01(\bR\x06logged\x126\n" +
+	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\"b\n" +
 	"\n" +
 	"FetchReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\".\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x13\n" +
+	"\x04used\x18\x96\x01 \x01(\bR\x04used\".\n" +
 	"\x05Offer\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"\"\n" +
 	"\x06Notice\x12\x18\n" +
@@ -401,24 +431,27 @@ func file_internal_stores_settings_settings_proto_rawDescGZIP() []byte {
 
 var file_internal_stores_settings_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_stores_settings_settings_proto_goTypes = []any{
-	(*Command)(nil),      // 0: lockvault.settings.Command
-	(*Outcome)(nil),      // 1: lockvault.settings.Outcome
-	(*FetchRequest)(nil), // 2: lockvault.settings.FetchRequest
-	(*FetchReply)(nil),   // 3: lockvault.settings.FetchReply
-	(*Offer)(nil),        // 4: lockvault.settings.Offer
-	(*Notice)(nil),       // 5: lockvault.settings.Notice
-	(*Noted)(nil),        // 6: lockvault.settings.Noted
-	(*site.Map)(nil),     // 7: lockvault.site.Map
+	(*Command)(nil),          // 0: lockvault.settings.Command
+	(*Outcome)(nil),          // 1: lockvault.settings.Outcome
+	(*FetchRequest)(nil),     // 2: lockvault.settings.FetchRequest
+	(*FetchReply)(nil),       // 3: lockvault.settings.FetchReply
+	(*Offer)(nil),            // 4: lockvault.settings.Offer
+	(*Notice)(nil),           // 5: lockvault.settings.Notice
+	(*Noted)(nil),            // 6: lockvault.settings.Noted
+	(*site.Map)(nil),         // 7: lockvault.site.Map
+	(*requests.Request)(nil), // 8: lockvault.requests.Request
 }
 var file_internal_stores_settings_settings_proto_depIdxs = []int32{
 	7, // 0: lockvault.settings.Command.map:type_name -> lockvault.site.Map
-	7, // 1: lockvault.settings.FetchReply.map:type_name -> lockvault.site.Map
-	7, // 2: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 1: lockvault.settings.Command.request:type_name -> lockvault.requests.Request
+	8, // 2: lockvault.settings.FetchRequest.request:type_name -> lockvault.requests.Request
+	7, // 3: lockvault.settings.FetchReply.map:type_name -> lockvault.site.Map
+	7, // 4: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_settings_settings_proto_init() }

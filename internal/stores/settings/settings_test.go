@@ -66,7 +66,7 @@ func TestRivalUpdatesEachApplyOnceAndReachEveryDiskAtOnce(t *testing.T) {
 		var all sync.WaitGroup
 		for _, n := range nodes {
 			all.Go(func() {
-				_, err := n.Update(t.Context(), lengthen)
+				_, err := n.Update(t.Context(), nil, lengthen)
 				assert.NoError(t, err)
 			})
 		}
@@ -86,10 +86,10 @@ func TestR13_WhatMustNotChangeIsRefused(t *testing.T) {
 			func(m *site.Map) { m.Nodes[0].Cell = 1 },
 			func(m *site.Map) { m.Nodes[0].Id = 2 },
 		} {
-			_, err := nodes[5].Update(t.Context(), func(m *site.Map) error { change(m); return nil })
+			_, err := nodes[5].Update(t.Context(), nil, func(m *site.Map) error { change(m); return nil })
 			require.ErrorIs(t, err, vault.Invalid)
 		}
-		_, err := nodes[5].Update(t.Context(), func(*site.Map) error { return context.Canceled })
+		_, err := nodes[5].Update(t.Context(), nil, func(*site.Map) error { return context.Canceled })
 		require.ErrorIs(t, err, context.Canceled)
 		require.EqualValues(t, 1, nodes[0].Map().Version)
 	})
@@ -97,12 +97,12 @@ func TestR13_WhatMustNotChangeIsRefused(t *testing.T) {
 
 func TestAnUpdateNeedsBothSitesAndOneHalfDoneIsRolledForward(t *testing.T) {
 	simulate(t, func(t *testing.T, net *testnet.Net, nodes []*node) {
-		_, err := nodes[0].Update(t.Context(), lengthen)
+		_, err := nodes[0].Update(t.Context(), nil, lengthen)
 		require.NoError(t, err)
-		_, err = nodes[0].Update(t.Context(), func(m *site.Map) error { net.Cut.Store(true); return lengthen(m) })
+		_, err = nodes[0].Update(t.Context(), nil, func(m *site.Map) error { net.Cut.Store(true); return lengthen(m) })
 		require.Equal(t, vault.Unknown, vault.KindOf(err))
 		for _, n := range nodes {
-			_, err = n.Update(t.Context(), lengthen)
+			_, err = n.Update(t.Context(), nil, lengthen)
 			require.Equal(t, vault.Unavailable, vault.KindOf(err))
 		}
 		net.Cut.Store(false)
@@ -118,7 +118,7 @@ func TestNodesThatMissedAChangeCatchUp(t *testing.T) {
 				net.Nodes[i].Down.Store(down)
 			}
 			if down {
-				_, err := nodes[0].Update(t.Context(), lengthen)
+				_, err := nodes[0].Update(t.Context(), nil, lengthen)
 				require.NoError(t, err)
 			}
 			time.Sleep(time.Minute)
@@ -129,9 +129,9 @@ func TestNodesThatMissedAChangeCatchUp(t *testing.T) {
 
 func TestR8_TheSurvivorsMapBeatsWhatTheLostSiteLoggedAlone(t *testing.T) {
 	simulate(t, func(t *testing.T, net *testnet.Net, nodes []*node) {
-		_, err := nodes[0].Update(t.Context(), func(m *site.Map) error { net.Cut.Store(true); return lengthen(m) })
+		_, err := nodes[0].Update(t.Context(), nil, func(m *site.Map) error { net.Cut.Store(true); return lengthen(m) })
 		require.Equal(t, vault.Unknown, vault.KindOf(err))
-		m, err := nodes[6].Supersede(t.Context(), func(*site.Map) error { return nil })
+		m, err := nodes[6].Supersede(t.Context(), nil, func(*site.Map) error { return nil })
 		require.NoError(t, err)
 		net.Cut.Store(false)
 		time.Sleep(time.Minute)

@@ -86,16 +86,20 @@ func (s *Service) serveOffer(_ context.Context, _ *vault.Identity, offer *Offer)
 }
 
 func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *FetchRequest) (reply *FetchReply, err error) {
-	m := s.Map()
+	m, used := s.Map(), false
 	if request.Logged {
 		if err = s.config.Log.Barrier(ctx); err == nil {
-			m, err = s.readLog()
+			s.config.Log.View(func(r rsm.Reader) {
+				if used, err = request.Request.Used(r); err == nil {
+					m, err = logged(r)
+				}
+			})
 		}
 	}
 	if m.GetVersion() <= request.Have {
 		m = nil
 	}
-	return &FetchReply{Map: m, Version: s.Map().Version}, err
+	return &FetchReply{Map: m, Version: s.Map().Version, Used: used}, err
 }
 
 // serveNotice fetches the newer map, and has the leader of this cell do so too.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -23,9 +24,12 @@ var proposeMethod = wire.NewMethod[Command, Outcome]("settings.propose", vault.R
 
 // Update changes the map at both sites, and returns the new one. change edits a
 // copy of the newest map, and runs again if another update comes first. After
-// Unknown the change may still take effect; after any other error it never does.
-func (s *Service) Update(ctx context.Context, change func(*site.Map) error) (*site.Map, error) {
-	next, err := s.swap(ctx, ordering, []vault.Site{ordering, ordering.Other()}, 1, change)
+// Unknown or Stale the change may still take effect; after any other error it never does.
+//
+// The request, which may be nil, is judged and recorded in the entry that logs the map, so change may give it
+// its events. If it has acted already, Update returns the newest map.
+func (s *Service) Update(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
+	next, err := s.swap(ctx, []vault.Site{ordering, ordering.Other()}, 1, request, change)
 	if err != nil {
 		return nil, err
 	}
@@ -37,28 +41,34 @@ func (s *Service) Update(ctx context.Context, change func(*site.Map) error) (*si
 
 // Supersede changes the map at this site alone, and raises the incarnation of the
 // other, which is lost (R8). change sees the raised incarnation.
-func (s *Service) Supersede(ctx context.Context, change func(*site.Map) error) (*site.Map, error) {
-	return s.UpdateAlone(ctx, func(m *site.Map) error {
+func (s *Service) Supersede(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
+	return s.UpdateAlone(ctx, request, func(m *site.Map) error {
 		m.Sites[s.config.Peers.Self().SiteID().Other()].Incarnation++
 		return change(m)
 	})
 }
 
 // UpdateAlone changes the map at this site alone. The change must retire the other site's cell 0.
-func (s *Service) UpdateAlone(ctx context.Context, change func(*site.Map) error) (*site.Map, error) {
+func (s *Service) UpdateAlone(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 	here := s.config.Peers.Self().SiteID()
 	// The lost cell may have logged one version that never arrived, so that number is skipped.
-	return s.swap(ctx, here, []vault.Site{here}, 2, change)
+	return s.swap(ctx, []vault.Site{here}, 2, request, change)
 }
 
-// swap brings the sites level, and then logs a change at one of them by compare-and-swap.
+// swap brings the sites level, and then logs a change at the first of them by compare-and-swap.
 func (s *Service) swap(
-	ctx context.Context, at vault.Site, sites []vault.Site, step uint64, change func(*site.Map) error,
+	ctx context.Context, sites []vault.Site, step uint64, request *requests.Request, change func(*site.Map) error,
 ) (next *site.Map, err error) {
 	for began := time.Now(); time.Since(began) < updatePatience; {
-		base, err := s.level(ctx, sites)
-		if err != nil {
+		base, used, err := s.level(ctx, sites, request)
+		switch {
+		case vault.KindOf(err) == vault.Invalid:
+			return nil, err
+		case err != nil:
 			return nil, vault.Errorf(vault.Unavailable, "the settings cannot be changed now: %s", err.Error())
+		case used:
+			s.warn(s.take(base))
+			return base, nil
 		}
 		next = base.CloneVT()
 		if err := change(next); err != nil {
@@ -68,7 +78,7 @@ func (s *Service) swap(
 		if err := checkChange(base, next); err != nil {
 			return nil, err
 		}
-		outcome, err := s.propose(ctx, at, &Command{Map: next, Base: base.Version, Nonce: rand.Uint64()})
+		outcome, err := s.propose(ctx, sites[0], &Command{Map: next, Base: base.Version, Nonce: rand.Uint64(), Request: request})
 		if err != nil {
 			return nil, err
 		}
@@ -80,14 +90,15 @@ func (s *Service) swap(
 	return nil, vault.Errorf(vault.Busy, "the settings keep being changed by others")
 }
 
-// level makes each site's log hold the newest map, and returns it.
-func (s *Service) level(ctx context.Context, sites []vault.Site) (*site.Map, error) {
+// level makes each site's log hold the newest map, and returns it, and whether the request has acted.
+func (s *Service) level(ctx context.Context, sites []vault.Site, request *requests.Request) (newest *site.Map, used bool, _ error) {
 	newest, versions := s.Map(), [vault.Sites]uint64{}
 	for _, at := range sites {
-		reply, err := fetchMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Logged: true})
+		reply, err := fetchMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Logged: true, Request: request})
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		used = used || reply.Used
 		if versions[at] = reply.Map.GetVersion(); versions[at] >= newest.Version {
 			newest = reply.Map
 		}
@@ -95,11 +106,11 @@ func (s *Service) level(ctx context.Context, sites []vault.Site) (*site.Map, err
 	for _, at := range sites {
 		if versions[at] < newest.Version {
 			if _, err := s.propose(ctx, at, &Command{Map: newest}); err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 	}
-	return newest, nil
+	return newest, used, nil
 }
 
 func (s *Service) propose(ctx context.Context, at vault.Site, command *Command) (outcome *Outcome, err error) {
@@ -111,11 +122,8 @@ func (s *Service) propose(ctx context.Context, at vault.Site, command *Command) 
 }
 
 func (s *Service) servePropose(ctx context.Context, _ *vault.Identity, command *Command) (*Outcome, error) {
-	raw, err := command.MarshalVT()
+	raw, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Settings, command.encode)
 	if err != nil {
-		return nil, err
-	}
-	if raw, err = s.config.Log.Propose(ctx, rsm.Settings, raw); err != nil {
 		return nil, err
 	}
 	outcome := &Outcome{}

@@ -1,7 +1,6 @@
 package twin
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,12 +11,13 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 const day = 24 * time.Hour
 
 func (r *rig) policyChange(daily uint32, lockDaily time.Duration) *api.PolicyChange {
-	return &api.PolicyChange{Name: "all", Request: rand.Uint64(), Revision: r.siteMap.Load().Policies.GetRevision(), Rules: &policy.Rules{
+	return &api.PolicyChange{Name: "all", Ticket: testnet.Ticket(), Revision: r.siteMap.Load().Policies.GetRevision(), Rules: &policy.Rules{
 		Sources: []string{"*"}, Zone: "UTC", Within: int64(time.Minute),
 		Tiers: []*policy.Tier{{Keep: daily, LockNanos: int64(lockDaily)}, {}, {}, {}},
 	}}

@@ -2,7 +2,6 @@ package twin
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -41,9 +41,11 @@ type rig struct {
 	trust    *pki.Trust
 	services []*Service
 	// retention is that of the node that at(east) returns.
-	retention *retention.Service
-	keys      [vault.Sites]fakeKeys
-	siteMap   atomic.Pointer[site.Map]
+	retention   *retention.Service
+	keys        [vault.Sites]fakeKeys
+	siteMap     atomic.Pointer[site.Map]
+	updating    sync.Mutex
+	mapRequests rsm.Mem
 	// lose, if set, decides which replies between nodes are lost.
 	lose atomic.Pointer[func(method string) bool]
 }
@@ -70,11 +72,17 @@ type lossy struct {
 
 func (n lossy) Map() *site.Map { return n.rig.siteMap.Load() }
 
-func (r *rig) updateMap(_ context.Context, change func(*site.Map) error) (*site.Map, error) {
+func (r *rig) updateMap(_ context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
+	r.updating.Lock()
+	defer r.updating.Unlock()
 	next := r.siteMap.Load().CloneVT()
+	if used, err := request.Used(&r.mapRequests); used || err != nil {
+		return next, err
+	}
 	if err := change(next); err != nil {
 		return nil, err
 	}
+	request.Use(&r.mapRequests)
 	r.siteMap.Store(next)
 	return next, nil
 }
@@ -184,13 +192,18 @@ func (r *rig) backup(home vault.Site, request *api.BeginRequest) vault.BackupID 
 }
 
 func newRequest(id vault.BackupID, lock time.Duration) *api.ChangeRequest {
-	request := &api.ChangeRequest{Backup: id[:], Request: make([]byte, catalog.RequestIDBytes), Lock: span(lock), Hold: "case", Reason: "why"}
-	rand.Read(request.Request)
-	return request
+	return &api.ChangeRequest{Backup: id[:], Ticket: testnet.Ticket(), Lock: span(lock), Hold: "case", Reason: "why"}
 }
 
-// send returns the kind of the error or of the refusal, or 0.
+// send gives the request a new ticket, as a client that still waits would. It returns the kind of the error or of the refusal, or 0.
 func (r *rig) send(s vault.Site, action catalog.Action, request *api.ChangeRequest) vault.Kind {
+	home, request := r.at(vault.BackupID(request.Backup).Home()), request.CloneVT()
+	request.Ticket = view(home, func(state rsm.Reader) *api.Ticket { return home.TicketFor(state, request.Ticket.Request) })
+	return r.deliver(s, action, request)
+}
+
+// deliver is send with the ticket that the request has.
+func (r *rig) deliver(s vault.Site, action catalog.Action, request *api.ChangeRequest) vault.Kind {
 	reply, err := r.at(s).accept(action)(r.Context(), officer, request)
 	if err != nil {
 		return vault.KindOf(err)

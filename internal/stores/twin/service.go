@@ -109,6 +109,7 @@ func New(config Config) (*Service, error) {
 	signCall.Handle(on, s.serveSign)
 	changeCall.Handle(on, s.serveChange)
 	precedentCall.Handle(on, s.servePrecedent)
+	s.registerTickets()
 	api.List.Handle(on, s.serveList)
 	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.ReadTrail.Handle(on, s.serveTrail)

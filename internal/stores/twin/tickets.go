@@ -81,6 +81,11 @@ func (s *Service) serveWithdrawal(ctx context.Context, _ *vault.Identity, t *api
 	return reply, reply.UnmarshalVT(raw)
 }
 
+// perished reports whether the request may no longer act. An intent that it has logged is then cancelled, unless the twin has decided it.
+func (r request) perished() bool {
+	return !view(r.Service, func(state rsm.Reader) bool { return catalog.TicketValid(state, r.Ticket) })
+}
+
 // KeepFresh renews a ticket until ctx ends, for work that may outlast it. One that has perished stays so.
 func (s *Service) KeepFresh(ctx context.Context, t *api.Ticket) (current func() *api.Ticket) {
 	var last atomic.Pointer[api.Ticket]

@@ -1,0 +1,225 @@
+//go:build unix
+
+package node_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/settings"
+)
+
+// lateCopy is a client whose first try at a change is held up in its network, while the later ones get through.
+type lateCopy struct {
+	*client.Client
+	s       *steered
+	network *jam
+}
+
+// late jams the client's connections once its next ticket is on its way back, so that what they hold is the change itself.
+func (s *steered) late(siteName string) *lateCopy {
+	l := &lateCopy{s: s, network: &jam{Network: &s.network}}
+	l.Client = s.clientOn(siteName, l.network)
+	var once sync.Once
+	s.steer(func(h *heldCall) error {
+		if h.method == "twin.ticket" {
+			defer once.Do(l.network.begin)
+		}
+		return h.send()
+	})
+	return l
+}
+
+// arrive delivers the copy, which must make a node call a method.
+func (l *lateCopy) arrive(method string) {
+	var seen atomic.Bool
+	l.s.steer(func(h *heldCall) error {
+		if h.method == method {
+			seen.Store(true)
+		}
+		return h.send()
+	})
+	l.network.clear()
+	time.Sleep(5 * time.Second)
+	require.True(l.s.t, seen.Load(), "the change was not what was held up")
+}
+
+// resend returns what makes the call later, whatever has become of its caller.
+func (h *heldCall) resend() func() error {
+	request := proto.Clone(h.request.(proto.Message)).(wire.Message)
+	return func() error {
+		return h.to.Call(context.Background(), wire.Spec{Name: h.method}, request, new(api.Empty))
+	}
+}
+
+func TestR18_ARefusedErasureStaysRefusedThoughItsHomeGoesBack(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		ctx, east, id := t.Context(), s.site(0), s.save("east", "records")
+		_, err := s.client("").Lock(ctx, id, client.Span{Duration: 20 * time.Second})
+		require.NoError(t, err)
+		rollBack := s.snapshot(east)
+
+		officer := s.late("west")
+		_, err = officer.Erase(ctx, id)
+		require.ErrorIs(t, err, client.Locked)
+		rollBack()
+		s.boot(east)
+		s.healthy()
+		time.Sleep(requests.TicketLife / 2) // the lock ends, and the ticket would not have
+		officer.arrive("twin.change")
+		require.NoError(t, s.readAt("west", id), "the erasure that was refused has been carried out")
+		_, err = officer.Erase(ctx, id)
+		require.NoError(t, err, "only its ticket stood in the copy's way")
+	})
+}
+
+// No node or disk fails here, and each copy is only seconds late.
+func TestR18_ALateCopyUndoesNoLaterChange(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		ctx, other, id := t.Context(), s.client(""), s.save("east", "laptop")
+
+		clerk := s.late("east")
+		_, err := clerk.ReleaseSources(ctx, "laptop", "matter", "tidying up")
+		require.ErrorIs(t, err, client.NotFound)
+		_, err = other.HoldSources(ctx, "laptop", "matter", "court order")
+		require.NoError(t, err)
+		clerk.arrive("settings.fetch")
+		_, err = other.Erase(ctx, id)
+		require.ErrorIs(t, err, client.Locked, "a release that exited 4 has lifted a hold that was placed afterwards")
+
+		clerk = s.late("west")
+		require.NoError(t, clerk.SetQuota(ctx, client.Quota{Sources: "laptop", Bytes: 1 << 10}))
+		require.NoError(t, other.SetQuota(ctx, client.Quota{Sources: "laptop"}))
+		clerk.arrive("settings.fetch")
+		quotas, err := other.Quotas(ctx)
+		require.NoError(t, err)
+		require.Empty(t, quotas, "a quota that was removed is back")
+
+		for _, grant := range []client.Grant{{Name: "desk", Roles: client.RoleSource}, {Name: "web", Roles: client.RoleSource, Recovery: time.Hour}} {
+			revoke := (*client.Client).Revoke
+			if grant.Recovery != 0 {
+				revoke = (*client.Client).RevokeRecovery
+			}
+			_, err = s.client("east").Issue(ctx, []client.Grant{grant})
+			require.NoError(t, err)
+			clerk = s.late("east")
+			_, err = revoke(clerk.Client, ctx, grant.Name)
+			require.NoError(t, err)
+			_, err = s.client("east").Issue(ctx, []client.Grant{grant})
+			require.NoError(t, err)
+			clerk.arrive("enrol.find")
+			listed, err := other.Credentials(ctx, grant.Name)
+			require.NoError(t, err)
+			require.Len(t, listed, 2)
+			require.ElementsMatch(t, []string{"revoked", "enrolled"}, []string{listed[0].State, listed[1].State})
+		}
+	})
+}
+
+func TestR18_ARefusedClosingOfACaseStaysRefused(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		ctx, officer := t.Context(), s.client("")
+		saved, err := officer.Backup(ctx, text("chart"), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		_, err = officer.Hold(ctx, saved.ID, "matter", "court order")
+		require.NoError(t, err)
+		open, err := officer.OpenCase(ctx, "DSR", []string{"chart"}, []string{"*"}, time.Time{})
+		require.NoError(t, err)
+
+		clerk := s.late("east")
+		require.ErrorIs(t, clerk.CloseCase(ctx, open), client.Locked)
+		_, err = officer.Release(ctx, saved.ID, "matter", "settled")
+		require.NoError(t, err)
+		_, err = officer.Erase(ctx, saved.ID)
+		require.NoError(t, err)
+		clerk.arrive("cases.merge")
+		now, err := officer.Case(ctx, "DSR")
+		require.NoError(t, err)
+		require.Zero(t, now.Closed, "the closing that exited 3 has been carried out")
+	})
+}
+
+// The client hears nothing, and cannot withdraw its requests either.
+func TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		ctx, id, officer := t.Context(), s.save("east", "records"), s.client("")
+		var held []func() error
+		var mu sync.Mutex
+		s.steer(func(h *heldCall) error {
+			if command, _ := h.request.(*settings.Command); command.GetRequest() == nil && h.method != "twin.change" && h.method != "twin.withdraw" {
+				return h.send()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if h.method != "twin.withdraw" {
+				held = append(held, h.resend())
+			}
+			return vault.Errorf(vault.Unknown, "the call is held up")
+		})
+		_, err := officer.Erase(ctx, id)
+		require.ErrorIs(t, err, client.Unknown)
+		require.ErrorIs(t, officer.SetQuota(ctx, client.Quota{Sources: "records", Bytes: 1}), client.Unknown)
+		s.steer(nil)
+		time.Sleep(3 * time.Minute)
+		for _, send := range []func() error{held[0], held[len(held)-1]} {
+			require.ErrorIs(t, send(), vault.Stale)
+		}
+		require.NoError(t, s.readAt("west", id))
+		quotas, err := officer.Quotas(ctx)
+		require.NoError(t, err)
+		require.Empty(t, quotas)
+	})
+}
+
+func TestR18_AClientThatStillWaitsTakesANewTicket(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		id := s.save("east", "records")
+		var restarted atomic.Bool
+		s.steer(func(h *heldCall) error {
+			err := h.send()
+			if h.method == "twin.ticket" && restarted.CompareAndSwap(false, true) {
+				s.snapshot(s.site(0))
+			}
+			return err
+		})
+		_, err := s.client("west").Erase(t.Context(), id)
+		require.NoError(t, err)
+	})
+}
+
+// Of exit 8: "No backup was made or changed."
+func TestR18_ADeniedRepeatDoesNotHideAnErasure(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		ctx, admin, id := t.Context(), s.client(""), s.save("east", "records")
+		issued, err := admin.Issue(ctx, []client.Grant{{Name: "officer", Roles: client.RoleCompliance}})
+		require.NoError(t, err)
+		officer, err := client.New(issued[0], client.Options{Site: "west", Cache: client.NoCache{}, Network: &s.network})
+		require.NoError(t, err)
+		s.clients = append(s.clients, officer)
+
+		s.steer(func(h *heldCall) error {
+			err := h.send()
+			if h.method != "twin.change" {
+				return err
+			}
+			if _, err := admin.Revoke(ctx, "officer"); err != nil {
+				t.Error(err)
+			}
+			return vault.Errorf(vault.Unknown, "the home's answer is lost")
+		})
+		_, err = officer.Erase(ctx, id)
+		require.ErrorIs(t, s.readAt("east", id), client.NotFound)
+		require.Equal(t, client.Unknown, client.KindOf(err), "the backup is erased, and the client was told: %v", err)
+	})
+}
