@@ -231,7 +231,7 @@ func (n *node) openEnrolment() error {
 }
 
 func (n *node) openGateway() error {
-	claims, err := claim.New(claim.Config{Peers: n.gated, Server: n.server, Log: n.cell, Complete: n.packs.Complete})
+	claims, err := claim.New(claim.Config{Peers: n.gated, Server: n.server, Log: n.cell, Complete: n.packs.Complete, Unreadable: n.packs.Unreadable})
 	if err != nil {
 		return err
 	}

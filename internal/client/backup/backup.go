@@ -80,9 +80,10 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	small := job.Tree != nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted})
 	// A small try may need an upload, and cleanup may take what an upload inherits from a parent that is erased meanwhile.
+	// The last try inherits nothing, and so sends again what one of the sites cannot read.
 	for tries := 0; tries < 2 && job.Tree != nil && vault.KindOf(err) == vault.Stale; tries++ {
 		first := cmp.Or(result, new(Result))
-		if result, hadParent, err = attempt(ctx, job, tactics{noted: noted}); err == nil {
+		if result, hadParent, err = attempt(ctx, job, tactics{noParent: tries == 1, noted: noted}); err == nil {
 			result.SentBytes, result.Retries = result.SentBytes+first.SentBytes, result.Retries+first.Retries
 		}
 	}

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/twin"
@@ -36,6 +38,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, err
 	}
+	began := time.Now()
 	commit, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied {
 		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
@@ -48,7 +51,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		return nil, err
 	}
 	g.sessions.Remove(u.id)
-	return &api.CommitReply{Backup: backup}, nil
+	return &api.CommitReply{Backup: backup}, g.confirmAgain(ctx, u.id, began)
 }
 
 // commitAgain answers a commit whose upload has ended, perhaps by this very commit.
@@ -60,11 +63,11 @@ func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vaul
 	if backup.Source != "" && !from.Owns(backup.Source) {
 		return nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
 	}
-	return &api.CommitReply{Backup: backup}, nil
+	return &api.CommitReply{Backup: backup}, g.confirmAgain(ctx, id, time.Time{})
 }
 
 // makeDurable brings about all that a commit's record relies on: the root chunk,
-// the key's shards, and a hold at both sites on every ref that the tree reaches.
+// the key's shards, and at both sites a hold on every ref that the tree reaches, and word that it can be read.
 func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.CommitRequest) (commit twin.Commit, err error) {
 	manifest := request.Manifest
 	if err := checkManifest(manifest); err != nil {
@@ -92,6 +95,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
+	word := g.Claims.Confirm(summary.Refs, site.CallTimeout) // but for a root that is being stored just now
 	wraps, err := writing.Wait(ctx)
 	if err != nil {
 		return commit, err
@@ -108,6 +112,9 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 		}
 	}
 	if err := g.claimAll(ctx, u, unheld, joined.Epochs); err != nil {
+		return commit, err
+	}
+	if err := g.awaitReadable(ctx, u, word, manifest.IsStream()); err != nil {
 		return commit, err
 	}
 	charge, err := g.Quotas.Charge(ctx, u.Upload, summary.Refs, rights.parent)

@@ -48,6 +48,13 @@ func (l *lagging) Barrier(context.Context) error {
 	return nil
 }
 
+// allReadable confirms every ref.
+type allReadable struct{ Claims }
+
+func (allReadable) Confirm(refset.Set, time.Duration) func(context.Context) (refset.Set, error) {
+	return func(context.Context) (refset.Set, error) { return nil, nil }
+}
+
 // withUpload runs test with two gateways of one cell, which store no chunks, and a commit whose root is not granted.
 func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, request *api.CommitRequest, root vault.Ref)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -56,7 +63,7 @@ func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, re
 		var gateways []*Gateway
 		for _, node := range net.Nodes {
 			config := Config{Peers: node, Server: node, Log: &lagging{Log: node.Log}, Logger: slog.New(slog.DiscardHandler)}
-			config.MapVersion, config.Clock = node.Map().GetVersion, new(clock.Wall)
+			config.MapVersion, config.Clock, config.Claims = node.Map().GetVersion, new(clock.Wall), allReadable{}
 			var err error
 			config.Keys, err = keys.New(keys.Config{Peers: node, Server: node, Log: node.Log, FS: vfs.NewMem(), Dir: "/keys", Logger: config.Logger})
 			require.NoError(t, err)

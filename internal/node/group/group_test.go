@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/group"
@@ -40,6 +41,10 @@ func (*homeAlone) Epochs() (epochs vault.Cycles)        { return epochs }
 
 func (h *homeAlone) Propose(_ context.Context, command *catalog.Command) ([]byte, error) {
 	return catalog.Apply(&h.state, &rsm.Entry{Index: logLength, Emit: func([]byte) {}}, command.Encode())
+}
+
+func (*homeAlone) Confirm(refset.Set) func(context.Context) (refset.Set, error) {
+	return func(context.Context) (refset.Set, error) { return nil, nil }
 }
 
 func (*homeAlone) Wrap(context.Context, vault.BackupID, []vault.BackupID, []vault.BackupKey) ([]*catalog.Wrap, error) {

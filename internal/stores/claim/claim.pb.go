@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Purpose int32
+
+const (
+	// Keep the refs from cleanup.
+	Purpose_HOLD Purpose = 0
+	// Also see that they can be read.
+	Purpose_REUSE Purpose = 1
+	// Only see that they can be read, by the newest state of the log.
+	Purpose_CONFIRM Purpose = 2
+)
+
+// Enum value maps for Purpose.
+var (
+	Purpose_name = map[int32]string{
+		0: "HOLD",
+		1: "REUSE",
+		2: "CONFIRM",
+	}
+	Purpose_value = map[string]int32{
+		"HOLD":    0,
+		"REUSE":   1,
+		"CONFIRM": 2,
+	}
+)
+
+func (x Purpose) Enum() *Purpose {
+	p := new(Purpose)
+	*p = x
+	return p
+}
+
+func (x Purpose) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Purpose) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_stores_claim_claim_proto_enumTypes[0].Descriptor()
+}
+
+func (Purpose) Type() protoreflect.EnumType {
+	return &file_internal_stores_claim_claim_proto_enumTypes[0]
+}
+
+func (x Purpose) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Purpose.Descriptor instead.
+func (Purpose) EnumDescriptor() ([]byte, []int) {
+	return file_internal_stores_claim_claim_proto_rawDescGZIP(), []int{0}
+}
+
 // Request carries the claims of many uploads on one cell at one site.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -28,6 +80,7 @@ type Request struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Encoded refsets.
 	Refs          [][]byte `protobuf:"bytes,2,rep,name=refs,proto3" json:"refs,omitempty"`
+	Purpose       Purpose  `protobuf:"varint,130,opt,name=purpose,proto3,enum=lockvault.claim.Purpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,9 +129,16 @@ func (x *Request) GetRefs() [][]byte {
 	return nil
 }
 
+func (x *Request) GetPurpose() Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return Purpose_HOLD
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The refs that are not live, as an encoded refset.
+	// The refs that are not live, or cannot be read, as an encoded refset.
 	Missed        []byte `protobuf:"bytes,1,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -125,12 +185,17 @@ var File_internal_stores_claim_claim_proto protoreflect.FileDescriptor
 
 const file_internal_stores_claim_claim_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/claim/claim.proto\x12\x0flockvault.claim\"3\n" +
+	"!internal/stores/claim/claim.proto\x12\x0flockvault.claim\"h\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04refs\x18\x02 \x03(\fR\x04refs\"\x1f\n" +
+	"\x04refs\x18\x02 \x03(\fR\x04refs\x123\n" +
+	"\apurpose\x18\x82\x01 \x01(\x0e2\x18.lockvault.claim.PurposeR\apurpose\"\x1f\n" +
 	"\x05Reply\x12\x16\n" +
-	"\x06missed\x18\x01 \x01(\fR\x06missedB6Z4github.com/lockvault/lockvault/internal/stores/claimb\x06proto3"
+	"\x06missed\x18\x01 \x01(\fR\x06missed*+\n" +
+	"\aPurpose\x12\b\n" +
+	"\x04HOLD\x10\x00\x12\t\n" +
+	"\x05REUSE\x10\x01\x12\v\n" +
+	"\aCONFIRM\x10\x02B6Z4github.com/lockvault/lockvault/internal/stores/claimb\x06proto3"
 
 var (
 	file_internal_stores_claim_claim_proto_rawDescOnce sync.Once
@@ -144,17 +209,20 @@ func file_internal_stores_claim_claim_proto_rawDescGZIP() []byte {
 	return file_internal_stores_claim_claim_proto_rawDescData
 }
 
+var file_internal_stores_claim_claim_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_stores_claim_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_stores_claim_claim_proto_goTypes = []any{
-	(*Request)(nil), // 0: lockvault.claim.Request
-	(*Reply)(nil),   // 1: lockvault.claim.Reply
+	(Purpose)(0),    // 0: lockvault.claim.Purpose
+	(*Request)(nil), // 1: lockvault.claim.Request
+	(*Reply)(nil),   // 2: lockvault.claim.Reply
 }
 var file_internal_stores_claim_claim_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: lockvault.claim.Request.purpose:type_name -> lockvault.claim.Purpose
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_claim_claim_proto_init() }
@@ -167,13 +235,14 @@ func file_internal_stores_claim_claim_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_claim_claim_proto_rawDesc), len(file_internal_stores_claim_claim_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_stores_claim_claim_proto_goTypes,
 		DependencyIndexes: file_internal_stores_claim_claim_proto_depIdxs,
+		EnumInfos:         file_internal_stores_claim_claim_proto_enumTypes,
 		MessageInfos:      file_internal_stores_claim_claim_proto_msgTypes,
 	}.Build()
 	File_internal_stores_claim_claim_proto = out.File

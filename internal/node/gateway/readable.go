@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// No backup is acknowledged without recent word from both sites that they can read all of its chunks (R19).
+
+const (
+	// wordLife is how long that word counts.
+	wordLife = 2 * time.Second
+	// A commit waits for a cell or a repair for an election's time and one part in waitShare
+	// of its upload's age, since the more that has done, the more it costs to do again.
+	waitShare   = 8
+	longestWait = 30 * time.Second
+	askAgainGap = 250 * time.Millisecond
+)
+
+// awaitReadable returns once word has come for all the refs. A client that is told Stale sends the others again.
+// A stream cannot be read twice, and a redacted copy has no client, so those are told to try later.
+func (g *Gateway) awaitReadable(ctx context.Context, u *upload, word func(context.Context) (refset.Set, error), stream bool) error {
+	giveUp := time.Now().Add(min(site.ElectionPatience+time.Since(u.opened)/waitShare, longestWait))
+	for {
+		unreadable, err := word(ctx)
+		if err != nil || len(unreadable) == 0 {
+			return err
+		}
+		if time.Now().After(giveUp) || !pace.Sleep(ctx, askAgainGap) {
+			kind := vault.Stale
+			if stream || u.Replaces != nil {
+				kind = vault.Unavailable
+			}
+			return vault.Errorf(kind, "upload %s relies on %d chunks that one of the sites cannot read now; see lockvault status", u.id, unreadable.Len())
+		}
+		word = g.Claims.Confirm(unreadable, site.CallTimeout)
+	}
+}
+
+// confirmAgain asks anew about a committed backup, unless word was had since a time that is recent. A commit
+// that was held up may have outlasted some disks.
+func (g *Gateway) confirmAgain(ctx context.Context, id vault.BackupID, since time.Time) error {
+	if time.Since(since) < wordLife {
+		return nil
+	}
+	refs, err := g.Twin.Refs(id)
+	if vault.KindOf(err) == vault.NotFound {
+		return nil // it has been erased, or has expired
+	}
+	if err == nil {
+		refs, err = g.Claims.Confirm(refs, site.CallTimeout)(ctx)
+	}
+	if err != nil {
+		return vault.Errorf(vault.Unknown, "backup %s is logged, but is not known to be whole at both sites: %v", id, err.Error())
+	}
+	if len(refs) > 0 {
+		return vault.Errorf(vault.Unknown, "backup %s is logged, but one of the sites cannot read %d of its chunks now", id, refs.Len())
+	}
+	return nil
+}
