@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,27 +10,45 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// AcceptOld lets a site that is on old disks serve reads without the other, although it has forgotten
-// erasures. It returns how many erasures and expiries that were. Each cell that has forgotten any
+// AcceptOld lets a site that is on old disks serve reads without the other, although it has forgotten backups
+// or erasures. It returns how many backups, erasures and expiries that were. Each cell that has forgotten any
 // records the reason in its audit trail; the others do nothing. After an error, some cells may have taken it.
 func (c *Client) AcceptOld(ctx context.Context, siteName, reason string) (forgotten uint64, err error) {
+	replies, err := c.acceptOld(ctx, siteName, &api.AcceptOldRequest{Reason: reason})
+	for _, reply := range replies {
+		forgotten += reply.GetForgotten()
+	}
+	return forgotten, err
+}
+
+// StartAfresh is AcceptOld for the cells that have served before, and are now empty at both sites. They start
+// again with nothing, and cleanup then frees the data of their backups in all other cells. It returns their numbers.
+func (c *Client) StartAfresh(ctx context.Context, siteName, reason string) (cells []int, err error) {
+	replies, err := c.acceptOld(ctx, siteName, &api.AcceptOldRequest{Reason: reason, Afresh: true})
+	for cell, reply := range replies {
+		if reply.GetAfresh() {
+			cells = append(cells, cell)
+		}
+	}
+	return cells, err
+}
+
+// acceptOld returns each cell's reply, or nil for one that gave none.
+func (c *Client) acceptOld(ctx context.Context, siteName string, request *api.AcceptOldRequest) ([]*api.AcceptOldReply, error) {
 	m, _ := c.cluster.Refresh(ctx) // a cell that serves nothing gives no map, and the known one must do
 	at, err := m.SiteNamed(siteName)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	var sum atomic.Uint64
+	replies := make([]*api.AcceptOldReply, len(m.Cells))
 	var all errgroup.Group
 	for cell := range vault.CellID(len(m.Cells)) {
-		all.Go(func() error {
-			reply, err := api.AcceptOld.Call(ctx, c.anywhere(cell).At(at), &api.AcceptOldRequest{Reason: reason})
-			if err != nil {
+		all.Go(func() (err error) {
+			if replies[cell], err = api.AcceptOld.Call(ctx, c.anywhere(cell).At(at), request); err != nil {
 				return fmt.Errorf("cell %d: %w", cell, err)
 			}
-			sum.Add(reply.Forgotten)
 			return nil
 		})
 	}
-	err = all.Wait()
-	return sum.Load(), err
+	return replies, all.Wait()
 }

@@ -11,22 +11,38 @@ import (
 
 func (a *app) acceptOldCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "accept-old SITE --reason TEXT", Short: "Let a site on old disks serve, although it has forgotten erasures", Args: cobra.ExactArgs(1),
+		Use: "accept-old SITE --reason TEXT", Short: "Let a site on old disks serve, although it has forgotten backups or erasures", Args: cobra.ExactArgs(1),
 		Long: `A cell that finds itself on old disks serves nothing until it has caught up with the other site.
-If that site is gone, this lets it serve what it has, which includes backups that were erased or
-expired since. Erase those again afterwards. It needs only the one site, and goes into the audit
-trail. Cells that have forgotten nothing ignore it.`,
+If that site is gone, or old too, this lets it serve what it has. That lacks later backups, and
+includes backups that were erased or expired since. Erase those again afterwards. It needs only the
+one site, and goes into the audit trail. Cells that have forgotten nothing ignore it.
+
+A cell that has served before and is now empty at both sites serves nothing either. Mostly its disks
+are not mounted: mount them, and restart its nodes. If they are really gone, --afresh starts it
+again with nothing, and cleanup then frees the data of its backups in all other cells.`,
 		Example: `  lockvault site accept-old east --reason "west is destroyed, incident 4471"`,
 	}
 	reason, yes := command.Flags().String("reason", "", "why, as `TEXT` for the audit trail"), yesFlag(command)
+	afresh := command.Flags().Bool("afresh", false, "give up all that was in the cells that are empty at both sites")
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx, name := command.Context(), human.Name(args[0])
+		question := fmt.Sprintf("Let %s go on without the backups that it has forgotten, and restore some that were erased", name)
+		if *afresh {
+			question = "Give up, for good, all that was in the cells that are empty at both sites"
+		}
 		c, err := a.connect()
 		if err == nil && !*yes {
-			err = a.confirm(ctx, fmt.Sprintf("Let %s restore backups that were erased", name))
+			err = a.confirm(ctx, question)
 		}
 		if err != nil {
+			return err
+		}
+		if *afresh {
+			cells, err := c.StartAfresh(ctx, args[0], *reason)
+			if err == nil {
+				a.printAfresh(cells)
+			}
 			return err
 		}
 		forgotten, err := c.AcceptOld(ctx, args[0], *reason)
@@ -37,10 +53,21 @@ trail. Cells that have forgotten nothing ignore it.`,
 			if forgotten == 0 {
 				fmt.Fprintf(w, "No cell at %s is waiting for this.\n", name)
 			} else {
-				fmt.Fprintf(w, "%s serves again. It has forgotten the erasure or expiry of %s.\n", name, human.Count(forgotten, "backup"))
+				fmt.Fprintf(w, "%s serves again. It has forgotten %s.\n", name, human.Count(forgotten, "change"))
 			}
 		})
 		return nil
 	}
 	return command
+}
+
+func (a *app) printAfresh(cells []int) {
+	a.printDone(map[string][]int{"afresh": append([]int{}, cells...)}, func(w io.Writer) {
+		if len(cells) == 0 {
+			fmt.Fprintln(w, "No cell is waiting for this.")
+		}
+		for _, cell := range cells {
+			fmt.Fprintf(w, "Cell %d starts again with nothing. Run lockvault check, which names the backups that had data in it.\n", cell)
+		}
+	})
 }

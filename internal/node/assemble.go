@@ -140,6 +140,7 @@ func (n *node) openRebuild() error {
 		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
 	})
 	n.gated = n.rebuild.Gated()
+	n.start(n.rebuild.KeepMark)
 	return nil
 }
 
@@ -164,13 +165,14 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.repair = repair.New(repair.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Packs: n.packs, Index: n.index,
+		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Packs: n.packs, Index: n.index, Compared: n.rebuild.Compared,
 	})
 	n.closers = append(n.closers, n.packs.Close, n.repair.Close)
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.keyDir(), Logger: n.logger,
 		Master: n.config.Derive(KeyWrapping), Mark: n.mark, Clients: n.clients, Stop: n.abandon,
+		Compared: n.rebuild.Compared, Whole: n.rebuild.Whole,
 	}); err != nil {
 		return err
 	}

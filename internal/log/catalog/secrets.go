@@ -7,13 +7,31 @@ import (
 
 // SecretOpen reports whether site s must keep a secret's shards (R14). An open upload
 // has opened every secret of its ID, and an open group those with its prefix. A replica that lags may not have seen a secret
-// open yet, so "false" is final only after a Barrier, or if the ID has a tombstone.
+// open yet, and an old log never will, so "false" alone proves nothing.
 func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bool {
 	b := storedBackup(r, id)
 	if b == nil {
 		return storedUpload(r, id) != nil || r.Get(groupKey(r, uint32(secret>>32))) != nil
 	}
 	return b.Gone == nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
+}
+
+// OfEndedGroups returns a test of whether one of some secrets bears the prefix of a group that has ended.
+// A member that was not committed leaves no other trace. It reads every record, unless there are no secrets.
+func OfEndedGroups(r rsm.Reader, secrets []uint64) func(secret uint64) bool {
+	ended := map[uint32]bool{}
+	for _, secret := range secrets {
+		ended[uint32(secret>>32)] = false
+	}
+	if len(ended) > 0 {
+		for k, raw := range rsm.ScanPrefix(r, backupTable.key()) {
+			prefix := SecretPrefix(idAtEnd(k))
+			if _, wanted := ended[prefix]; wanted && decode[Backup](raw).Gone != nil {
+				ended[prefix] = true
+			}
+		}
+	}
+	return func(secret uint64) bool { return ended[uint32(secret>>32)] }
 }
 
 // OpenSecretCommand opens a fresh, nonzero secret for b at this site, and closes any other fresh one.

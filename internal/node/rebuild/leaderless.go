@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -38,7 +39,7 @@ var (
 
 func (s *Service) registerLeaderless() {
 	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
-		return &Standing{Applied: s.Log.Applied(), Mark: s.Mark.Value()}, nil
+		return &Standing{Applied: s.Log.Applied()}, nil
 	})
 	api.Removed.Handle(s.Server, fromSnapshot(s, serveRemoved))
 	leaderlessCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
@@ -79,8 +80,20 @@ func (st *starter) readAlone(ctx context.Context) error {
 	if err := st.checkMarks(ctx); err != nil || st.Stage() == Stage_READING {
 		return err
 	}
+	if err := st.noteKeyless(ctx); err != nil {
+		return err
+	}
 	st.Logger.Warn("serving only reads, since the twin is out of reach")
 	return st.enter(ctx, Stage_READING)
+}
+
+// noteKeyless logs it if the cell has heard of backups that only its twin has, so that the twin is not given up for lost (R8).
+func (st *starter) noteKeyless(ctx context.Context) error {
+	if !view(st.Service, st.complete) || len(st.keyless()) == 0 {
+		return nil
+	}
+	_, err := (&packdir.Command{Lack: &packdir.Lack{Cell: st.Peers.Self().Cell}}).Propose(ctx, st.Log)
+	return err
 }
 
 // hear adopts what one node of the twin has. A step that fails does not keep back the others.
@@ -100,11 +113,10 @@ func (st *starter) givesUpOn(ctx context.Context, id vault.NodeID) bool {
 	return st.failedToTell[id] >= leaderlessTries
 }
 
-// nodeState is how far one node has applied its log, and its high-water mark.
+// nodeState is how far one node has applied its log.
 type nodeState struct {
-	from          vault.NodeID
-	applied, mark uint64
-	answered      bool
+	from    vault.NodeID
+	applied uint64
 }
 
 // askTwinsNodes returns the state of each, the furthest first. One that does not answer is at 0.
@@ -125,8 +137,8 @@ func askNodes(ctx context.Context, nodes []*site.Node, reach func(vault.NodeID) 
 		all.Go(func() {
 			to, done := reach(node.NodeID())
 			defer done()
-			standing, err := appliedCall.Call(ctx, to, &Nothing{})
-			states[i] = nodeState{node.NodeID(), standing.GetApplied(), standing.GetMark(), err == nil}
+			standing, _ := appliedCall.Call(ctx, to, &Nothing{})
+			states[i] = nodeState{node.NodeID(), standing.GetApplied()}
 		})
 	}
 	all.Wait()

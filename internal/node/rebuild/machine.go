@@ -5,19 +5,25 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
-// The first byte of a command. Each is stored whole, as the value of its key.
+// The first byte of a command. Each but the last is stored whole, as the value of its key.
 const (
 	// establishCommand says that the cell has caught up with its twin. Until it has once, it is not known to hold anything.
 	establishCommand = 1
-	// acceptCommand is followed by a high-water mark that the cell may be behind, until it has caught up.
+	// acceptCommand is followed by a count of removals that the cell may be behind, until it has caught up. Only 0.4.0 logged it.
 	acceptCommand = 2
+	// pardonCommand is followed by a highwater.Level that an operator lets the cell be behind.
+	pardonCommand = 3
+	// endPardonCommand says that the marks have been lowered, so that the pardon covers no later loss.
+	endPardonCommand = 4
 )
 
 var (
 	establishedKey = []byte{byte(rsm.Rebuild), 'e'}
 	acceptedKey    = []byte{byte(rsm.Rebuild), 'a'}
+	pardonKey      = []byte{byte(rsm.Rebuild), 'p'}
 )
 
 // Apply is the service's rsm.Apply.
@@ -30,6 +36,10 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 		}
 	case len(command) == 1+8 && command[0] == acceptCommand:
 		store.Set(acceptedKey, command)
+	case len(command) == 1+highwater.LevelBytes && command[0] == pardonCommand:
+		store.Set(pardonKey, command)
+	case len(command) == 1 && command[0] == endPardonCommand:
+		store.Delete(pardonKey)
 	default:
 		return nil, vault.Errorf(vault.Invalid, "a rebuild command is not known to this program: %w", rsm.ErrNewerFormat)
 	}
@@ -38,9 +48,12 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 
 func established(r rsm.Reader) bool { return r.Get(establishedKey) != nil }
 
-func acceptedMark(r rsm.Reader) uint64 {
-	if command := r.Get(acceptedKey); command != nil {
-		return binary.BigEndian.Uint64(command[1:])
+func pardoned(r rsm.Reader) (level highwater.Level) {
+	if command := r.Get(pardonKey); command != nil {
+		level, _ = highwater.ParseLevel(command[1:]) // Apply has checked its length
 	}
-	return 0
+	if command := r.Get(acceptedKey); command != nil {
+		level.Removed = max(level.Removed, binary.BigEndian.Uint64(command[1:]))
+	}
+	return level
 }

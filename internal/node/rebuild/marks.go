@@ -2,87 +2,191 @@ package rebuild
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/cleanup"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // An erasure is acknowledged only after all but two of the cell's nodes have raised their high-water
 // marks. So any three nodes can tell a cell that it has forgotten one, unless their marks went back too.
+//
+// A cell becomes current in one of two ways. Its log, with all of the twin's, reaches the marks of both.
+// Or it copies from a twin that has become current so, and has run ever since.
 
-var errBehindMarks = errors.New("its cell is on old disks")
+// recallingCells is how many of a site's cells are asked whether an empty one has served.
+const recallingCells = 4
 
-func removedIn(r rsm.Reader) uint64 {
-	_, removed := catalog.Totals(r)
-	return removed
+var (
+	errBehindMarks = errors.New("its cell has lost part of its history")
+
+	markCall   = wire.NewMethod[Nothing, Marks]("rebuild.mark", vault.RoleNode, wire.AnyStage)
+	recallCall = wire.NewMethod[Recall, Marks]("rebuild.recall", vault.RoleNode, wire.AnyStage)
+	marksCall  = wire.NewMethod[Nothing, Marks]("rebuild.marks", vault.RoleNode, wire.OnceJoined)
+)
+
+func (s *Service) registerMarks() {
+	markCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Marks, error) {
+		// Key shards may outlive both the data folder and the state folder.
+		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})), nil
+	})
+	recallCall.Handle(s.Server, s.serveRecall)
+	handle(s, marksCall, func(ctx context.Context, _ rsm.Reader, _ *Nothing) (*Marks, error) {
+		if s.Compared() {
+			return &Marks{Current: true}, nil
+		}
+		level, err := s.cellsMarks(ctx)
+		level.Packs = level.Beyond(view(s, levelOf)).Packs
+		return marksAt(level), err
+	})
+	s.Log.Watch(rsm.Catalog, func(event []byte) {
+		if _, isNew := catalog.NewBackupIn(event); isNew || event == nil {
+			s.grew.Ring()
+		}
+	})
+	s.Log.Watch(rsm.Packdir, func(event []byte) {
+		if len(event) == 0 || event[0] == packdir.ShardsPlaced {
+			s.grew.Ring()
+		}
+	})
+	s.logFrom(Stage_OPEN).Lead(s.endPardon)
 }
 
-// resetMark is the only thing that lowers a mark. It is for a node whose cell is known to be current.
-func (s *Service) resetMark() error { return s.Mark.Reset(view(s, removedIn)) }
+func marksAt(l highwater.Level) *Marks {
+	return &Marks{Removed: l.Removed, Committed: l.Committed, Packs: l.Packs, Founded: l.Founded}
+}
 
-// forgotten returns the cell's highest mark, and how many removals the catalog lacks by it.
-// It returns none that an operator has accepted.
-func (s *Service) forgotten(ctx context.Context) (mark, count uint64, err error) {
+func (m *Marks) level() highwater.Level {
+	return highwater.Level{Removed: m.GetRemoved(), Committed: m.GetCommitted(), Packs: m.GetPacks(), Founded: m.GetFounded()}
+}
+
+// levelOf returns how far a log has come.
+func levelOf(r rsm.Reader) highwater.Level {
+	backups, removed := catalog.Totals(r)
+	return highwater.Level{Removed: removed, Committed: backups + removed, Packs: packdir.Sum(r).RegisteredPacks, Founded: established(r)}
+}
+
+// highest returns the highest of some nodes' answers, and how many gave one.
+func highest[Request any](
+	ctx context.Context, s *Service, nodes []*site.Node, method wire.Method[Request, Marks], request *Request,
+) (level highwater.Level, answers int) {
+	ctx, cancel := context.WithTimeout(ctx, leaderlessPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, node := range nodes {
+		all.Go(func() {
+			if marks, err := method.Call(ctx, s.Peers.Node(node.NodeID()), request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				level, answers = level.Max(marks.level()), answers+1
+			}
+		})
+	}
+	all.Wait()
+	return level, answers
+}
+
+// cellsMarks returns how far this cell is known to have come, by all that lies outside its log.
+func (s *Service) cellsMarks(ctx context.Context) (highwater.Level, error) {
 	alive := slices.DeleteFunc(slices.Clone(s.Peers.Members()), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
-	answers := 0
-	for _, w := range askNodes(ctx, alive, s.known) {
-		if w.answered {
-			answers, mark = answers+1, max(mark, w.mark)
-		}
-	}
+	level, answers := highest(ctx, s, alive, markCall, &Nothing{})
 	if answers <= vault.ParityShards {
-		return 0, 0, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", answers)
+		return level, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", answers)
 	}
-	lacking := func(r rsm.Reader) uint64 {
-		if mark <= acceptedMark(r) {
-			return 0
+	if !level.Founded && !view(s, established) {
+		level.Founded = s.recalled(ctx)
+	}
+	return level, nil
+}
+
+// recalled reports whether another cell of the site knows that this one has served.
+func (s *Service) recalled(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, twinPatience)
+	defer cancel()
+	self, m := s.Peers.Self(), s.Peers.Map()
+	var asked []*site.Node
+	for cell := range vault.CellID(min(len(m.Cells), recallingCells)) {
+		if members := m.Members(self.SiteID(), cell); cell != self.CellID() {
+			asked = append(asked, members[:min(len(members), vault.ParityShards+1)]...)
 		}
-		return mark - min(removedIn(r), mark)
 	}
-	if view(s, lacking) == 0 {
-		return mark, 0, nil
+	level, _ := highest(ctx, s, asked, recallCall, &Recall{Cell: self.Cell})
+	return level.Founded
+}
+
+// serveRecall goes by cleanup. Cell 0 begins each cycle, and none ends without every cell that takes packs (R9).
+func (s *Service) serveRecall(_ context.Context, _ *vault.Identity, request *Recall) (*Marks, error) {
+	cells, begun := s.Peers.Map().Cells, view(s, cleanup.Begun)
+	listed := int(request.Cell) < len(cells) && cells[request.Cell].TakesPacks()
+	return &Marks{Founded: listed && (begun > 1 || begun == 1 && request.Cell == 0)}, nil
+}
+
+// shortfall returns the highest of this cell's marks and its twin's, which may be nil, and what the log
+// lacks by them that no operator has pardoned.
+func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished bool) (marks, lack highwater.Level, err error) {
+	own, err := s.cellsMarks(ctx)
+	if err != nil {
+		return marks, lack, err
+	}
+	lacking := func() highwater.Level {
+		state, release := s.Log.Snapshot()
+		defer release()
+		has, pardon := levelOf(state), pardoned(state)
+		has.Founded = has.Founded || twinEstablished
+		// The twin counts a change when it decides it. If it has lost that decision, it will be asked again.
+		soon, undecided := has, catalog.CountUndecided(state)
+		soon.Removed, soon.Committed = soon.Removed+undecided.Removals, soon.Committed+undecided.Copies
+		// Packs that the twin is short of are missing here too, unless this cell has a history and is short of none itself.
+		if soon.Packs = 0; established(state) {
+			soon.Packs = theirs.GetPacks()
+		}
+		lack := own.Beyond(has).Max(theirs.level().Beyond(soon))
+		if own.Beyond(has.Max(pardon)).Max(theirs.level().Beyond(soon.Max(pardon))) == (highwater.Level{}) {
+			return highwater.Level{}
+		}
+		return lack
+	}
+	if marks = own.Max(theirs.level()); lacking() == lack {
+		return marks, lack, nil
 	}
 	if err := s.Log.Barrier(ctx); err != nil {
-		return 0, 0, vault.Rekind(vault.Unavailable, err)
+		return marks, lack, vault.Rekind(vault.Unavailable, err)
 	}
-	return mark, view(s, lacking), nil
+	return marks, lacking(), nil
 }
 
-// checkMarks closes a cell that is behind its marks.
-func (s *Service) checkMarks(ctx context.Context) error {
-	_, count, err := s.forgotten(ctx)
-	if count == 0 {
+// checkMarks closes a cell that is behind its own marks.
+func (s *Service) checkMarks(ctx context.Context) error { return s.checkBothMarks(ctx, nil, false) }
+
+// checkBothMarks closes a cell that is behind its own marks or its twin's, though it has the twin's records.
+func (s *Service) checkBothMarks(ctx context.Context, theirs *Marks, twinEstablished bool) error {
+	_, lack, err := s.shortfall(ctx, theirs, twinEstablished)
+	if lack == (highwater.Level{}) {
 		return err
 	}
 	s.setStage(Stage_CLOSED)
-	return fmt.Errorf("%w, which lack %d erasures or expiries", errBehindMarks, count)
+	return fmt.Errorf("%w: it %s", errBehindMarks, describeLack(lack))
 }
 
-func (s *Service) serveAcceptOld(ctx context.Context, from *vault.Identity, request *api.AcceptOldRequest) (*api.AcceptOldReply, error) {
-	if request.Reason == "" || len(request.Reason) > catalog.MaxReasonBytes {
-		return nil, vault.Errorf(vault.Invalid, "give a reason of 1 to %d bytes", catalog.MaxReasonBytes)
+func describeLack(lack highwater.Level) string {
+	if lack.Founded {
+		return "has served before, and is now empty at both sites, as if its disks were not mounted"
 	}
-	if s.Stage() >= Stage_OPEN {
-		return &api.AcceptOldReply{}, nil
+	if lack.Committed+lack.Removed == 0 {
+		return fmt.Sprintf("is on old disks, which lack %d packs", lack.Packs)
 	}
-	mark, count, err := s.forgotten(ctx)
-	if count == 0 {
-		return &api.AcceptOldReply{}, err
-	}
-	// The entry goes first, so that the word never holds without it.
-	detail := fmt.Sprintf("cell %d lacks %d erasures or expiries: %s", s.Peers.Self().Cell, count, request.Reason)
-	if err := s.Audit(ctx, &catalog.Event{Action: "accept-old", By: from.Name, Detail: detail}); err != nil {
-		return nil, err
-	}
-	_, err = s.Log.Propose(ctx, rsm.Rebuild, binary.BigEndian.AppendUint64([]byte{acceptCommand}, mark))
-	return &api.AcceptOldReply{Forgotten: count}, err
+	return fmt.Sprintf("is on old disks, which lack %d backups and %d erasures or expiries", lack.Committed, lack.Removed)
 }
 
 // serveRemoved answers a client that the other site, which may be on old disks, has answered alone.

@@ -180,9 +180,7 @@ type Standing struct {
 	// It has finished any copying that it began, so its twin can be made again from it.
 	Complete bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Before OPEN: the index in the twin's log up to which it has adopted what the twin's nodes tell.
-	Heard uint64 `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`
-	// The node's high-water mark.
-	Mark          uint64 `protobuf:"varint,7,opt,name=mark,proto3" json:"mark,omitempty"`
+	Heard         uint64 `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,13 +257,6 @@ func (x *Standing) GetHeard() uint64 {
 	return 0
 }
 
-func (x *Standing) GetMark() uint64 {
-	if x != nil {
-		return x.Mark
-	}
-	return 0
-}
-
 // Outline is what a cell tells its twin first.
 type Outline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -275,10 +266,8 @@ type Outline struct {
 	Uploads     [][]byte `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Checkpoints []uint32 `protobuf:"varint,3,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// Indexed by the site that writes the trail.
-	TrailLengths []uint64 `protobuf:"varint,4,rep,packed,name=trail_lengths,json=trailLengths,proto3" json:"trail_lengths,omitempty"`
-	TrailHashes  [][]byte `protobuf:"bytes,5,rep,name=trail_hashes,json=trailHashes,proto3" json:"trail_hashes,omitempty"`
-	// It is behind its own high-water marks, so being level with it proves nothing.
-	Old           bool `protobuf:"varint,6,opt,name=old,proto3" json:"old,omitempty"`
+	TrailLengths  []uint64 `protobuf:"varint,4,rep,packed,name=trail_lengths,json=trailLengths,proto3" json:"trail_lengths,omitempty"`
+	TrailHashes   [][]byte `protobuf:"bytes,5,rep,name=trail_hashes,json=trailHashes,proto3" json:"trail_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,13 +335,6 @@ func (x *Outline) GetTrailHashes() [][]byte {
 		return x.TrailHashes
 	}
 	return nil
-}
-
-func (x *Outline) GetOld() bool {
-	if x != nil {
-		return x.Old
-	}
-	return false
 }
 
 // Page is a part of a list of items of one size. A request holds the last ID seen, if any.
@@ -761,22 +743,20 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x0fStandingRequest\x125\n" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorumB\t\n" +
-	"\a_unless\"\xc4\x01\n" +
+	"\a_unless\"\xb0\x01\n" +
 	"\bStanding\x12.\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageR\x05stage\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
-	"\x05heard\x18\x06 \x01(\x04R\x05heard\x12\x12\n" +
-	"\x04mark\x18\a \x01(\x04R\x04mark\"\xc1\x01\n" +
+	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\xaf\x01\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +
 	"\vcheckpoints\x18\x03 \x03(\rR\vcheckpoints\x12#\n" +
 	"\rtrail_lengths\x18\x04 \x03(\x04R\ftrailLengths\x12!\n" +
-	"\ftrail_hashes\x18\x05 \x03(\fR\vtrailHashes\x12\x10\n" +
-	"\x03old\x18\x06 \x01(\bR\x03old\"\x1c\n" +
+	"\ftrail_hashes\x18\x05 \x03(\fR\vtrailHashes\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
 	"\vCopyRequest\x12\x10\n" +

@@ -68,7 +68,6 @@ func (m *Standing) CloneVT() *Standing {
 	r.Whole = m.Whole
 	r.Complete = m.Complete
 	r.Heard = m.Heard
-	r.Mark = m.Mark
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -86,7 +85,6 @@ func (m *Outline) CloneVT() *Outline {
 	}
 	r := new(Outline)
 	r.Established = m.Established
-	r.Old = m.Old
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -404,11 +402,6 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Mark != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mark))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.Heard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Heard))
 		i--
@@ -481,16 +474,6 @@ func (m *Outline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Old {
-		i--
-		if m.Old {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
 	}
 	if len(m.TrailHashes) > 0 {
 		for iNdEx := len(m.TrailHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -974,9 +957,6 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Heard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Heard))
 	}
-	if m.Mark != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mark))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1015,9 +995,6 @@ func (m *Outline) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Old {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1443,25 +1420,6 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
-			}
-			m.Mark = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Mark |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1749,26 +1707,6 @@ func (m *Outline) UnmarshalVT(dAtA []byte) error {
 			m.TrailHashes = append(m.TrailHashes, make([]byte, postIndex-iNdEx))
 			copy(m.TrailHashes[len(m.TrailHashes)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Old", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Old = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2800,25 +2738,6 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
-			}
-			m.Mark = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Mark |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3104,26 +3023,6 @@ func (m *Outline) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TrailHashes = append(m.TrailHashes, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Old", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Old = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,6 +52,7 @@ type Keys interface {
 	Rewrite(ctx context.Context, b *catalog.Backup) error
 	StartRead(b *catalog.Backup) keys.Reading
 	Held() []vault.BackupID
+	InUse() bool
 	Drop(ids []vault.BackupID) error
 }
 
@@ -72,6 +73,7 @@ type Service struct {
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
 	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
 	twinCame  pace.Bell              // the twin has called
+	grew      pace.Bell              // the cell has gained a backup or a pack
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
 	looks   *batch.Batcher[struct{}, uint64]
@@ -81,9 +83,10 @@ type Service struct {
 
 // New registers the service's calls, which a node admits from its start.
 func New(config Config) *Service {
-	s := &Service{Config: config, twinCame: pace.NewBell(), lacks: pace.NewBell()}
+	s := &Service{Config: config, twinCame: pace.NewBell(), grew: pace.NewBell(), lacks: pace.NewBell()}
 	s.looks, s.counts = batch.New(lookLimits, s.look), batch.New(lookLimits, s.count)
 	s.register()
+	s.registerMarks()
 	s.Log.Watch(rsm.Packdir, func(event []byte) {
 		if len(event) == 0 || event[0] == packdir.LackChanged {
 			s.lacks.Ring()
@@ -119,6 +122,9 @@ func (s *Service) await(ctx context.Context, wanted func(Stage) bool) bool {
 		}
 	}
 }
+
+// Compared reports whether this cell is known to have every record that its twin has.
+func (s *Service) Compared() bool { return s.Stage() >= Stage_OPEN }
 
 // Whole reports whether this cell is known to have every pack that its twin has.
 func (s *Service) Whole() bool {

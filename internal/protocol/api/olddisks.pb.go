@@ -68,7 +68,9 @@ func (x *BackupIDs) GetIds() [][]byte {
 type AcceptOldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Goes into the audit trail.
-	Reason        string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The word is for a cell that has served and is now empty at both sites, and for no other.
+	Afresh        bool `protobuf:"varint,120,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,10 +112,20 @@ func (x *AcceptOldRequest) GetReason() string {
 	return ""
 }
 
+func (x *AcceptOldRequest) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
+}
+
 type AcceptOldReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many erasures and expiries the cell has forgotten. With 0, it needed no word and none was recorded.
-	Forgotten     uint64 `protobuf:"varint,1,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// How many backups, erasures and expiries the cell has forgotten, or else how many packs.
+	// With neither field set, it needed no word and none was recorded.
+	Forgotten uint64 `protobuf:"varint,1,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The cell starts again with nothing.
+	Afresh        bool `protobuf:"varint,120,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,17 +167,26 @@ func (x *AcceptOldReply) GetForgotten() uint64 {
 	return 0
 }
 
+func (x *AcceptOldReply) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
+}
+
 var File_internal_protocol_api_olddisks_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
 	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\"\x1d\n" +
 	"\tBackupIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"*\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"B\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\".\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06afresh\x18x \x01(\bR\x06afresh\"F\n" +
 	"\x0eAcceptOldReply\x12\x1c\n" +
-	"\tforgotten\x18\x01 \x01(\x04R\tforgottenB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\tforgotten\x18\x01 \x01(\x04R\tforgotten\x12\x16\n" +
+	"\x06afresh\x18x \x01(\bR\x06afreshB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_olddisks_proto_rawDescOnce sync.Once

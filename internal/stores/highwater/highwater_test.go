@@ -1,6 +1,10 @@
 package highwater
 
 import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,33 +24,55 @@ func open(t *testing.T, fs vfs.FS) *Mark {
 func TestR16_AMarkIsDurableAndFallsOnlyByAReset(t *testing.T) {
 	disk := disktest.New()
 	m := open(t, disk)
-	require.NoError(t, m.Raise(7))
-	require.NoError(t, m.Raise(3))
-	require.NoError(t, m.Reset(5))
+	require.NoError(t, m.Raise(Level{Removed: 7}))
+	require.NoError(t, m.Raise(Level{Removed: 3}))
+	require.NoError(t, m.Reset(Level{Removed: 5}))
 	m = open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
-	require.EqualValues(t, 7, m.Value())
-	require.NoError(t, m.Reset(5))
-	require.EqualValues(t, 5, m.Value())
+	require.EqualValues(t, 7, m.Value().Removed)
+	require.NoError(t, m.Reset(Level{Removed: 5}))
+	require.EqualValues(t, 5, m.Value().Removed)
 }
 
 func TestOneSyncCoversEveryEarlierRemoval(t *testing.T) {
 	disk := disktest.NewCached()
 	m := open(t, disk)
-	require.NoError(t, m.Raise(1000))
+	require.NoError(t, m.Raise(Level{Removed: 1000}))
 	disk.Failing.Store(true)
-	require.NoError(t, m.Raise(999))
-	require.Error(t, m.Raise(1001))
-	require.Error(t, m.Raise(1001), "a mark that was not stored counts as stored")
+	require.NoError(t, m.Raise(Level{Removed: 999}))
+	require.Error(t, m.Raise(Level{Removed: 1001}))
+	require.Error(t, m.Raise(Level{Removed: 1001}), "a mark that was not stored counts as stored")
 	disk.Failing.Store(false)
-	require.NoError(t, open(t, disk).Raise(1001))
-	require.EqualValues(t, 1001, open(t, disk.Medium).Value())
+	require.NoError(t, open(t, disk).Raise(Level{Removed: 1001}))
+	require.EqualValues(t, 1001, open(t, disk.Medium).Value().Removed)
 }
 
 func TestARottenMarkProvesNothing(t *testing.T) {
 	disk := vfs.NewMem()
 	m := open(t, disk)
-	require.NoError(t, m.Raise(7))
+	require.NoError(t, m.Raise(Level{Removed: 7}))
 	_, err := m.file.WriteAt([]byte{0xff}, 2)
 	require.NoError(t, err)
 	require.Zero(t, open(t, disk).Value())
+}
+
+func TestANotedLevelIsDurableAfterTheNextRaise(t *testing.T) {
+	disk, level := disktest.New(), Level{Removed: 1, Committed: 9, Founded: true}
+	m := open(t, disk)
+	require.NoError(t, m.Note(level))
+	require.Equal(t, level, open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})).Value())
+	require.NoError(t, m.Raise(Level{Removed: 1}))
+	require.Equal(t, level, open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Value())
+}
+
+func TestAMarkOfVersionOneIsOfACellThatHasServed(t *testing.T) {
+	disk := vfs.NewMem()
+	require.NoError(t, disk.MkdirAll("/state", 0o700))
+	file, err := disk.Create("/state/"+fileName, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	raw := binary.BigEndian.AppendUint64([]byte{1}, 7)
+	_, err = file.Write(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+	require.NoError(t, errors.Join(err, file.Close()))
+	for range 2 {
+		require.Equal(t, Level{Removed: 7, Founded: true}, open(t, disk).Value())
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // What a node does with its own slots when another asks.
@@ -119,7 +120,7 @@ func (s *Service) wipeSlots(requests []wipe) ([]struct{}, error) {
 		all.names, all.removed = append(all.names, w.names...), max(all.removed, w.removed)
 	}
 	var marking errgroup.Group
-	marking.Go(func() error { return s.Mark.Raise(all.removed) })
+	marking.Go(func() error { return s.Mark.Raise(highwater.Level{Removed: all.removed}) })
 	return make([]struct{}, len(requests)), errors.Join(s.slots.bar(all.names), s.slots.destroy(all.names), marking.Wait())
 }
 

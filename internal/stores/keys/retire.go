@@ -5,6 +5,9 @@ import "github.com/lockvault/lockvault/internal/base/vault"
 // Held returns the backups of which this node holds key shards.
 func (s *Service) Held() []vault.BackupID { return s.slots.backups() }
 
+// InUse reports whether this node holds any key shard.
+func (s *Service) InUse() bool { return s.slots.used() > 0 }
+
 // Drop destroys this node's shards of backups, on the word of another log than its own (R8).
 func (s *Service) Drop(ids []vault.BackupID) error {
 	names := make([]secretName, len(ids))

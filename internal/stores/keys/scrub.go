@@ -17,14 +17,14 @@ const (
 	scrubStep = 1 << 14
 )
 
-// Reconcile reads every slot anew, destroys those whose secret has closed (R16), and
+// Reconcile reads every slot anew, destroys those whose secret is proved closed (R16), and
 // queues for repair each key of which this node should hold a shard and does not.
 func (s *Service) Reconcile(ctx context.Context) error {
 	if err := s.slots.load(); err != nil {
 		return err
 	}
 	held, _ := s.slots.inspect()
-	return s.examine(ctx, s.mismatches(held, func() {}))
+	return s.examine(ctx, s.mismatches(held, func() {}), true)
 }
 
 // keepScrubbed does Reconcile's work now and then, without holding up any write.

@@ -38,6 +38,8 @@ type Config struct {
 	Logger *slog.Logger
 	Packs  *packs.Service
 	Index  Index
+	// Compared reports whether the cell has all of its twin's records. Without it, the log is taken to be current.
+	Compared func() bool
 }
 
 // Service is one node's part in the upkeep of packs.

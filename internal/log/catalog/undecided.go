@@ -1,0 +1,26 @@
+package catalog
+
+import "github.com/lockvault/lockvault/internal/log/rsm"
+
+// Undecided counts the changes that a home has logged, and whose decision it has yet to hear.
+type Undecided struct {
+	Commits  uint64 // Totals counts these backups already
+	Removals uint64
+	Copies   uint64 // the backups that redactions among the removals will make
+}
+
+// CountUndecided reads every outstanding intent.
+func CountUndecided(r rsm.Reader) (count Undecided) {
+	for _, raw := range rsm.ScanPrefix(r, intentTable.key()) {
+		switch in := decode[Intent](raw); {
+		case in.Decided:
+		case in.Action == Action_COMMIT:
+			count.Commits++
+		case in.Action.removes():
+			if count.Removals++; in.Copy != nil {
+				count.Copies++
+			}
+		}
+	}
+	return count
+}

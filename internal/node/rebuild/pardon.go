@@ -1,0 +1,76 @@
+package rebuild
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
+)
+
+// pardonCheck is how often a leader looks whether a pardon has done its work.
+const pardonCheck = time.Second
+
+// serveAcceptOld logs an operator's word that the cell may serve, although it is behind the marks.
+func (s *Service) serveAcceptOld(ctx context.Context, from *vault.Identity, request *api.AcceptOldRequest) (*api.AcceptOldReply, error) {
+	if request.Reason == "" || len(request.Reason) > catalog.MaxReasonBytes {
+		return nil, vault.Errorf(vault.Invalid, "give a reason of 1 to %d bytes", catalog.MaxReasonBytes)
+	}
+	if s.Compared() {
+		return &api.AcceptOldReply{}, nil
+	}
+	theirs, twinErr := call(ctx, marksCall, s.twin(), &Nothing{})
+	if twinErr == nil && theirs.Current {
+		return &api.AcceptOldReply{}, nil // it catches up by itself
+	}
+	var twin *Outline
+	if twinErr == nil {
+		twin, twinErr = call(ctx, leaderlessCalls.outline, s.twin(), &Nothing{})
+	}
+	marks, lack, err := s.shortfall(ctx, theirs, twin.GetEstablished())
+	action := "accept-old"
+	switch {
+	case err != nil || lack == highwater.Level{}:
+		return &api.AcceptOldReply{}, err
+	case lack.Founded && twinErr != nil:
+		return nil, vault.Errorf(vault.Unavailable, "it is empty, and its twin, which may have everything, does not answer: %v", twinErr.Error())
+	case lack.Founded && !request.Afresh:
+		return nil, vault.Errorf(vault.Failed, "it %s: mount them, or give up all that it held with --afresh", describeLack(lack))
+	case lack.Founded:
+		action = "start-afresh"
+	case request.Afresh:
+		return &api.AcceptOldReply{}, nil
+	}
+	// The entry goes first, so that the word never holds without it.
+	detail := fmt.Sprintf("cell %d %s: %s", s.Peers.Self().Cell, describeLack(lack), request.Reason)
+	if err := s.Audit(ctx, &catalog.Event{Action: action, By: from.Name, Detail: detail}); err != nil {
+		return nil, err
+	}
+	marks.Founded = lack.Founded
+	_, err = s.Log.Propose(ctx, rsm.Rebuild, marks.Append([]byte{pardonCommand}))
+	return &api.AcceptOldReply{Forgotten: cmp.Or(lack.Removed+lack.Committed, lack.Packs), Afresh: lack.Founded}, err
+}
+
+// endPardon, on the leader, keeps a pardon until both sites have lowered their marks, so that a restart meanwhile needs no second one.
+func (s *Service) endPardon(ctx context.Context, _ uint64) {
+	for view(s, func(r rsm.Reader) bool { return r.Get(pardonKey) != nil }) {
+		self := s.Peers.Self()
+		own, err := s.cellsMarks(ctx)
+		theirs, answers := highest(ctx, s, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), markCall, &Nothing{})
+		theirs.Packs = 0
+		if err == nil && answers > vault.ParityShards && own.Max(theirs).Beyond(view(s, levelOf)) == (highwater.Level{}) {
+			if _, err := s.Log.Propose(ctx, rsm.Rebuild, []byte{endPardonCommand}); err == nil {
+				return
+			}
+		}
+		if !pace.Sleep(ctx, pardonCheck) {
+			return
+		}
+	}
+}

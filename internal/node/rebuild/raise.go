@@ -1,0 +1,74 @@
+package rebuild
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
+)
+
+const (
+	// While commits await the twin's decision, a node counts again after a pause that doubles up to the longest.
+	firstCountPause   = 5 * time.Millisecond
+	longestCountPause = 200 * time.Millisecond
+	// markSyncEvery keeps the mark's syncs from slowing backups down. Only a loss of power meanwhile loses the count.
+	markSyncEvery = time.Second
+)
+
+// confirmed returns the level of what both sites have logged, and whether this one has further commits.
+// A mark that counted those would keep an emptied cell from being made again from its twin.
+func (s *Service) confirmed() (level highwater.Level, more bool) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	level, undecided := levelOf(state), catalog.CountUndecided(state).Commits
+	level.Committed -= min(undecided, level.Committed)
+	return level, undecided > 0
+}
+
+// resetMark is the only thing that lowers a mark. It is for a node whose cell is known to be current.
+func (s *Service) resetMark() error {
+	level, _ := s.confirmed()
+	defer s.grew.Ring()
+	return s.Mark.Reset(level)
+}
+
+// KeepMark has the node's mark follow the cell's commits and packs, until ctx ends. Removals raise it as they destroy keys.
+func (s *Service) KeepMark(ctx context.Context) {
+	var syncDue, countDue <-chan time.Time
+	failing := false
+	note := func(err error) {
+		if err != nil && !failing {
+			s.Logger.Warn("the high-water mark is out of date", "error", err)
+		}
+		failing = err != nil
+	}
+	for pause := firstCountPause; s.Mark != nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-syncDue:
+			syncDue = nil
+			note(s.Mark.Raise(highwater.Level{}))
+			continue
+		case <-s.grew:
+			pause = firstCountPause
+		case <-countDue:
+			pause = min(2*pause, longestCountPause)
+		}
+		if !s.await(ctx, func(stage Stage) bool { return stage >= Stage_OPEN }) {
+			return
+		}
+		level, more := s.confirmed()
+		if countDue = nil; more {
+			countDue = time.After(pause)
+		}
+		if level.Removed = 0; level.Beyond(s.Mark.Value()) != (highwater.Level{}) {
+			if note(s.Mark.Note(level)); syncDue == nil {
+				syncDue = time.After(markSyncEvery)
+			}
+		}
+		pace.Sleep(ctx, firstCountPause)
+	}
+}
