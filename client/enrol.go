@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -9,12 +10,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -69,11 +72,15 @@ func pendingKey(path string) (ed25519.PrivateKey, error) {
 
 // RenewIfDue replaces the config at a path, which must be this client's, by one with a
 // new key and certificate once a third of the certificate's life has passed. Until
-// then it makes no call. The command line does this after each command that does its work.
+// then it makes no call, and only keeps the config's list of nodes usable.
+// The command line does this after each command that does its work.
 func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed bool, err error) {
 	id, err := c.config.Identity()
-	if err != nil || !pki.RenewalDue(id, c.cluster.Map().GetCredentials().GetDate()) {
+	if err != nil {
 		return false, err
+	}
+	if !pki.RenewalDue(id, c.cluster.Map().GetCredentials().GetDate()) {
+		return false, c.keepShape(configPath)
 	}
 	if configPath, err = filepath.EvalSymlinks(configPath); err != nil {
 		return false, err
@@ -83,6 +90,32 @@ func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed boo
 		err = certified.Renew(configPath)
 	}
 	return err == nil, err
+}
+
+// keepShape writes the cluster's shape into the config, if that lists nodes which have been replaced or removed.
+// Only the cache would know their successors.
+func (c *Client) keepShape(configPath string) error {
+	known := c.cluster.Map()
+	outdated := func(m *Shape) bool {
+		return bytes.Equal(m.ClusterId, known.ClusterId) && m.Version < known.Version &&
+			slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return known.Node(n.NodeID()) == nil })
+	}
+	if !outdated(c.config.Map) {
+		return nil
+	}
+	configPath, err := filepath.EvalSymlinks(configPath)
+	if err != nil {
+		return err
+	}
+	kept, err := config.LoadClient(configPath) // it may have been renewed meanwhile
+	if err != nil || !outdated(kept.Map) {
+		return err
+	}
+	kept.Map = known
+	if err := kept.Renew(configPath); err != nil {
+		return fmt.Errorf("it lists nodes that are gone: %w", err)
+	}
+	return nil
 }
 
 func (c *Client) certify(

@@ -19,4 +19,5 @@ decision: an emptied cell could never reach a mark that counted those. Packs are
 No commit waits for that, so a loss of power in the second after a commit, together with old disks, hides that commit from the marks.
 A node that is down while its cell lowers its marks keeps a high one until it next joins. If it returns just as the cell starts alone, that needs the operator's word.
 
-**What failed.** Checking the marks after every comparison, whatever the twin's state, would make each such stale mark close a cell whose twin is whole.
+**What failed.** Closing a lone cell that is short only of packs: it could no longer serve after it had heard the rest from a twin without a leader.
+Checking the marks after every comparison, whatever the twin's state, would make each such stale mark close a cell whose twin is whole.

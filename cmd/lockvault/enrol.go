@@ -110,6 +110,6 @@ func (a *app) renewIfDue(ctx context.Context) {
 		_, err = a.client.RenewIfDue(ctx, path)
 	}
 	if err != nil {
-		a.note("the credential is due for renewal, which failed and will be tried again: %v", err)
+		a.note("the config is due for renewal, which failed and will be tried again: %v", err)
 	}
 }

@@ -18,13 +18,14 @@ const hardwareExample = " --hardware new.yaml --secrets secrets.json --out new"
 func (a *app) siteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "site", Short: "Replace a site that is lost, or let one on old disks serve"}
 	command.AddCommand(a.acceptOldCommand())
-	command.AddCommand(a.reshaping(&cobra.Command{
+	command.AddCommand(a.replacing(&cobra.Command{
 		Use: "replace SITE", Short: "Shut a lost site out for good, and build a new one from the other", Args: cobra.ExactArgs(1),
 		Long: `Shuts a lost site out for good, and builds a new one from the other. Backups can commit
 again once the new site has copied the catalog; keys and packs follow, locked backups first.
-It is refused while the site works, or while the other is an unfinished copy.`,
+It is refused while the site works, or while the other is an unfinished copy or cannot read all
+of its data. If both have lost data for good, --accept-loss gives up what only the lost site had.`,
 		Example: "  lockvault site replace east" + hardwareExample + "\n  lockvault site replace east --dir /tmp/vault --yes --wait",
-	}, true, func(m *site.Map, args []string) (*intention, error) {
+	}, func(m *site.Map, args []string) (*intention, error) {
 		at, err := m.SiteNamed(args[0])
 		want := &intention{
 			change: &client.Reshaping{Lost: true, WholeSite: true}, perCell: config.MinCellNodes,
@@ -48,19 +49,32 @@ the index once both halves run. Nothing that is stored moves.`,
 	}, true, func(m *site.Map, _ []string) (*intention, error) {
 		next := []vault.CellID{vault.CellID(len(m.Cells))}
 		return &intention{change: new(client.Reshaping), cells: [...][]vault.CellID{next, next}, perCell: config.MinCellNodes}, nil
-	}), a.reshaping(&cobra.Command{
+	}), a.replacing(&cobra.Command{
 		Use: "replace SITE CELL", Short: "Shut a lost cell out for good, and build a new one from its twin", Args: cobra.ExactArgs(2),
 		Long: `Shuts out every node of a cell that has lost its quorum, and builds a new cell from its twin.
 A cell that has lost only disks needs no command: start its nodes again.
-It is refused while the cell works, or while its twin is an unfinished copy.`,
+It is refused while the cell works, or while its twin is an unfinished copy or cannot read all of
+its data. If both have lost data for good, --accept-loss gives up what only the lost cell had.`,
 		Example: "  lockvault cell replace east 3" + hardwareExample,
-	}, true, func(m *site.Map, args []string) (*intention, error) {
+	}, func(m *site.Map, args []string) (*intention, error) {
 		want, err := inCell(m, args, config.MinCellNodes)
 		want.change.Lost = true
 		want.question = fmt.Sprintf("Shut every node of cell %s at %s out for good", human.Name(args[1]), human.Name(args[0]))
 		return want, err
 	}))
 	return command
+}
+
+// replacing completes a command that shuts lost cells out.
+func (a *app) replacing(command *cobra.Command, intend func(m *site.Map, args []string) (*intention, error)) *cobra.Command {
+	acceptLoss := command.Flags().Bool("accept-loss", false, "go on although some data may have no other copy, and record that in the audit trail")
+	return a.reshaping(command, true, func(m *site.Map, args []string) (*intention, error) {
+		want, err := intend(m, args)
+		if want.change.AcceptLoss = *acceptLoss; *acceptLoss {
+			want.question += ", and give up the data that only they have"
+		}
+		return want, err
+	})
 }
 
 // inCell intends new nodes for the cell that a site's name and a number stand for.

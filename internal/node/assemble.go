@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/node/reshape"
 	"github.com/lockvault/lockvault/internal/node/status"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/stores/index"
@@ -209,7 +210,10 @@ func (n *node) openCatalog() (err error) {
 	n.cleaner = cleaner
 	shaper := reshape.New(reshape.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger,
-		Settings: n.settings, Rebuild: n.rebuild, Enlist: cleaner.Enlist,
+		Settings: n.settings, Rebuild: n.rebuild, Opened: n.rebuild.Opened(), Enlist: cleaner.Enlist,
+		Status: func(ctx context.Context, at vault.Site, cell vault.CellID) (*api.CellStatus, error) {
+			return n.status.Cell(ctx, at, cell, &api.StatusRequest{Quick: true})
+		},
 	})
 	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)

@@ -73,6 +73,9 @@ func (n *node) watchMap(ctx context.Context) error {
 func (n *node) askForMap(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
 	defer cancel()
+	if self := n.peers.Self(); !n.peers.Map().Cells[self.Cell].TakesPacks() {
+		_ = n.settings.Refresh(ctx, n.peers.Cell(self.SiteID(), 0)) // neither half of a new cell may have a leader, who would be told
+	}
 	if n.settings.Refresh(ctx, site.Twin(n.peers)) != nil {
 		members := n.peers.Members()
 		if len(members) > 0 {

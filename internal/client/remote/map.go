@@ -19,11 +19,14 @@ const maxAskedAround = 16
 // Refresh asks the cluster for its map, and returns the newest known. Call it before
 // work that must cover every cell, and when a reply names a newer version.
 func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
-	cell := vault.CellID(c.spread % len(c.Map().Cells))
 	if c.askAround(ctx, nil) == nil {
 		return c.Map(), nil
 	}
-	err := c.getMap(ctx, c.Anywhere(cell).With(Brief))
+	// The node that answered first may be of a cell that serves nothing, such as a new one that waits for a host.
+	err := c.getMap(ctx, c.Anywhere(0).With(Brief))
+	if open := c.Map().OpenCells(); vault.Transient(err) && len(open) > 1 {
+		err = c.getMap(ctx, c.Anywhere(open[1+c.spread%(len(open)-1)]).With(Brief))
+	}
 	return c.Map(), err
 }
 

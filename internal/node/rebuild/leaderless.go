@@ -80,19 +80,20 @@ func (st *starter) readAlone(ctx context.Context) error {
 	if err := st.checkMarks(ctx); err != nil || st.Stage() == Stage_READING {
 		return err
 	}
-	if err := st.noteKeyless(ctx); err != nil {
-		return err
+	if len(st.keyless()) > 0 {
+		if err := st.noteIncomplete(ctx); err != nil {
+			return err
+		}
 	}
 	st.Logger.Warn("serving only reads, since the twin is out of reach")
 	return st.enter(ctx, Stage_READING)
 }
 
-// noteKeyless logs it if the cell has heard of backups that only its twin has, so that the twin is not given up for lost (R8).
-func (st *starter) noteKeyless(ctx context.Context) error {
-	if !view(st.Service, st.complete) || len(st.keyless()) == 0 {
-		return nil
+// noteIncomplete logs that only the twin has some keys or packs, so that it is not given up for lost (R8).
+func (s *Service) noteIncomplete(ctx context.Context) (err error) {
+	if view(s, s.complete) {
+		_, err = (&packdir.Command{Lack: &packdir.Lack{Cell: s.Peers.Self().Cell}}).Propose(ctx, s.Log)
 	}
-	_, err := (&packdir.Command{Lack: &packdir.Lack{Cell: st.Peers.Self().Cell}}).Propose(ctx, st.Log)
 	return err
 }
 

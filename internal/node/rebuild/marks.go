@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -166,14 +167,25 @@ func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished 
 	return marks, lacking(), nil
 }
 
-// checkMarks closes a cell that is behind its own marks.
-func (s *Service) checkMarks(ctx context.Context) error { return s.checkBothMarks(ctx, nil, false) }
+// checkMarks closes a cell that has forgotten backups or removals. One that has only forgotten packs may serve
+// what it has, but is no whole copy.
+func (s *Service) checkMarks(ctx context.Context) error {
+	_, lack, err := s.shortfall(ctx, nil, false)
+	if lack.Packs > 0 && lack == (highwater.Level{Packs: lack.Packs}) {
+		return s.noteIncomplete(ctx)
+	}
+	return cmp.Or(err, s.closeIfShort(lack))
+}
 
 // checkBothMarks closes a cell that is behind its own marks or its twin's, though it has the twin's records.
 func (s *Service) checkBothMarks(ctx context.Context, theirs *Marks, twinEstablished bool) error {
 	_, lack, err := s.shortfall(ctx, theirs, twinEstablished)
+	return cmp.Or(err, s.closeIfShort(lack))
+}
+
+func (s *Service) closeIfShort(lack highwater.Level) error {
 	if lack == (highwater.Level{}) {
-		return err
+		return nil
 	}
 	s.setStage(Stage_CLOSED)
 	return fmt.Errorf("%w: it %s", errBehindMarks, describeLack(lack))

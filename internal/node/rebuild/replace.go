@@ -39,6 +39,15 @@ func (s *Service) Works(ctx context.Context, at vault.Site, cell vault.CellID) (
 	return err == nil, nil
 }
 
+// Leads reports whether a cell answers with its quorum.
+func (s *Service) Leads(ctx context.Context, at vault.Site, cell vault.CellID) bool {
+	_, err := call(ctx, standingCall, s.Peers.Cell(at, cell), &StandingRequest{Quorum: true})
+	return err == nil
+}
+
+// Opened returns the log for services whose leader needs the twin's records, but not the site's other cells.
+func (s *Service) Opened() rsm.Log { return s.logFrom(Stage_OPEN) }
+
 // CatchUpOnErasures destroys a retired node's key shards of all that the twin has removed (R8).
 func (s *Service) CatchUpOnErasures(ctx context.Context) error {
 	for ids := range slices.Chunk(s.keys.Held(), itemsPerPage) {

@@ -17,7 +17,7 @@ func invalid(format string, args ...any) error { return vault.Errorf(vault.Inval
 
 // checkRequest refuses what apply and the guards could not work with.
 func checkRequest(m *site.Map, request *api.ReshapeRequest) error {
-	if len(request.Add)+len(request.Drain) == 0 || request.Lost && (len(request.Add) == 0 || len(request.Drain) > 0) || request.WholeSite && !request.Lost {
+	if len(request.Add)+len(request.Drain) == 0 || request.Lost && (len(request.Add) == 0 || len(request.Drain) > 0) || (request.WholeSite || request.AcceptLoss) && !request.Lost {
 		return invalid("the change names no nodes, or mixes kinds of change")
 	}
 	for _, n := range request.Add {

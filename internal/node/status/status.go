@@ -118,6 +118,11 @@ func (s *Service) TwinAnswers(ctx context.Context) bool {
 	return err == nil
 }
 
+// Cell returns the reports of those of a cell's nodes that answer.
+func (s *Service) Cell(ctx context.Context, at vault.Site, id vault.CellID, request *api.StatusRequest) (*api.CellStatus, error) {
+	return askCell.Call(ctx, s.config.Peers.Cell(at, id), request)
+}
+
 // Cluster returns the reports of all the nodes that answer, at both sites.
 func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.StatusReply {
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
@@ -131,10 +136,11 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 		reply.Sites = append(reply.Sites, &api.SiteStatus{Name: info.Name, Cells: cells})
 		for id := range cells {
 			asking.Go(func() {
-				cell, err := askCell.Call(ctx, s.config.Peers.Cell(vault.Site(at), vault.CellID(id)), request)
+				cell, err := s.Cell(ctx, vault.Site(at), vault.CellID(id), request)
 				if err != nil {
 					cell = unanswered(m.Members(vault.Site(at), vault.CellID(id)))
 				}
+				cell.Unused = !m.Cells[id].TakesPacks()
 				cells[id], arrived[at*len(cells)+id] = cell, time.Now()
 			})
 		}

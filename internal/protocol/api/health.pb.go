@@ -179,7 +179,9 @@ type CellStatus struct {
 	// Every member, whether it answered or not.
 	Nodes []*NodeStatus `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Whether a call from this cell to its twin was answered.
-	TwinAnswers   bool `protobuf:"varint,2,opt,name=twin_answers,json=twinAnswers,proto3" json:"twin_answers,omitempty"`
+	TwinAnswers bool `protobuf:"varint,2,opt,name=twin_answers,json=twinAnswers,proto3" json:"twin_answers,omitempty"`
+	// The cell is new and takes no packs yet, so nothing depends on it.
+	Unused        bool `protobuf:"varint,120,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *CellStatus) GetNodes() []*NodeStatus {
 func (x *CellStatus) GetTwinAnswers() bool {
 	if x != nil {
 		return x.TwinAnswers
+	}
+	return false
+}
+
+func (x *CellStatus) GetUnused() bool {
+	if x != nil {
+		return x.Unused
 	}
 	return false
 }
@@ -374,11 +383,12 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
-	"\x05cells\x18\x02 \x03(\v2\x19.lockvault.api.CellStatusR\x05cells\"`\n" +
+	"\x05cells\x18\x02 \x03(\v2\x19.lockvault.api.CellStatusR\x05cells\"x\n" +
 	"\n" +
 	"CellStatus\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.lockvault.api.NodeStatusR\x05nodes\x12!\n" +
-	"\ftwin_answers\x18\x02 \x01(\bR\vtwinAnswers\"\xa9\x01\n" +
+	"\ftwin_answers\x18\x02 \x01(\bR\vtwinAnswers\x12\x16\n" +
+	"\x06unused\x18x \x01(\bR\x06unused\"\xa9\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +

@@ -91,6 +91,7 @@ func (m *CellStatus) CloneVT() *CellStatus {
 	}
 	r := new(CellStatus)
 	r.TwinAnswers = m.TwinAnswers
+	r.Unused = m.Unused
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -329,6 +330,18 @@ func (m *CellStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unused {
+		i--
+		if m.Unused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.TwinAnswers {
 		i--
 		if m.TwinAnswers {
@@ -551,6 +564,9 @@ func (m *CellStatus) SizeVT() (n int) {
 	}
 	if m.TwinAnswers {
 		n += 2
+	}
+	if m.Unused {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -982,6 +998,26 @@ func (m *CellStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TwinAnswers = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1782,6 +1818,26 @@ func (m *CellStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TwinAnswers = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

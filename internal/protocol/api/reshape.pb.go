@@ -32,8 +32,10 @@ type ReshapeRequest struct {
 	// With lost set, the new nodes are all at one site, and take the place of all the nodes of their cells.
 	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// With lost: that site gets a new incarnation (R8).
-	WholeSite     bool    `protobuf:"varint,4,opt,name=whole_site,json=wholeSite,proto3" json:"whole_site,omitempty"`
-	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	WholeSite bool    `protobuf:"varint,4,opt,name=whole_site,json=wholeSite,proto3" json:"whole_site,omitempty"`
+	Ticket    *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// With lost: go on although the other site cannot read all that it should have. That is audited.
+	AcceptLoss    bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,18 +105,27 @@ func (x *ReshapeRequest) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *ReshapeRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
+}
+
 var File_internal_protocol_api_reshape_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_reshape_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xb1\x01\n" +
+	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xd2\x01\n" +
 	"\x0eReshapeRequest\x12&\n" +
 	"\x03add\x18\x01 \x03(\v2\x14.lockvault.site.NodeR\x03add\x12\x14\n" +
 	"\x05drain\x18\x02 \x03(\rR\x05drain\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1d\n" +
 	"\n" +
 	"whole_site\x18\x04 \x01(\bR\twholeSite\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x1f\n" +
+	"\vaccept_loss\x18x \x01(\bR\n" +
+	"acceptLossB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_reshape_proto_rawDescOnce sync.Once

@@ -28,6 +28,7 @@ func (m *ReshapeRequest) CloneVT() *ReshapeRequest {
 	r.Lost = m.Lost
 	r.WholeSite = m.WholeSite
 	r.Ticket = m.Ticket.CloneVT()
+	r.AcceptLoss = m.AcceptLoss
 	if rhs := m.Add; rhs != nil {
 		tmpContainer := make([]*site.Node, len(rhs))
 		for k, v := range rhs {
@@ -96,6 +97,18 @@ func (m *ReshapeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.AcceptLoss {
+		i--
+		if m.AcceptLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.WholeSite {
 		i--
@@ -194,6 +207,9 @@ func (m *ReshapeRequest) SizeVT() (n int) {
 	}
 	if m.WholeSite {
 		n += 2
+	}
+	if m.AcceptLoss {
+		n += 3
 	}
 	if m.Ticket != nil {
 		l = m.Ticket.SizeVT()
@@ -390,6 +406,26 @@ func (m *ReshapeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WholeSite = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptLoss = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
@@ -635,6 +671,26 @@ func (m *ReshapeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WholeSite = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptLoss = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)

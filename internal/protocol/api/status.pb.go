@@ -51,7 +51,9 @@ type NodeReport struct {
 	// The nodes of its cell that it knows to have been demoted as slow.
 	SlowNodes []uint32 `protobuf:"varint,60,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// What needs attention but leaves it healthy, each as words that follow the names of such nodes.
-	Warnings      []string `protobuf:"bytes,70,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,70,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// It has yet to find out which shards it lacks, so its leader may count too few.
+	Surveying     bool `protobuf:"varint,120,opt,name=surveying,proto3" json:"surveying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *NodeReport) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *NodeReport) GetSurveying() bool {
+	if x != nil {
+		return x.Surveying
+	}
+	return false
 }
 
 // CellReport is a leader's account of its cell.
@@ -435,7 +444,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xb2\x05\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xd0\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -464,7 +473,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\x10shard_bytes_read\x183 \x01(\x04R\x0eshardBytesRead\x12\x1d\n" +
 	"\n" +
 	"slow_nodes\x18< \x03(\rR\tslowNodes\x12\x1a\n" +
-	"\bwarnings\x18F \x03(\tR\bwarnings\"\xad\x05\n" +
+	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1c\n" +
+	"\tsurveying\x18x \x01(\bR\tsurveying\"\xad\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

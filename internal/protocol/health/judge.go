@@ -76,6 +76,14 @@ func (j *judge) site(status *api.SiteStatus) Site {
 				lead, leader = own, node.Name
 			}
 		}
+		if cell.Unused { // it holds nothing, and no backup needs it
+			if j.readable[id] = true; lead == nil {
+				s.CellsWithoutLeader = append(s.CellsWithoutLeader, id)
+			} else {
+				s.Leaders = append(s.Leaders, leader)
+			}
+			continue
+		}
 		j.cutOff = j.cutOff || !cell.TwinAnswers
 		j.Writable = j.Writable && lead != nil && ready-full >= vault.TotalShards && cell.TwinAnswers
 		if ready >= vault.TotalShards && ready-full < vault.TotalShards {

@@ -1,0 +1,93 @@
+package reshape
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+const (
+	// surveyPatience is how long nodes that have just started are given to find out what they lack.
+	surveyPatience = 3 * time.Second
+	// maxLossBytes bounds what an error or an audit entry says of the cells that lack something.
+	maxLossBytes = catalog.MaxReasonBytes
+)
+
+// checkLost refuses to shut out a cell that works, or one whose twin could not make it again, unless the operator accepts that loss (R8).
+// It then says what may be lost.
+func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.ReshapeRequest) (accepted string, _ error) {
+	here, lost := s.Peers.Self().SiteID(), lostCells(request)
+	if request.Lost && request.Add[0].SiteID() == here {
+		return "", invalid("what is lost is replaced through the other site")
+	}
+	var all sync.WaitGroup
+	lacks, refusals := make([]string, len(lost)), make([]error, len(lost))
+	for i, cell := range lost {
+		all.Go(func() {
+			if m.Cells[cell].TakesPacks() { // any other has never held anything
+				lacks[i] = s.lackOf(ctx, cell)
+			}
+			works, err := s.Rebuild.Works(ctx, here.Other(), cell)
+			if refusals[i] = err; works {
+				refusals[i] = vault.Errorf(vault.Failed, "cell %d at %s is working, and replacing it would leave one copy: use node replace, or stop it first",
+					cell, m.Sites[here.Other()].Name)
+			}
+		})
+	}
+	all.Wait()
+	loss := strings.Join(slices.DeleteFunc(lacks, func(lack string) bool { return lack == "" }), "; ")
+	loss = strings.ToValidUTF8(loss[:min(len(loss), maxLossBytes)], "")
+	if err := cmp.Or(cmp.Or(refusals...), ctx.Err()); err != nil || loss == "" {
+		return "", err
+	}
+	if !request.AcceptLoss {
+		return "", vault.Errorf(vault.Failed, "nothing was replaced, since that could drop the last copies: %s. "+
+			"Start the nodes that are down, at both sites. If those of %s are gone for good, --accept-loss gives up what only they had", loss, m.Sites[here.Other()].Name)
+	}
+	return loss, nil
+}
+
+// lackOf says why a cell of this site may not be a whole copy, or is empty.
+func (s *Service) lackOf(ctx context.Context, cell vault.CellID) string {
+	here := s.Peers.Self().SiteID()
+	if err := s.Rebuild.Complete(ctx, here, cell); err != nil {
+		return err.Error()
+	}
+	err := pace.Retry(ctx, surveyPatience, func() error {
+		status, err := s.Status(ctx, here, cell)
+		if err != nil {
+			return err
+		}
+		return readsEverything(status)
+	})
+	if err != nil {
+		return fmt.Sprintf("cell %d at %s: %v", cell, s.Peers.Map().Sites[here].Name, err)
+	}
+	return ""
+}
+
+// readsEverything demands a leader's word, given when its nodes knew what they lack. Mere doubt is a transient error.
+func readsEverything(status *api.CellStatus) error {
+	doubt := vault.Errorf(vault.Unavailable, "it has no leader")
+	for _, node := range status.Nodes {
+		if cell := node.Report.GetCell(); cell.GetWorstMissingShards() > vault.ParityShards {
+			return vault.Errorf(vault.Failed, "it can read too few shards of some packs or keys")
+		} else if cell != nil {
+			doubt = nil
+		}
+	}
+	if slices.ContainsFunc(status.Nodes, func(node *api.NodeStatus) bool { return node.Report.GetSurveying() }) {
+		return vault.Errorf(vault.Unavailable, "it is still finding out which shards it lacks")
+	}
+	return doubt
+}
