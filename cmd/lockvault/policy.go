@@ -94,7 +94,7 @@ func (a *app) policySetCommand() *cobra.Command {
 delay, in which "policy preview" shows what it will do and "policy undo" withdraws it.
 
 Each day, week, month or year is represented by its first complete backup. A source's
-newest backup and its newest complete one are always kept.`,
+newest backup and its newest whole one are always kept.`,
 		Example: `  lockvault policy set laptops --sources 'laptop-*' --daily 14 --monthly 6
   lockvault policy set records --sources 'db-*' --zone Europe/London --daily 35 --lock-monthly 7y`,
 		Args: cobra.ExactArgs(1),

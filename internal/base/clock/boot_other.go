@@ -12,3 +12,6 @@ func Boot() time.Duration {
 	now := time.Now()
 	return max(now.Sub(started), now.Round(0).Sub(started.Round(0)))
 }
+
+// Raw returns a monotonic reading whose rate no time service changes.
+func Raw() time.Duration { return time.Since(started) }

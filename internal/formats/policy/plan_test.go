@@ -118,7 +118,7 @@ func TestR17_AShrunkBackupFillsASlotLastAndKeepsTheOneBeforeForAMonth(t *testing
 		backups[i].Shrunk = true
 	}
 	backups[6].Incomplete, backups[7].Incomplete = true, true
-	require.Equal(t, []int{0, 6, 8, 11}, kept(t, backups, rules("UTC", 3)))
+	require.Equal(t, []int{0, 2, 6, 7, 8, 11}, kept(t, backups, rules("UTC", 3)))
 	for i, fate := range fatesOf(t, backups, rules("UTC", 3)) {
 		require.Equal(t, i == 2 || i == 7, fate.Age == ShrinkWindow, i)
 	}

@@ -102,6 +102,11 @@ func (s *Set) InForce() (all []*Rules) {
 	return all
 }
 
+// Waiting reports whether any change has yet to take effect.
+func (s *Set) Waiting() bool {
+	return slices.ContainsFunc(s.GetPolicies(), func(p *Policy) bool { return p.Pending != nil })
+}
+
 // Coming returns the rules that will apply once every pending change has taken effect.
 func (s *Set) Coming() []*Rules {
 	after := s.CloneVT()

@@ -9,7 +9,7 @@ import (
 )
 
 // PrecedentOf returns what a source's next backup is compared with, or nil if this cell has none of its backups.
-// It reads two keys, or three after a backup that had shrunk. Only if that one's baseline has gone does it search.
+// It reads a few keys. Only if the newest had shrunk, and its baseline has gone, does it search.
 func PrecedentOf(r rsm.Reader, source string) *Precedent {
 	head := headOf(r, source)
 	if head == nil {
@@ -18,21 +18,28 @@ func PrecedentOf(r rsm.Reader, source string) *Precedent {
 	newest := liveBackup(r, idAtEnd(head))
 	p := &Precedent{Order: newest.Order, Files: newest.Files, LogicalBytes: newest.LogicalBytes, Baseline: newest.ShrunkFrom}
 	if p.Baseline == nil {
-		p.Baseline = newest.asBaseline()
-	} else if GetTombstone(r, vault.BackupID(p.Baseline.Id)) != nil {
+		p.Baseline = newest.asBaseline(r)
+		return p
+	}
+	switch base := storedBackup(r, vault.BackupID(p.Baseline.Id)); {
+	case base == nil: // it is in another cell
+		p.Baseline.Counted += int64(Since(r, Now(r), newest.Made))
+	case base.Gone != nil:
 		p.Baseline = lastUnshrunk(r, source)
+	default:
+		p.Baseline = base.asBaseline(r)
 	}
 	return p
 }
 
-func (b *Backup) asBaseline() *Baseline {
-	return &Baseline{Id: b.Id, Created: b.Created, LogicalBytes: b.LogicalBytes}
+func (b *Backup) asBaseline(r rsm.Reader) *Baseline {
+	return &Baseline{Id: b.Id, Created: b.Created, LogicalBytes: b.LogicalBytes, Counted: int64(Since(r, Now(r), b.Made))}
 }
 
 func lastUnshrunk(r rsm.Reader, source string) *Baseline {
 	for _, id := range slices.Backward(slices.Collect(Listed(r, source, nil))) {
 		if b := liveBackup(r, id); b.ShrunkFrom == nil {
-			return b.asBaseline()
+			return b.asBaseline(r)
 		}
 	}
 	return nil
@@ -52,7 +59,9 @@ func (p *Precedent) Judge(b *Backup, stream, allowEmpty bool) error {
 		return vault.Errorf(vault.Failed, "the stream is empty, and the last backup of source %q has %d bytes: did its producer fail? If it is right, use --allow-empty",
 			b.Source, p.LogicalBytes)
 	}
-	if base := p.GetBaseline(); b.Created-base.GetCreated() <= policy.ShrinkWindow.Milliseconds() && b.LogicalBytes < (base.GetLogicalBytes()+1)/2 {
+	base := p.GetBaseline()
+	recent := b.Created-base.GetCreated() <= policy.ShrinkWindow.Milliseconds() || base.GetCounted() <= int64(policy.ShrinkWindow) // R13
+	if recent && b.LogicalBytes < (base.GetLogicalBytes()+1)/2 {
 		b.ShrunkFrom = base
 	}
 	return nil

@@ -42,7 +42,8 @@ func TestR17_ABackupHasShrunkUnderHalfTheLastThatHadNot(t *testing.T) {
 	require.Zero(t, w.change(shrunk, in))
 	require.NotNil(t, GetBackup(w.at(east), redacted).ShrunkFrom, "a redaction does not mend a bad backup")
 
-	w.date += (30 * 24 * time.Hour).Milliseconds()
+	w.pass(31 * 24 * time.Hour)
+	w.date -= (24 * time.Hour).Milliseconds() // the countdown has run out, and the date is at its limit
 	expect(200, 501)
 	w.date++
 	whole := expect(200, 0)

@@ -95,13 +95,22 @@ func Since(r rsm.Reader, now, start *Moment) time.Duration {
 	return time.Duration(max(now.RunTime-began, 0) + start.GetEarlier())
 }
 
+// Passed reports whether a moment lies on this log's own past, as far as the log remembers. One from a log that was lost does not.
+func Passed(r rsm.Reader, moment *Moment) bool {
+	if raw := r.Get(tickKey(moment.Ticks)); moment.Ticks > 0 && numberIn(raw) == moment.Ticks {
+		return int64(numberIn(raw[8:])) == moment.RunTime
+	}
+	now := Now(r)
+	return moment.Ticks <= now.Ticks && moment.RunTime <= now.RunTime
+}
+
 // NewPeriod returns the period that lasts for span from a date, or nil for no span.
 func NewPeriod(date int64, span *api.Span) *Period {
 	if span.GetYears() == 0 && span.GetNanos() == 0 {
 		return nil
 	}
 	from := time.UnixMilli(date).UTC()
-	end := from.AddDate(int(span.Years), 0, 0).Add(time.Duration(span.Nanos))
+	end := span.End(from)
 	return &Period{Until: end.Add(time.Millisecond - 1).UnixMilli(), Length: int64(end.Sub(from))}
 }
 

@@ -23,9 +23,13 @@ const (
 
 // Span is a length of time: calendar years, then nanoseconds. Absent means none.
 type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Years         uint32                 `protobuf:"varint,1,opt,name=years,proto3" json:"years,omitempty"`
-	Nanos         int64                  `protobuf:"varint,2,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Years uint32                 `protobuf:"varint,1,opt,name=years,proto3" json:"years,omitempty"`
+	Nanos int64                  `protobuf:"varint,2,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	// Calendar months, which take the place of month_nanos of the nanoseconds. That part is the most
+	// that they can last, so a node of a release that knows neither field errs on the long side.
+	Months        uint32 `protobuf:"varint,160,opt,name=months,proto3" json:"months,omitempty"`
+	MonthNanos    int64  `protobuf:"varint,161,opt,name=month_nanos,json=monthNanos,proto3" json:"month_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +74,20 @@ func (x *Span) GetYears() uint32 {
 func (x *Span) GetNanos() int64 {
 	if x != nil {
 		return x.Nanos
+	}
+	return 0
+}
+
+func (x *Span) GetMonths() uint32 {
+	if x != nil {
+		return x.Months
+	}
+	return 0
+}
+
+func (x *Span) GetMonthNanos() int64 {
+	if x != nil {
+		return x.MonthNanos
 	}
 	return 0
 }
@@ -512,10 +530,13 @@ var File_internal_protocol_api_backup_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\"2\n" +
+	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\"m\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05years\x18\x01 \x01(\rR\x05years\x12\x14\n" +
-	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"\xef\x02\n" +
+	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
+	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
+	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
+	"monthNanos\"\xef\x02\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +

@@ -28,6 +28,8 @@ func (m *Span) CloneVT() *Span {
 	r := new(Span)
 	r.Years = m.Years
 	r.Nanos = m.Nanos
+	r.Months = m.Months
+	r.MonthNanos = m.MonthNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -231,6 +233,20 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MonthNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonthNanos))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Months != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Months))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Nanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nanos))
@@ -651,6 +667,12 @@ func (m *Span) SizeVT() (n int) {
 	if m.Nanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nanos))
 	}
+	if m.Months != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Months))
+	}
+	if m.MonthNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonthNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -884,6 +906,44 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Nanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Months", wireType)
+			}
+			m.Months = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Months |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonthNanos", wireType)
+			}
+			m.MonthNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MonthNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2078,6 +2138,44 @@ func (m *Span) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Nanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Months", wireType)
+			}
+			m.Months = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Months |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonthNanos", wireType)
+			}
+			m.MonthNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MonthNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,9 +16,6 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// checksPerDelay is how often the policies are looked at during the delay of a change.
-const checksPerDelay = 10
-
 // timesPolicies reports whether this is the cell on whose run time policy changes wait.
 func (s *Service) timesPolicies() bool { return s.site == 0 && s.cell == 0 }
 
@@ -46,15 +43,11 @@ func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChan
 
 func (s *Service) checkRules(rules *policy.Rules) error {
 	for _, tier := range rules.GetTiers() {
-		if _, err := s.config.Catalog.CheckLock(lockOf(tier)); err != nil {
+		if _, err := s.config.Catalog.CheckLock(catalog.LockOf(tier)); err != nil {
 			return err
 		}
 	}
 	return rules.Check()
-}
-
-func lockOf(tier *policy.Tier) *api.Span {
-	return &api.Span{Years: tier.GetLockYears(), Nanos: tier.GetLockNanos()}
 }
 
 // ChangePolicy starts the delay in which a change can be undone (R17), or undoes one.
@@ -93,39 +86,4 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 		return m.Policies.Propose(change.Name, pending)
 	})
 	return changed.GetPolicies(), err
-}
-
-// policyGap is how often the leader looks at the policies.
-func (s *Service) policyGap() time.Duration {
-	return min(max(time.Duration(s.settings().PolicyDelay/checksPerDelay), leastGap), restFor)
-}
-
-// activatePolicies puts in force the changes whose delay has passed, by date and by countdown.
-func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
-	set := s.policies()
-	if !s.timesPolicies() || !slices.ContainsFunc(set.GetPolicies(), func(p *policy.Policy) bool { return p.Pending != nil }) {
-		return restFor, nil
-	}
-	date, reached, err := s.config.Catalog.OwnClocks(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for _, p := range set.Policies {
-		start := &catalog.Moment{Ticks: p.Pending.GetStartTicks(), RunTime: p.Pending.GetStartRunTime()}
-		var waited time.Duration
-		s.config.Log.View(func(r rsm.Reader) { waited = catalog.Since(r, catalog.Now(r), start) })
-		if p.Pending == nil || waited < time.Duration(p.Pending.Delay) || reached < p.Pending.NotBefore {
-			continue
-		}
-		detail := fmt.Sprintf("%q is now: %s", p.Name, p.Pending.Rules.Summary(human.SpanText))
-		_, err := s.config.UpdateMap(ctx, requests.Own(&catalog.Event{Date: date, Action: "policy", By: p.Pending.By, Detail: detail}), func(m *site.Map) error {
-			if m.Policies.GetRevision() != set.Revision {
-				return vault.Errorf(vault.Busy, "the policies have changed meanwhile")
-			}
-			m.Policies.Activate(p.Name)
-			return nil
-		})
-		return 0, err
-	}
-	return 0, nil
 }

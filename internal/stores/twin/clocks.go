@@ -157,7 +157,7 @@ func (s *Service) probeBoth(ctx context.Context, request *ProbeRequest) (here, t
 func (s *Service) stamp(in *catalog.Intent, here, there *Reading) {
 	skew := time.Duration(s.settings().MaxSkew) + time.Millisecond - 1
 	in.Date, in.HoldsRevision = catalog.AgreedDate(here.Date, there.Date), s.config.Peers.Map().HoldsRevision
-	in.Passed = make([]int64, vault.Sites)
+	in.Strict, in.Passed = true, make([]int64, vault.Sites)
 	in.Passed[s.site], in.Passed[s.site.Other()] = here.Reached-skew.Milliseconds(), there.Reached-skew.Milliseconds()
 }
 

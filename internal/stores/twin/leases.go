@@ -16,8 +16,8 @@ import (
 const (
 	// LeaseFor is how long a restore may go on after it asked for its lease (R15).
 	LeaseFor = 4 * time.Second
-	// leaseHeld is how long the leader honours one, since clocks run at slightly different rates.
-	leaseHeld = LeaseFor + LeaseFor/20
+	// leaseHeld is how long the leader honours one, since a time service may slew its clock a tenth fast, and the client's a tenth slow.
+	leaseHeld = LeaseFor + LeaseFor/4
 	drainPoll = 10 * time.Millisecond
 )
 

@@ -18,6 +18,9 @@ func spanLength(what string, span *api.Span) (time.Duration, error) {
 	if rest < 0 {
 		return 0, vault.Errorf(vault.Invalid, "a %s cannot be negative", what)
 	}
+	if !span.MonthsFit() {
+		return 0, vault.Errorf(vault.Invalid, "a %s's months do not fit its length", what)
+	}
 	if years > maxYears || rest > (maxYears-years)*int64(site.Year) {
 		return 0, vault.Errorf(vault.Invalid, "a %s cannot be longer than %d years", what, maxYears)
 	}
@@ -27,6 +30,10 @@ func spanLength(what string, span *api.Span) (time.Duration, error) {
 // CheckLock returns a lock's length, and refuses one that is past the cluster's limit.
 func (s *Service) CheckLock(span *api.Span) (time.Duration, error) {
 	length, err := spanLength("lock", span)
+	if span.GetMonths() > 0 {
+		start := time.UnixMilli(s.OwnDate()).UTC().AddDate(int(span.Years), 0, 0)
+		length += start.AddDate(0, int(span.Months), 0).Sub(start) - time.Duration(span.MonthNanos)
+	}
 	if limit := time.Duration(s.settings().MaxLock); err == nil && length > limit {
 		err = vault.Errorf(vault.Invalid, "the lock is longer than the cluster's limit of %s", spanText(limit))
 	}

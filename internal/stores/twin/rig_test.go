@@ -46,6 +46,8 @@ type rig struct {
 	siteMap     atomic.Pointer[site.Map]
 	updating    sync.Mutex
 	mapRequests rsm.Mem
+	// slewed makes package time run a tenth faster than the nodes' raw clock.
+	slewed atomic.Bool
 	// lose, if set, decides which replies between nodes are lost.
 	lose atomic.Pointer[func(method string) bool]
 }
@@ -116,7 +118,7 @@ func simulate(t *testing.T, test func(*rig)) {
 			require.NoError(t, err)
 			s, err := New(Config{
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
-				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential,
+				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(),
 			})
 			require.NoError(t, err)
 			r.services = append(r.services, s)
@@ -130,6 +132,19 @@ func simulate(t *testing.T, test func(*rig)) {
 		time.Sleep(restFor + time.Second)
 		test(r)
 	})
+}
+
+// rawClock returns one node's, which only its ticks read.
+func (r *rig) rawClock() func() time.Duration {
+	last, reading := time.Now(), time.Duration(0)
+	return func() time.Duration {
+		elapsed := time.Since(last)
+		if last = time.Now(); r.slewed.Load() {
+			elapsed = elapsed * 10 / 11
+		}
+		reading += elapsed
+		return reading
+	}
 }
 
 // at returns a node that neither leads nor votes.

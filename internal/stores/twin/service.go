@@ -58,6 +58,8 @@ type Config struct {
 	Clock  *clock.Wall
 	Logger *slog.Logger
 	Keys   Keys
+	// Raw is clock.Raw, or nil in simulated time.
+	Raw func() time.Duration
 	// Fetch returns once both sites have the keys and packs of some backups.
 	Fetch func(context.Context, []vault.BackupID) error
 	// Credential is the node's own. It signs erasure receipts.

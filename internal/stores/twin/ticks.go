@@ -24,11 +24,12 @@ const (
 type ticker struct {
 	ticks    *batch.Batcher[struct{}, struct{}]
 	measured atomic.Pointer[time.Time]
+	raw      time.Duration // Config.Raw's reading at that time
 	dated    time.Time
 }
 
 func (t *ticker) start(ctx context.Context, l *leader) {
-	t.measured.Store(&l.since)
+	t.measure(l)
 	t.ticks = batch.New(refreshLimits, func(waiting []struct{}) ([]struct{}, error) {
 		ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 		defer cancel()
@@ -46,10 +47,22 @@ func (t *ticker) logTick(ctx context.Context, l *leader) error {
 	// The count is read before the clock: a tick applies only if it was measured after the
 	// one before it was logged. Time in a tick that fails is lost, which only delays.
 	tick.After = view(l.Service, catalog.Now).Ticks
-	now := time.Now()
-	tick.Elapsed = int64(now.Sub(*t.measured.Swap(&now)))
+	tick.Elapsed = int64(t.measure(l))
 	_, err := l.propose(ctx, &catalog.Command{Op: &catalog.Command_Tick{Tick: tick}})
 	return err
+}
+
+// measure returns the time since it was last called, by whichever clock has run slower.
+func (t *ticker) measure(l *leader) (elapsed time.Duration) {
+	now := time.Now()
+	if last := t.measured.Swap(&now); last != nil {
+		elapsed = now.Sub(*last)
+	}
+	if l.config.Raw != nil {
+		raw := l.config.Raw()
+		elapsed, t.raw = min(elapsed, raw-t.raw), raw
+	}
+	return elapsed
 }
 
 // tick logs all the time that has passed before the call.

@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Order is what the policies want done to one backup. Either period may be nil.
+type Order struct {
+	Backup *Backup
+	// Lock is one that the backup lacks, and Age how old it must be to expire.
+	Lock, Age *Period
+	// Spared means that a waiting change will lock it, so it must not expire, even by its own retention.
+	Spared bool
+}
+
+// Orders returns what the policies want of a source's backups that is not so already, and whether any backup is unconfirmed (R17).
+func Orders(r rsm.Reader, planner *policy.Planner, source string) (orders []Order, unsettled bool) {
+	var (
+		backups []*Backup
+		facts   []policy.Backup
+		now     = Now(r)
+	)
+	for _, id := range slices.Collect(Listed(r, source, nil)) {
+		b := GetBackup(r, id)
+		fact := b.facts(r)
+		fact.Counted = Since(r, now, b.Made)
+		backups, facts, unsettled = append(backups, b), append(facts, fact), unsettled || b.Unconfirmed
+	}
+	for i, fate := range planner.Plan(source, facts) {
+		b, counted := backups[i], facts[i].Counted
+		o := Order{Backup: b, Lock: b.lacks(fate.Locks, counted), Spared: b.lacks(fate.ComingLocks, counted) != nil}
+		if fate.Expire && !o.Spared {
+			o.Age = NewPeriod(b.Created, &api.Span{Nanos: int64(fate.Age)})
+		}
+		if o.Lock != nil || o.Age != nil || o.Spared {
+			orders = append(orders, o)
+		}
+	}
+	return orders, unsettled
+}
+
+func (b *Backup) facts(r rsm.Reader) policy.Backup {
+	return policy.Backup{
+		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, OwnRetention: b.Keep != nil,
+		// Beside its original, a redacted copy that an earlier release left would look like a spare.
+		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
+	}
+}
+
+// LockOf returns how long a tier locks its backups for.
+func LockOf(tier *policy.Tier) *api.Span {
+	return &api.Span{Years: tier.GetLockYears(), Nanos: tier.GetLockNanos()}
+}
+
+// lacks returns the longest of the tiers' locks, if that is still running and ends after the backup's own.
+func (b *Backup) lacks(tiers []*policy.Tier, counted time.Duration) (longest *Period) {
+	for _, tier := range tiers {
+		// The lock counts from the commit, so only the rest of its countdown is asked for.
+		lock := NewPeriod(b.Created, LockOf(tier))
+		if lock.Length -= int64(counted); lock.Length > 0 && lock.Until > max(b.Lock.GetUntil(), longest.GetUntil()) {
+			longest = lock
+		}
+	}
+	return longest
+}
+
+// superseded reports whether a later backup can stand in for b. The one that the plan relied on may have gone since.
+func superseded(r rsm.Reader, b *Backup) bool {
+	earlier := b.facts(r)
+	for b = b.next(r); b != nil; b = b.next(r) {
+		if b.facts(r).Supersedes(earlier) {
+			return true
+		}
+	}
+	return false
+}
+
+// next returns the source's backup after b, or nil.
+func (b *Backup) next(r rsm.Reader) *Backup {
+	var id *vault.BackupID
+	for first := range Listed(r, b.Source, b.Position()) {
+		id = &first
+		break
+	}
+	if id == nil {
+		return nil
+	}
+	return GetBackup(r, *id)
+}

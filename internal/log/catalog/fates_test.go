@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+func TestR13_FastClocksLeaveNoShrunkBackupUnmarked(t *testing.T) {
+	w := newWorld(t)
+	w.judged(1000)
+	for range 2 {
+		w.date += (31 * 24 * time.Hour).Milliseconds()
+		_, from := w.judged(10)
+		require.EqualValues(t, 1000, from)
+	}
+}
+
+func TestR17_APlanThatIsOutOfDateExpiresNoSourcesNewestSoundBackup(t *testing.T) {
+	w := newWorld(t)
+	first, _ := w.judged(1000)
+	second, _ := w.judged(1000)
+	w.judged(10)
+	w.pass(time.Minute)
+	expire := func(id vault.BackupID) vault.Kind {
+		in := w.intent(Action_EXPIRE)
+		in.Strict, in.Age = true, &Period{}
+		return w.change(id, in)
+	}
+	require.Zero(t, w.erase(second))
+	require.Equal(t, vault.Locked, expire(first))
+	w.judged(1000)
+	require.Zero(t, expire(first))
+}
+
+func TestAMomentOfAnotherLogHasNotPassed(t *testing.T) {
+	w := newWorld(t)
+	w.pass(time.Second, east)
+	start := Now(w.at(east))
+	require.True(t, Passed(w.at(east), start))
+	require.False(t, Passed(w.at(west), start))
+	w.pass(time.Hour)
+	require.True(t, Passed(w.at(east), start))
+	require.False(t, Passed(w.at(west), start), "it has as many ticks now, but others")
+}

@@ -1,0 +1,13 @@
+# L24: Clocks that were slewed fast shortened locks and leases
+
+Fixed. The countdown runs on the slower of the monotonic and the raw clock, and a lease is honoured for a quarter longer.
+
+**How it showed.** By reading: a time service speeds `CLOCK_MONOTONIC` up with the wall clock, by up to a tenth, so date and countdown gained together.
+
+**Cause.** Ticks were measured with package time alone, and the leader held a lease only 5% longer than the client.
+
+**Fix.** A tick counts the lesser of that interval and the one by `CLOCK_MONOTONIC_RAW`. A lease is held for 5 s against the client's 4, which covers a tenth of slew each way.
+
+**Tests.** `TestR13_ClocksThatAreSlewedFastEndNoLockEarly`, with a stand-in for the raw clock, and `TestR15_AnErasureOutlastsALeaseThoughTheClocksAreSlewedApart`. No real clock was slewed.
+
+**Cost.** An erasure that meets a paused restore or a new leader waits 0.8 s longer. On a machine whose crystal is slow by 50 parts in a million, a seven-year lock ends three hours late.
