@@ -11,3 +11,6 @@ Fixed. The countdown runs on the slower of the monotonic and the raw clock, and 
 **Tests.** `TestR13_ClocksThatAreSlewedFastEndNoLockEarly`, with a stand-in for the raw clock, and `TestR15_AnErasureOutlastsALeaseThoughTheClocksAreSlewedApart`. No real clock was slewed.
 
 **Cost.** An erasure that meets a paused restore or a new leader waits 0.8 s longer. On a machine whose crystal is slow by 50 parts in a million, a seven-year lock ends three hours late.
+
+**What it uncovered.** With the longer lease, `TestR16_ARolledBackCellHeedsATwinThatHasNoLeader` failed 47 times of 60. A lock was the last entry of an idle cell's log, and a commit index reaches the disk only with the next entry.
+So after a power cut, nodes without a leader did not tell their twin of the lock. Every change to a backup now wakes the leader to tick, at most ten times a second. The test is unchanged.

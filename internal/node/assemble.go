@@ -189,7 +189,7 @@ func (n *node) openStorage() (err error) {
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
-		Fetch: n.rebuild.Fetch,
+		Fetch: n.rebuild.Fetch, Raw: n.host.Raw,
 	}); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func NamesHolder(event []byte, node uint32) bool {
 	return false
 }
 
-// StartsTimer reports whether an event means that a short countdown has begun, or that an expiry is near.
+// StartsTimer reports whether an event means that a short countdown has begun, that an expiry is near, or that a backup has changed.
 func StartsTimer(event []byte) bool { return len(event) == 1 && event[0] == timerEvent[0] }
 
 // Encode returns the bytes to propose.

@@ -2,7 +2,7 @@ package api
 
 import "time"
 
-const day = 24 * time.Hour
+const day = int64(24 * time.Hour)
 
 // End returns when a span that starts on a date ends.
 func (s *Span) End(start time.Time) time.Time {
@@ -11,6 +11,6 @@ func (s *Span) End(start time.Time) time.Time {
 
 // MonthsFit reports whether the span has under a year of months, and as much of its nanoseconds stands for them as they can last.
 func (s *Span) MonthsFit() bool {
-	months, part := time.Duration(s.GetMonths()), time.Duration(s.GetMonthNanos())
-	return months < 12 && part <= time.Duration(s.GetNanos()) && months*30*day <= part && part <= months*31*day
+	months, part := int64(s.GetMonths()), s.GetMonthNanos()
+	return months < 12 && part <= s.GetNanos() && months*30*day <= part && part <= months*31*day
 }
