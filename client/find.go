@@ -18,7 +18,7 @@ const (
 
 // FindOptions adjust Find.
 type FindOptions struct {
-	// Source, if set, is the only source whose backups are searched.
+	// Source, if set, chooses the backups to search, as in ListOptions.
 	Source     string
 	IgnoreCase bool
 }
@@ -44,10 +44,14 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &api.FindRequest{Pattern: []byte(pattern), IgnoreCase: options.IgnoreCase, Source: options.Source, Nonce: rand.Uint64()}
+	chosen, err := c.listRequest(ctx, ListOptions{Source: options.Source})
+	if err != nil {
+		return err
+	}
+	request := &api.FindRequest{Pattern: []byte(pattern), IgnoreCase: options.IgnoreCase, Source: chosen.Source, Nonce: rand.Uint64()}
 	var searches []*search
 	var weight uint64
-	for backup, err := range c.List(ctx, options.Source) {
+	for backup, err := range c.list(ctx, chosen) {
 		if err != nil {
 			return err
 		}

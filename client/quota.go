@@ -24,6 +24,11 @@ type Usage struct {
 
 // SetQuota sets a quota, or with 0 bytes removes it. It removes no backup.
 func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
+	if quota.Bytes > 0 {
+		if err := c.checkNotGlobs(ctx, quota.Sources); err != nil {
+			return err
+		}
+	}
 	change := &api.QuotaChange{Sources: quota.Sources, Bytes: quota.Bytes}
 	_, err := judged(ctx, c.anywhere(0), mapJudge, api.SetQuota, change, &change.Ticket)
 	return err

@@ -32,7 +32,7 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 			}))
 		},
 	}
-	command.Flags().StringVar(&options.Source, "source", "", "search only the backups of the source with this `NAME`")
+	command.Flags().StringVar(&options.Source, "source", "", "search only the backups of the source with this `NAME`, or of those that match it as a glob")
 	command.Flags().BoolVarP(&options.IgnoreCase, "ignore-case", "i", false, "take capital and small letters as the same")
 	return command
 }

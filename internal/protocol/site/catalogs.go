@@ -112,6 +112,16 @@ func (m *Map) CellsFor(source string) []vault.CellID {
 	return cells
 }
 
+// MayHaveHeld returns CellsFor, and then the cells that a source would have had if release 0.3.0 added the
+// others one by one. That release moved sources, and left no record of which cells it had added.
+func (m *Map) MayHaveHeld(source string) []vault.CellID {
+	key, cells := sourceKey(source), m.CellsFor(source)
+	for last := cells[len(cells)-1]; last > 0; cells = append(cells, last) {
+		last = (&Map{Cells: m.Cells[:last]}).preferred(key, 0)
+	}
+	return cells
+}
+
 func sourceKey(source string) uint64 {
 	digest := sha256.Sum256([]byte(source))
 	return binary.BigEndian.Uint64(digest[:])

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,16 +18,14 @@ import (
 var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.precedent", vault.RoleNode, wire.Ordinary)
 
 // Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
-// It calls other cells only for a source's first backup in this one, if the source has had another cell or the backup is empty.
+// It calls other cells only for a source's first backup in this one, if the source may have had another cell or the backup is empty.
 func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmpty bool) error {
 	p := view(s, func(r rsm.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, b.Source) })
 	if p == nil {
 		m, suspect := s.config.Peers.Map(), b.Empty(stream) && !allowEmpty
-		var cells []vault.CellID
+		cells := m.MayHaveHeld(b.Source)
 		if suspect {
-			cells = m.OpenCells() // the map does not say which cells an earlier release added
-		} else if m.Cells[s.cell].Opened > 0 {
-			cells = m.CellsFor(b.Source)
+			cells = m.OpenCells()
 		}
 		var err error
 		// A mark is not worth losing a backup for.
@@ -39,7 +38,7 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmp
 
 // precedentElsewhere returns the newest that it finds, even with an error.
 func (s *Service) precedentElsewhere(ctx context.Context, source string, cells []vault.CellID) (newest *catalog.Precedent, err error) {
-	if len(cells) == 0 {
+	if cells = slices.DeleteFunc(cells, func(cell vault.CellID) bool { return cell == s.cell }); len(cells) == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
@@ -49,9 +48,6 @@ func (s *Service) precedentElsewhere(ctx context.Context, source string, cells [
 		mu     sync.Mutex // guards newest
 	)
 	for _, cell := range cells {
-		if cell == s.cell {
-			continue
-		}
 		asking.Go(func() error {
 			p, err := precedentCall.Call(ctx, s.config.Peers.Cell(s.site, cell), &api.ListRequest{Source: source})
 			mu.Lock()
