@@ -29,9 +29,9 @@ func (w *world) catchUp(s vault.Site) {
 		}
 	}
 	for summary := range slices.Chunk(Summaries(twin, nil, 1000), SummarySize) {
-		if Behind(w.at(s), summary) {
+		if Behind(w.at(s), s, summary) {
 			w.do(s, ToAdopt(twin, vault.BackupID(summary))...)
-			require.False(w, Behind(w.at(s), summary))
+			require.False(w, Behind(w.at(s), s, summary))
 		}
 	}
 }

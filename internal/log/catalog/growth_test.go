@@ -86,7 +86,7 @@ func BenchmarkCompareTombstones(b *testing.B) {
 	}
 	for b.Loop() {
 		for summary := range slices.Chunk(Summaries(&state, nil, count), SummarySize) {
-			require.False(b, Behind(&state, summary))
+			require.False(b, Behind(&state, west, summary))
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/count, "ns/ID")

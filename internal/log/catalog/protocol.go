@@ -20,8 +20,12 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 	if in == nil || in.Decided || in.Sequence != sequence {
 		return nil
 	}
-	decide := &Decide{Intent: in, Cancel: cancel, Members: membersToDecide(r, in), HomeLacks: !packdir.SiteWhole(r)}
+	decide := &Decide{Intent: in, Name: in.name(), Cancel: cancel, Members: membersToDecide(r, in), HomeLacks: !packdir.SiteWhole(r)}
 	in.Members = nil
+	if in.undecidedChange() {
+		b, _ := settledRecord(r, id)
+		decide.Standing = changesOf(r, b)
+	}
 	if in.Action == Action_COMMIT {
 		b := liveBackup(r, id)
 		decide.Backup = b.shared()

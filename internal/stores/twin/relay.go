@@ -128,17 +128,7 @@ func (s *Service) Decide(ctx context.Context, id vault.BackupID, sequence uint64
 	if err := decision.UnmarshalVTUnsafe(value); err != nil {
 		return nil, vault.Errorf(vault.Unknown, "read the other site's decision: %w", err)
 	}
-	if decision.Sequence == sequence {
-		return decision.Refusal, s.confirm(ctx, id, &decision)
-	}
-	// The twin has decided a later intent, so this node is behind its own cell.
-	if err := s.config.Log.Barrier(ctx); err != nil {
-		return nil, err
-	}
-	if len(view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })) > 0 {
-		return nil, vault.Errorf(vault.Unavailable, "the other site knows of later changes to backup %s than its home", id)
-	}
-	return nil, nil
+	return decision.Refusal, s.confirm(ctx, id, &decision)
 }
 
 // confirm settles a decision that has to wait for keys and packs, and fails if a commit is still undecided.

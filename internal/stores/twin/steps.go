@@ -166,6 +166,9 @@ func (s *Service) Committed(ctx context.Context, id vault.BackupID) (*api.Backup
 	if err != nil {
 		return nil, unknownCommit(id, err)
 	}
+	if view(s, func(r rsm.Reader) catalog.Fate { return catalog.FateOf(r, id) }) == catalog.NeverCommitted {
+		return nil, catalog.NoSuchUpload(id) // the twin had logged its abort
+	}
 	b.Unconfirmed = false
 	return b.Listing(), nil
 }

@@ -1,0 +1,217 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// A cell that goes back uses its sequence numbers again, and its newer disks may return later. So a number
+// identifies nothing. Both sites keep the names of a backup's decided changes, and compare records by those (R5, R16).
+
+// keptNames is how many names a record keeps. One that is further ahead of another is taken to descend from it.
+const keptNames = 16
+
+// name identifies an intent in every history, and is never 0. It is as random as the request's ID,
+// or else rests on the date. Being derived, it also covers the intents that earlier releases left open.
+func (in *Intent) name() uint64 {
+	digest := sha256.Sum256(encode(&Intent{
+		Action: in.Action, Sequence: in.Sequence, Request: in.Request, Date: in.Date, Replacement: in.Replacement,
+		Lock: &Period{Until: in.Lock.GetUntil()},
+	}))
+	return binary.BigEndian.Uint64(digest[:]) | 1
+}
+
+// last returns the name of the latest decided change, or 0.
+func (h *History) last() uint64 {
+	if len(h.GetNames()) == 0 {
+		return 0
+	}
+	return h.Names[len(h.Names)-1]
+}
+
+// with returns the history after one more decision, the count'th.
+func (h *History) with(count, name uint64) *History {
+	names := append(slices.Clone(h.GetNames()), name)
+	return &History{Count: count, Names: names[max(len(names)-keptNames, 0):]}
+}
+
+// includes reports whether another record's latest decision is one of these.
+func (h *History) includes(other standing) bool {
+	if h == nil || other.count > h.Count {
+		return false
+	}
+	since := h.Count - other.count
+	return since >= keptNames || since < uint64(len(h.Names)) && h.Names[uint64(len(h.Names)-1)-since] == other.mark
+}
+
+// standing is how far one site's record of an ID has come.
+type standing struct {
+	count uint64 // of decisions or, without names, the settled sequence number
+	mark  uint64 // the last decision's name or, without names, the backup's order, which tells two commits of one ID apart
+	flags
+}
+
+type flags byte
+
+const (
+	isGone       flags = 1 << iota
+	isNamed            // it has a History
+	isRefused          // its last decision was a refusal
+	isPending          // its home has yet to hear the decision on its commit
+	isUnfinished       // its key is still to be destroyed there
+)
+
+func (f flags) has(all flags) bool { return f&all == all }
+
+func flagIf(so bool, f flags) flags {
+	if so {
+		return f
+	}
+	return 0
+}
+
+func (s standing) aborted() bool { return s.has(isGone) && s.count == FirstSequence }
+
+// standingOf reads a record whose sequence number is the settled one.
+func standingOf(b *Backup, pending bool) standing {
+	s := standing{b.Sequence, b.Order, flagIf(b.Gone != nil, isGone) | flagIf(pending, isPending) | flagIf(b.Gone.GetShred() != nil, isUnfinished)}
+	if b.History != nil {
+		s.count, s.mark, s.flags = b.History.Count, b.History.last(), s.flags|isNamed|flagIf(b.LastRefusal != nil, isRefused)
+	}
+	return s
+}
+
+// settledRecord returns an ID's record under the number of the last change whose outcome it shows, and its commit's intent, if undecided.
+func settledRecord(r rsm.Reader, id vault.BackupID) (b *Backup, pending *Intent) {
+	b, in := storedBackup(r, id), GetIntent(r, id)
+	switch {
+	case b != nil && in.undecidedChange():
+		b.Sequence = in.Sequence - 1
+	case in.GetAction() == Action_COMMIT:
+		pending = in
+	}
+	return b, pending
+}
+
+func (in *Intent) undecidedChange() bool { return in.GetSequence() > FirstSequence && !in.Decided }
+
+// behind reports whether a site must take up the other's record. mine is its own settled record, or nil.
+//
+// A client is answered only once the home has settled a decision. So where the twin, on disks that it had given up,
+// has another outcome for the same intent, the home's stands.
+func behind(atHome bool, mine *Backup, pending bool, theirs standing) bool {
+	if mine == nil {
+		return true
+	}
+	switch own := standingOf(mine, pending); {
+	case own.aborted():
+		// A home that forgot a commit may have timed its upload out since. But a commit that is undecided has lost.
+		return !theirs.aborted() && !theirs.has(isPending)
+	case theirs.aborted():
+		return false
+	case own.has(isGone):
+		return !atHome && own.has(isNamed|isUnfinished) && theirs.has(isNamed) && !theirs.has(isGone) && theirs.count >= own.count
+	case theirs.has(isGone):
+		return !atHome || !theirs.has(isNamed|isUnfinished) || !mine.History.includes(theirs)
+	case !own.has(isNamed):
+		return theirs.has(isNamed) || theirs.count > own.count || pending && theirs.mark != own.mark
+	case !theirs.has(isNamed):
+		return false
+	case theirs.count == own.count && theirs.mark == own.mark:
+		return !atHome && theirs.has(isRefused) != own.has(isRefused)
+	}
+	return !mine.History.includes(theirs)
+}
+
+// changesOf returns all of a record that a change can alter, for the other site.
+func changesOf(r rsm.Reader, b *Backup) *Backup {
+	return &Backup{
+		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone,
+		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, ReplacedBy: b.ReplacedBy,
+	}
+}
+
+// level gives a live backup the changes of the other site's record, and drops its intent. If each has some that the other
+// lacks, as after both sites went back at once, it keeps the holds of both, in a record that descends from the other's.
+func (m *machine) level(b, theirs *Backup) {
+	if b.History != nil && !theirs.History.includes(standingOf(b, false)) {
+		theirs = theirs.CloneVT()
+		for _, hold := range b.Holds {
+			if theirs.holdNamed(hold.Name) < 0 {
+				theirs.Holds = append(theirs.Holds, hold)
+			}
+		}
+		theirs.History = theirs.History.with(theirs.History.Count+1, (b.History.last()+theirs.History.last())|1)
+	}
+	if in := GetIntent(m, b.ID()); in != nil {
+		m.dropCopy(in)
+	}
+	sequence := max(b.Sequence, theirs.Sequence)
+	m.adoptChanges(b, theirs)
+	b.Sequence, b.History, b.LastRefusal = sequence, theirs.History, theirs.LastRefusal
+	m.putBackup(b.ID(), b)
+}
+
+// settleBy settles the home's intent if the twin's record decides it, and reports whether it did.
+func (m *machine) settleBy(id vault.BackupID, theirs *Backup) bool {
+	in := GetIntent(m, id)
+	if !theirs.decides(in) {
+		return false
+	}
+	m.settle(id, &Decision{Sequence: in.Sequence, Round: in.Round, History: theirs.History, Refusal: theirs.LastRefusal})
+	return true
+}
+
+// yield takes up the record that the twin gave in place of a decision. The intent's driver then starts again.
+func (m *machine) yield(id vault.BackupID, theirs *Backup) {
+	switch {
+	case m.settleBy(id, theirs):
+	case theirs.Gone == nil:
+		m.level(liveBackup(m, id), theirs)
+	default:
+		theirs.Gone.Shred = &Wrap{} // as if unfinished, since this cell is serving and has leases to see out
+		m.adoptTombstone(id, liveBackup(m, id), &Adopt{Backup: theirs})
+	}
+}
+
+// decides reports whether the twin's record shows the outcome of this very intent. One without names must show its effect.
+func (b *Backup) decides(in *Intent) bool {
+	switch erasure := b.Gone.GetErasure(); {
+	case !in.undecidedChange():
+		return false
+	case b.History != nil:
+		return b.History.last() == in.name()
+	case b.Sequence != in.Sequence || b.LastRefusal != nil:
+		return false
+	case b.Gone == nil:
+		return in.Action == Action_LOCK && b.Lock.GetUntil() == in.Lock.Until
+	case erasure == nil:
+		return in.Action == Action_EXPIRE
+	default:
+		return in.Action == Action_ERASE && slices.Equal(erasure.Request, in.Request) && slices.Equal(erasure.Replacement, in.Replacement)
+	}
+}
+
+// withdraw takes back a backup whose commit never held, as if it had been aborted.
+func (m *machine) withdraw(b *Backup) {
+	m.unfile(b)
+	m.Delete(intentTable.key().id(b.ID()))
+	m.bury(b.ID(), nil)
+}
+
+// takeBackRemoval undoes, at the twin, what is left of a removal that the home went on to cancel. The record is then adopted.
+func (m *machine) takeBackRemoval(id vault.BackupID, gone *Tombstone) {
+	m.meta.removed--
+	deletePrefix(m, retiredTable.key().id(id))
+	m.Delete(lingerTable.key().id(id))
+	m.Delete(verdictKey(id, gone.Erasure.GetRequest()))
+	for copied := range idsIn(gone.Erasure.GetReplacement()) {
+		if b := liveBackup(m, copied); b != nil && b.History == nil {
+			m.withdraw(b)
+		}
+	}
+}
