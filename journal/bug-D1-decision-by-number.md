@@ -41,3 +41,5 @@ The old rules stay in `catalog/numbered.go`, so that old log entries replay as t
 - Keeping the names in every tombstone broke the limit on what an ended backup leaves behind. They go when the removal is finished.
 - A model with late and repeated commands ran 9,000 seeds: one site going back, both in turn, and disks put forward. No backup or lock was lost.
   In 24 seeds a message from a lost history landed after the receiver had gone back too, with its fence. A cell must move its own fence when it compares.
+- The simulation's planted bug `TwinLetsGo` ends a group at the twin ahead of its commit. The twin now refuses that commit, so 350 seeds found no broken promise.
+  The planted bug now also has the commit matched by number, which gives it its old effect.

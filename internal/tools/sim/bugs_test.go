@@ -266,18 +266,22 @@ func shardsBeforeOpening() bug {
 	}
 }
 
-// twinLetsGo has the twin end a group before it has decided the members.
+// twinLetsGo has the twin end a group before it has decided the members, and then take their commit for a repeat of that.
 func twinLetsGo(_ *process, method string, request []byte, send pass) ([]byte, error) {
-	if method == "twin.relay" {
+	if method != "twin.relay" {
+		return send(request)
+	}
+	altered := func(alter func(*catalog.Decide)) []byte {
 		relayed := decoded[catalog.Command](request)
 		for _, c := range relayed.GetBatch().GetCommands() {
 			if decide := c.GetDecide(); len(decide.GetMembers()) > 0 {
-				decide.Intent.Action, decide.Members = catalog.Action_ABORT, nil
+				alter(decide)
 			}
 		}
-		_, _ = send(must(relayed.MarshalVT()))
+		return must(relayed.MarshalVT())
 	}
-	return send(request)
+	_, _ = send(altered(func(decide *catalog.Decide) { decide.Intent.Action, decide.Members = catalog.Action_ABORT, nil }))
+	return send(altered(func(decide *catalog.Decide) { decide.Name = 0 }))
 }
 
 func unlogged(skip func(*process, *catalog.Command) bool) bug {
