@@ -1503,7 +1503,11 @@ type Decide struct {
 	// For a group's commit.
 	Members []*GroupDecide `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	// The home's site is copying packs from the other.
-	HomeLacks     bool `protobuf:"varint,6,opt,name=home_lacks,json=homeLacks,proto3" json:"home_lacks,omitempty"`
+	HomeLacks bool `protobuf:"varint,6,opt,name=home_lacks,json=homeLacks,proto3" json:"home_lacks,omitempty"`
+	// The intent's. Releases up to 0.4.0 gave none, and went by its number.
+	Name uint64 `protobuf:"fixed64,110,opt,name=name,proto3" json:"name,omitempty"`
+	// For a change: what the home's record says of earlier ones.
+	Standing      *Backup `protobuf:"bytes,111,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1584,20 @@ func (x *Decide) GetHomeLacks() bool {
 	return false
 }
 
+func (x *Decide) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Decide) GetStanding() *Backup {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
 type GroupDecide struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1647,7 +1665,15 @@ type Decision struct {
 	// The intent's, as the twin was asked.
 	Round uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	// A site may have lost keys or packs of the new backups since it stored them. Such a decision settles nothing.
-	MayLack       bool `protobuf:"varint,4,opt,name=may_lack,json=mayLack,proto3" json:"may_lack,omitempty"`
+	MayLack bool `protobuf:"varint,4,opt,name=may_lack,json=mayLack,proto3" json:"may_lack,omitempty"`
+	// The intent's, as the twin was asked.
+	Name uint64 `protobuf:"fixed64,110,opt,name=name,proto3" json:"name,omitempty"`
+	// For a change: the backup's, with this decision last.
+	History *History `protobuf:"bytes,111,opt,name=history,proto3" json:"history,omitempty"`
+	// In place of a decision: the twin's record, which has changes that the home's lacks.
+	Ahead *Backup `protobuf:"bytes,112,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// For a commit: the backups that the twin has ended as aborted, end to end.
+	Buried        []byte `protobuf:"bytes,113,opt,name=buried,proto3" json:"buried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1734,34 @@ func (x *Decision) GetMayLack() bool {
 		return x.MayLack
 	}
 	return false
+}
+
+func (x *Decision) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Decision) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Decision) GetAhead() *Backup {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *Decision) GetBuried() []byte {
+	if x != nil {
+		return x.Buried
+	}
+	return nil
 }
 
 // Shredded records that this site has destroyed a removed backup's key and seen its leases out.
@@ -2075,7 +2129,11 @@ type Adopt struct {
 	// The audit events of those requests, which the home may have lost.
 	Events []*audit.Event `protobuf:"bytes,40,rep,name=events,proto3" json:"events,omitempty"`
 	// It is the tombstone of an erased backup, whose refs do not come with it.
-	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Releases up to 0.4.0 did not set it, and compared records by their numbers.
+	ByName bool `protobuf:"varint,110,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
+	// The commit's intent, if the sender has yet to hear the decision on it.
+	Pending       *Intent `protobuf:"bytes,111,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2157,6 +2215,20 @@ func (x *Adopt) GetErased() bool {
 		return x.Erased
 	}
 	return false
+}
+
+func (x *Adopt) GetByName() bool {
+	if x != nil {
+		return x.ByName
+	}
+	return false
+}
+
+func (x *Adopt) GetPending() *Intent {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
 }
 
 // Release gives up what interrupted uploads of the matching sources wrote, and forgets what is due by the date.
@@ -2313,7 +2385,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06Refuse\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x124\n" +
 	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x17\n" +
-	"\x06absent\x18\x96\x01 \x01(\bR\x06absent\"\x8d\x02\n" +
+	"\x06absent\x18\x96\x01 \x01(\bR\x06absent\"\xd8\x02\n" +
 	"\x06Decide\x121\n" +
 	"\x06intent\x18\x01 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x121\n" +
@@ -2321,16 +2393,22 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04refs\x18\x04 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x128\n" +
 	"\amembers\x18\x05 \x03(\v2\x1e.lockvault.catalog.GroupDecideR\amembers\x12\x1d\n" +
 	"\n" +
-	"home_lacks\x18\x06 \x01(\bR\thomeLacks\"d\n" +
+	"home_lacks\x18\x06 \x01(\bR\thomeLacks\x12\x12\n" +
+	"\x04name\x18n \x01(\x06R\x04name\x125\n" +
+	"\bstanding\x18o \x01(\v2\x19.lockvault.catalog.BackupR\bstanding\"d\n" +
 	"\vGroupDecide\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06backup\x18\x02 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12\x12\n" +
-	"\x04refs\x18\x03 \x03(\fR\x04refs\"\x8d\x01\n" +
+	"\x04refs\x18\x03 \x03(\fR\x04refs\"\xa0\x02\n" +
 	"\bDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x19\n" +
-	"\bmay_lack\x18\x04 \x01(\bR\amayLack\"\n" +
+	"\bmay_lack\x18\x04 \x01(\bR\amayLack\x12\x12\n" +
+	"\x04name\x18n \x01(\x06R\x04name\x124\n" +
+	"\ahistory\x18o \x01(\v2\x1a.lockvault.catalog.HistoryR\ahistory\x12/\n" +
+	"\x05ahead\x18p \x01(\v2\x19.lockvault.catalog.BackupR\x05ahead\x12\x16\n" +
+	"\x06buried\x18q \x01(\fR\x06buried\"\n" +
 	"\n" +
 	"\bShredded\"\b\n" +
 	"\x06Finish\"\xad\x01\n" +
@@ -2350,7 +2428,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xff\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xcd\x02\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
@@ -2358,7 +2436,9 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x03(\fR\x04done\x12\x1b\n" +
 	"\task_again\x18\x05 \x01(\bR\baskAgain\x12.\n" +
 	"\x06events\x18( \x03(\v2\x16.lockvault.audit.EventR\x06events\x12\x16\n" +
-	"\x06erased\x18\x06 \x01(\bR\x06erased\"7\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\x12\x17\n" +
+	"\aby_name\x18n \x01(\bR\x06byName\x123\n" +
+	"\apending\x18o \x01(\v2\x19.lockvault.catalog.IntentR\apending\"7\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asourcesB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
@@ -2412,8 +2492,9 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*SourceHolds)(nil), // 32: lockvault.catalog.SourceHolds
 	(*Backup)(nil),      // 33: lockvault.catalog.Backup
 	(*Refusal)(nil),     // 34: lockvault.catalog.Refusal
-	(*Wrap)(nil),        // 35: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 36: lockvault.audit.Event
+	(*History)(nil),     // 35: lockvault.catalog.History
+	(*Wrap)(nil),        // 36: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 37: lockvault.audit.Event
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	29, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
@@ -2459,18 +2540,22 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	33, // 40: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
 	7,  // 41: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
 	19, // 42: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	33, // 43: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	34, // 44: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	35, // 45: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	36, // 46: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	33, // 47: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 48: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	36, // 49: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	33, // 43: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	33, // 44: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	34, // 45: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	35, // 46: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	33, // 47: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	36, // 48: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	37, // 49: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	33, // 50: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 51: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	37, // 52: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	30, // 53: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
