@@ -53,11 +53,13 @@ func (c *Client) Read(ctx context.Context, id BackupID, options ReadOptions, vis
 }
 
 // WriteFile writes one file of a backup to w. The paths in options are not used.
+// Each write begins before any erasure is acknowledged. One to an *os.File also ends by then, but on Windows.
 func (c *Client) WriteFile(ctx context.Context, w io.Writer, id BackupID, path string, options ReadOptions) error {
 	options.Paths = []string{path}
 	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
+		out := s.Output(w)
 		return s.Stream(onlyFiles(s.Entries(selection, false)), func(_ *Entry, content io.Reader) error {
-			_, err := io.Copy(w, content)
+			_, err := io.Copy(out, content)
 			return err
 		})
 	})

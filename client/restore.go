@@ -15,18 +15,18 @@ type RestoreOptions struct {
 	// Delete is Overwrite, and afterwards removes what the backup shows not to have existed. It spares what the
 	// backup excluded, skipped or could not read, and other mounts. After a path was missed it removes nothing.
 	Delete bool
-	// Confirm is asked before Delete goes by a backup that has no record of what it left out.
+	// Confirm is asked before Delete goes by a backup that has no full record of what it left out.
 	// Unless it is set and returns nil, nothing is changed.
 	Confirm func() error
 	// DryRun changes nothing, and tells Changed what would.
 	DryRun bool
 	// NumericOwners keeps the saved numbers of owners and groups, whatever their names are here.
 	NumericOwners bool
-	// Changed gets each path that Delete removes or spares, and in a dry run each that would change.
+	// Changed gets each path that is removed or that Delete spares, and in a dry run each that would change.
 	Changed func(action Action, path string)
 	// Progress gets the bytes done so far, and their total if that is known.
 	Progress func(done, total uint64)
-	// Missed gets each path that could not be restored.
+	// Missed gets each path that could not be restored, or in a dry run would not be.
 	Missed func(path string, why error)
 }
 
@@ -38,6 +38,9 @@ type (
 	// Action is what a restore does at a path.
 	Action = restore.Action
 )
+
+// ErrPathsMissed is in the error of a restore, or a dry run, that came to its end without some paths.
+var ErrPathsMissed = restore.ErrPathsMissed
 
 // The actions.
 const (

@@ -73,7 +73,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 			if *yes {
 				return nil
 			}
-			return a.confirm(command.Context(), fmt.Sprintf("Backup %s has no record of what it excluded or could not read. Delete all that it lacks from %s", id, human.Name(args[1])))
+			return a.confirm(command.Context(), fmt.Sprintf("Backup %s has no full record of what it excluded or could not read. Delete all that it lacks from %s", id, human.Name(args[1])))
 		}
 		return a.restore(command.Context(), c, id, args[1], options)
 	}
@@ -167,7 +167,13 @@ func (a *app) previewRestore(ctx context.Context, c *client.Client, id client.Ba
 	options.Changed = func(action client.Action, path string) {
 		unprinted = cmp.Or(unprinted, out.add(actionRow{action, showPath(path)}))
 	}
+	options.Missed = func(path string, why error) {
+		a.note("would not be restored: %s: %s", showPath(path), human.Line(why.Error()))
+	}
 	_, err := c.Restore(ctx, id, dest, options)
+	if errors.Is(err, client.ErrPathsMissed) { // the list is whole
+		return cmp.Or(out.end(unprinted), err)
+	}
 	return out.end(cmp.Or(err, unprinted))
 }
 

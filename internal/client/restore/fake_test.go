@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -34,7 +35,8 @@ const (
 
 // gateways are real servers with real certificates, in front of backups held in memory.
 type gateways struct {
-	late atomic.Bool // leases have run out when they arrive
+	late     atomic.Bool  // leases have run out when they arrive
+	leaseFor atomic.Int64 // if not 30 s
 
 	t       testing.TB
 	store   *treetest.Store
@@ -98,7 +100,7 @@ func (g *gateways) serve(server *wire.Server, s vault.Site) {
 		if g.late.Load() {
 			return 0
 		}
-		return int64(30 * time.Second)
+		return cmp.Or(g.leaseFor.Load(), int64(30*time.Second))
 	}
 	api.Open.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.OpenRequest) (*api.OpenReply, error) {
 		root, err := g.find(s, api.Open.Name, r.Backup)

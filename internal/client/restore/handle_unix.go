@@ -3,6 +3,7 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -241,6 +242,18 @@ func (h handle) steady() (_ handle, err error) {
 
 func (h handle) rename(name string, to handle, as string) error {
 	return h.at(func(from int) error { return to.at(func(to int) error { return unix.Renameat(from, name, to, as) }) })
+}
+
+// renameToFree replaces nothing. A file system that cannot promise that, such as NFS, is asked just before.
+func (h handle) renameToFree(name string, to handle, as string) error {
+	err := h.at(func(from int) error { return to.at(func(to int) error { return renameExclusive(from, name, to, as) }) })
+	if !errors.Is(err, unix.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	if _, err := to.stat(as); !errors.Is(err, unix.ENOENT) {
+		return cmp.Or[error](err, unix.EEXIST)
+	}
+	return h.rename(name, to, as)
 }
 
 func (h handle) link(name string, in handle, as string) error {

@@ -99,7 +99,9 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *handle) bool {
 		return true
 	}
 	names, err := self.xattrNames()
-	return err == nil && !slices.ContainsFunc(names, func(name string) bool { return xattrIndex(e, name) < 0 }) &&
+	// A file that was saved without some of its attributes has the change time 0, in an incomplete backup.
+	lacksSome := j.snapshot.Backup.Incomplete && e.Kind == tree.File && e.ChangeTime.Unix() == 0
+	return err == nil && (lacksSome || !slices.ContainsFunc(names, func(name string) bool { return xattrIndex(e, name) < 0 })) &&
 		!slices.ContainsFunc(j.owners.xattrs(e), func(x tree.Xattr) bool { return !self.hasXattr(x) })
 }
 

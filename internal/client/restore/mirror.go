@@ -8,19 +8,24 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
-// mirror follows a walk of the tree through a folder on disk. It changes nothing there.
+// mirror follows a walk of the tree through a folder on disk.
 type mirror struct {
 	at *level
 	// left, if set, is given each folder that is on disk, after all that the backup holds under it.
 	left func(*level) error
+	// open, if set, opens the folders, and returns how to close them.
+	open func(in handle, name string, found status) (handle, func(), error)
 }
 
 // level is a folder of the tree, and what stands at its path.
 type level struct {
-	parent *level
-	entry  *tree.Entry
-	found  status
-	folder *handle // nil if there is none that can be opened
+	parent  *level
+	entry   *tree.Entry
+	found   status
+	folder  *handle // nil if there is none that can be opened
+	closed  error   // why one that may be there was not opened
+	leave   func()
+	listing *listing // see checkSpelling
 	// saved holds the names that the backup has in it, if the mirror has a left.
 	saved map[string]bool
 }
@@ -56,23 +61,37 @@ func (m *mirror) visit(e *tree.Entry) (t twin, err error) {
 	if e.Kind == tree.Dir {
 		m.at = &level{parent: m.at, entry: e, found: t.status}
 		if t.err == nil && t.isDir() {
-			if folder, err := t.in.folder.openFolder(name); err == nil {
-				m.at.folder, m.at.saved = &folder, map[string]bool{}
-			}
+			m.enter(*t.in.folder, name)
+		} else if !errors.Is(t.err, fs.ErrNotExist) {
+			m.at.closed = t.err
 		}
 	}
 	return t, err
 }
 
+func (m *mirror) enter(in handle, name string) {
+	var folder handle
+	l := m.at
+	if m.open != nil {
+		folder, l.leave, l.closed = m.open(in, name, l.found)
+	} else {
+		folder, l.closed = in.openFolder(name)
+	}
+	if l.closed == nil {
+		l.folder, l.saved = &folder, map[string]bool{}
+	}
+}
+
 func (m *mirror) leave() (err error) {
 	l := m.at
-	if m.at = l.parent; l.folder == nil {
-		return nil
-	}
-	if m.left != nil {
+	if m.at = l.parent; m.left != nil && (l.folder != nil || l.closed != nil) {
 		err = m.left(l)
 	}
-	if l.parent != nil {
+	switch {
+	case l.folder == nil || l.parent == nil:
+	case l.leave != nil:
+		l.leave()
+	default:
 		_ = l.folder.close()
 	}
 	return err
@@ -80,6 +99,11 @@ func (m *mirror) leave() (err error) {
 
 // walk gives each selected entry, and the folders that lead to them, to visit. It passes over lost parts of the tree.
 func (j *job) walk(m *mirror, visit func(*tree.Entry, twin) error) error {
+	defer func() {
+		for m.left = nil; m.at != nil; {
+			_ = m.leave() // only a left can fail
+		}
+	}()
 	for e, err := range j.snapshot.Entries(j.selection, true) {
 		var t twin
 		if errors.Is(err, snapshot.ErrGap) && m.left == nil {

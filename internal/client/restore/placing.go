@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
 )
@@ -39,7 +40,7 @@ func digest(names []string) (sum [sha256.Size]byte) {
 // unplaced lists the entries that are still to be renamed into an empty destination.
 func (d *destination) unplaced(staging handle) ([]string, error) {
 	names, err := staging.names()
-	return slices.DeleteFunc(names, func(name string) bool { return name == d.prefix+noteSuffix || slices.Contains(d.ofVolume, name) }), err
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, d.prefix) || slices.Contains(d.ofVolume, name) }), err
 }
 
 // writeNote does not fail: without a note, a kill only makes the next try need Overwrite.

@@ -31,18 +31,21 @@ func (j *job) preview(path string) (err error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return j.walk(m, func(e *tree.Entry, t twin) error {
-		if e.Kind != tree.Dir {
-			j.result.Files, j.result.Bytes = j.result.Files+1, j.result.Bytes+uint64(e.Size)
+	missed := ""
+	err = j.walk(m, func(e *tree.Entry, t twin) error {
+		if missed != "" && tree.Within(e.Path, missed) {
+			return nil
 		}
-		if j.present.of(e.Path).whole {
-			j.result.ReusedBytes += uint64(e.Size)
+		why, err := j.previewEntry(e, t, m.at.folder)
+		if why != nil {
+			missed, err = e.Path, j.miss(e.Path, why)
 		}
-		if action := j.actionAt(e, t, m.at.folder); action != "" && j.Changed != nil {
-			j.Changed(action, e.Path)
-		}
-		return nil
+		return err
 	})
+	if err != nil || !j.Delete || !j.merging {
+		return err
+	}
+	return (&pruner{j}).run()
 }
 
 func (j *job) previewMirror() (*mirror, error) {
@@ -53,14 +56,40 @@ func (j *job) previewMirror() (*mirror, error) {
 	if j.merging = true; !j.Overwrite && !isBlank(j.root, j.before, names) {
 		return nil, ErrNotEmpty
 	}
-	if err := j.survey(); err != nil || !j.Delete {
-		return newMirror(j.root, j.before), err
+	return newMirror(j.root, j.before), j.survey()
+}
+
+// previewEntry returns why the entry would be missed, or else a reason to stop.
+func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle) (why, err error) {
+	var folder *tree.Entry
+	if e.Kind == tree.Dir {
+		folder = e
 	}
-	p, err := j.newPruner()
-	if err != nil {
-		return nil, err
+	replaces := t.err == nil && e.Path != "" && (folder == nil || !t.isDir())
+	switch why = j.clashes[e.Path]; {
+	case e.Path == "":
+		j.remember(e)
+	case replaces && !j.Overwrite:
+		return nil, inTheWay(e.Path)
+	case replaces && why == nil:
+		why = j.obstacle(*t.in.folder, t.name, e.Path, t.status, folder)
 	}
-	return p.mirror(), nil
+	if why != nil {
+		return why, nil
+	}
+	if e.Kind != tree.Dir {
+		j.result.Files, j.result.Bytes = j.result.Files+1, j.result.Bytes+uint64(e.Size)
+	}
+	if j.present.of(e.Path).whole {
+		j.result.ReusedBytes += uint64(e.Size)
+	}
+	if action := j.actionAt(e, t, opened); action != "" {
+		j.tell(action, e.Path)
+	}
+	if replaces && t.isDir() {
+		return j.reportRemoved(*t.in.folder, t.name, e.Path, t.status), nil
+	}
+	return nil, nil
 }
 
 // actionAt takes the folder that stands there, if the entry is one.

@@ -83,11 +83,9 @@ func (j *job) survey() error {
 	s.tasks.SetLimit(snapshot.Workers())
 	present, staged := newMirror(j.root, j.before), newMirror(j.staging, j.owner)
 	err := j.walk(present, func(e *tree.Entry, t twin) error {
-		if j.merging && e.Kind == tree.File && t.err == nil && t.kind == tree.File {
-			if file, err := t.in.folder.openPresent(t.name); err == nil {
-				// Another name of the same inode would have to be kept or replaced with it.
-				keep := !e.Linked && t.links == 1 && j.sameMetadata(e, t.status, &file)
-				s.compare(&comparison{entry: e, file: file, found: t.status, into: j.present, keep: keep})
+		if j.merging && e.Path != "" && t.err == nil {
+			if err := s.findPresent(e, t); err != nil {
+				return err
 			}
 		}
 		if j.resuming {
@@ -96,6 +94,19 @@ func (j *job) survey() error {
 		return context.Cause(j.snapshot.Context())
 	})
 	return cmp.Or(s.tasks.Wait(), err)
+}
+
+func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
+	exact, err := s.checkSpelling(e, t)
+	if err != nil || e.Kind != tree.File || t.kind != tree.File {
+		return err
+	}
+	if file, err := t.in.folder.openPresent(t.name); err == nil {
+		// Another name of the same inode would have to be kept or replaced with it.
+		keep := exact && !e.Linked && t.links == 1 && s.sameMetadata(e, t.status, &file)
+		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.present, keep: keep})
+	}
+	return nil
 }
 
 func (s *surveyor) findStaged(e *tree.Entry, staged *mirror, present *level) {

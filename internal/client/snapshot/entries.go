@@ -27,22 +27,25 @@ func CleanPath(name string) string {
 }
 
 // locate is CleanPath, but takes an absolute path as the source's own if the backup holds that.
-func (s *Snapshot) locate(reader *tree.Reader, name string) string {
+func (s *Snapshot) locate(reader *tree.Reader, name string) (string, error) {
 	onSource, origin := api.Slashed([]byte(name)), s.Manifest.Origin()
 	place, possible := origin.Place(path.Clean(onSource))
 	if !path.IsAbs(onSource) || !possible {
-		return CleanPath(name)
+		return CleanPath(name), nil
 	}
 	// A backup of one file has that file's folder as its top.
 	if _, file := tree.Split(origin.Top); place == "" && s.Backup.Files == 1 && CleanPath(onSource) == origin.Top {
 		if e, err := reader.Lookup(file); err == nil && e.Kind == tree.File {
-			return file
+			return file, nil
+		} else if err != nil && vault.KindOf(err) != vault.NotFound {
+			return "", err
 		}
 	}
-	if _, err := reader.Lookup(place); vault.KindOf(err) == vault.NotFound {
-		return CleanPath(name)
+	_, err := reader.Lookup(place)
+	if vault.KindOf(err) == vault.NotFound {
+		return CleanPath(name), nil
 	}
-	return place
+	return place, err
 }
 
 // Select checks that the paths are in the backup. No paths means all of it.
@@ -52,7 +55,10 @@ func (s *Snapshot) Select(paths ...string) (Selection, error) {
 	}
 	clean, reader := make([]string, len(paths)), s.reader()
 	for i, name := range paths {
-		clean[i] = s.locate(reader, name)
+		var err error
+		if clean[i], err = s.locate(reader, name); err != nil {
+			return nil, err
+		}
 	}
 	slices.SortFunc(clean, tree.Compare)
 	var selection Selection
@@ -88,7 +94,10 @@ func (s *Snapshot) Size(selection Selection) uint64 {
 // If visit returns fs.SkipDir for a folder, the folder's contents are not read.
 func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
 	reader := s.reader()
-	top = s.locate(reader, top)
+	top, err := s.locate(reader, top)
+	if err != nil {
+		return s.Finish(err)
+	}
 	e, err := reader.Lookup(top)
 	for err == nil && tree.Within(e.Path, top) {
 		if err = s.EnsureLease(); err == nil {

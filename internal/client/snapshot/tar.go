@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -25,13 +26,13 @@ var tarTypes = map[tree.Kind]byte{
 // GNU tar's way to put any attribute's name into a record's key.
 var tarKeyEscapes = strings.NewReplacer("%", "%25", "=", "%3D")
 
-// tarFailure stands where a header should, and makes tar fail. It would take a missing end marker for the end.
-var tarFailure = fmt.Appendf(nil, "%-512s", "The restore failed, so this archive is incomplete.")
+// tarFailure reaches to where a header should stand, and makes tar fail. It would take a missing end marker for the end.
+var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archive is incomplete.")
 
 // WriteTar writes the selection as a POSIX (pax) archive. The archive gets its end
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
-	w := &tarWriter{out: out, total: s.Size(selection), progress: progress}
+	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress}
 	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
 	err := s.Stream(withHardLinks(s.Entries(selection, false)), func(e *tree.Entry, content io.Reader) error {
@@ -48,37 +49,42 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 		err = w.archive.Close()
 	}
 	if err == nil {
-		_, err = w.pending.WriteTo(out)
-	} else if w.betweenEntries {
+		err = w.flush()
+	}
+	if err != nil && w.sent > 0 && !w.inContent() {
 		_, _ = out.Write(tarFailure) // err says more
 	}
 	return err
 }
 
-// tarWriter passes an archive on in pieces that end either between two entries, or short of a file's last byte.
+// tarWriter passes an archive on, and knows where a failure has cut it.
 type tarWriter struct {
-	archive        *tar.Writer // writes to pending
-	pending        bytes.Buffer
-	out            io.Writer
-	betweenEntries bool // where out stands
+	archive *tar.Writer // writes to pending
+	pending bytes.Buffer
+	out     io.Writer
+	sent    int64
+	// contents holds where those files' bytes start and end in the archive that are not all sent.
+	contents [][2]int64
 
 	done, total uint64
 	progress    func(done, total uint64) // may be nil
 }
 
 func (w *tarWriter) begin(e *tree.Entry) error {
-	if err := cmp.Or(w.archive.Flush(), w.passOn(true)); err != nil {
+	if err := cmp.Or(w.archive.Flush(), w.passOn()); err != nil {
 		return err
 	}
 	if err := w.archive.WriteHeader(tarHeader(e)); err != nil {
 		return fmt.Errorf("archive %q: %w", e.Path, err)
 	}
+	start := w.sent + int64(w.pending.Len())
+	w.contents = append(w.contents, [2]int64{start, start + e.Size})
 	return nil
 }
 
 // Write adds to the content of the entry that was begun.
 func (w *tarWriter) Write(data []byte) (int, error) {
-	if err := w.passOn(false); err != nil {
+	if err := w.passOn(); err != nil {
 		return 0, err
 	}
 	if w.done += uint64(len(data)); w.progress != nil {
@@ -87,14 +93,22 @@ func (w *tarWriter) Write(data []byte) (int, error) {
 	return w.archive.Write(data)
 }
 
-func (w *tarWriter) passOn(betweenEntries bool) error {
+func (w *tarWriter) passOn() error {
 	if w.pending.Len() < tarBufferBytes {
 		return nil
 	}
-	_, err := w.pending.WriteTo(w.out)
-	w.betweenEntries = betweenEntries && err == nil
+	return w.flush()
+}
+
+func (w *tarWriter) flush() error {
+	n, err := w.pending.WriteTo(w.out)
+	w.sent += n
+	w.contents = slices.DeleteFunc(w.contents, func(content [2]int64) bool { return content[1] <= w.sent })
 	return err
 }
+
+// inContent reports whether the next byte would be a file's. Tar then fails at the end of its input.
+func (w *tarWriter) inContent() bool { return len(w.contents) > 0 && w.contents[0][0] <= w.sent }
 
 func withHardLinks(entries iter.Seq2[*tree.Entry, error]) iter.Seq2[*tree.Entry, error] {
 	return func(yield func(*tree.Entry, error) bool) {

@@ -49,7 +49,8 @@ type enteredMount struct {
 
 // Review implements Tree.
 func (d *Disk) Review() *Review {
-	return &Review{disk: d, walked: newWalkLog(d.IgnoreInode), mounts: map[string]*mountTally{}}
+	named := func(path string) bool { return d.places[path] != nil && d.places[path].named }
+	return &Review{disk: d, leftOut: pathList{named: named}, walked: newWalkLog(d.IgnoreInode), mounts: map[string]*mountTally{}}
 }
 
 // Add takes the walk's nodes in order, as they are saved.
@@ -177,7 +178,9 @@ func (r *Review) coverage(mounts map[string]uint32, room int) *api.Coverage {
 	if size := c.SizeVT(); size > min(room, before+maxExcludeBytes) {
 		c.Exclude, c.Partial = nil, true
 	}
+	c.StopsAtNamed = len(r.leftOut.paths) > 0 // before its size is taken
 	r.leftOut.fit(min(room-c.SizeVT(), maxLeftOutBytes))
+	c.StopsAtNamed = c.StopsAtNamed && r.leftOut.named != nil
 	for _, path := range r.leftOut.paths {
 		c.LeftOut = append(c.LeftOut, []byte(path))
 	}

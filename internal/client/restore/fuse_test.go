@@ -1,0 +1,98 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// mountExFAT returns a volume that folds case and has private folders, as a Mac's does.
+// The kernel caches each spelling apart, until remount.
+func mountExFAT(t *testing.T) (dir string, remount func()) {
+	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	script := `which mount.exfat-fuse >/dev/null && truncate -s 20M $1 && mkfs.exfat $1 >/dev/null && losetup -f --show $1`
+	device, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", image).Output()
+	if err != nil {
+		t.Skip("this needs root, exfatprogs and exfat-fuse")
+	}
+	loop := strings.TrimSpace(string(device))
+	t.Cleanup(func() { assert.NoError(t, exec.Command("losetup", "-d", loop).Run()) })
+	mount := func() error {
+		return exec.CommandContext(t.Context(), "mount.exfat-fuse", "-o", "umask=077", loop, dir).Run()
+	}
+	if mount() != nil {
+		t.Skip("this user may not mount")
+	}
+	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	return dir, func() {
+		require.NoError(t, syscall.Unmount(dir, 0))
+		require.Eventually(t, func() bool { return mount() == nil }, time.Minute, 10*time.Millisecond)
+	}
+}
+
+func TestDeleteKnowsOtherSpellings(t *testing.T) {
+	g := newGateways(t)
+	dest, remount := mountExFAT(t)
+	g.madeOf("/share").Exclude = raw("Cache")
+	id := g.save(folder("Docs", 0o700), g.file("Docs/thesis", []byte("thesis")))
+	write(t, dest, map[string]string{"DOCS/thesis": "today", "DOCS/new": "", "cache/blob": "excluded"})
+	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"delete Docs/new", "spare cache"}, told)
+	remount()
+	require.Equal(t, map[string]string{"DOCS": "/", "DOCS/thesis": "thesis", "cache": "/", "cache/blob": "excluded"}, contents(t, dest))
+}
+
+func TestTwoSpellingsNeverPassForOneFile(t *testing.T) {
+	g := newGateways(t)
+	dest, remount := mountExFAT(t)
+	upper, lower := g.file("MARK.h", []byte("UPPER CASE, THE LONGER ONE")), g.file("mark.h", []byte("lower"))
+	upper.Mode, upper.ModTime = 0o700, savedTime.Truncate(2e9) // so that it can be kept
+	id := g.save(upper, lower)
+	interrupt(t, g, id, dest)
+	for _, options := range []client.RestoreOptions{{}, {Overwrite: true}, {Overwrite: true, ReadOptions: client.ReadOptions{Paths: []string{"mark.h"}}}} {
+		result, err := g.client("").Restore(t.Context(), id, dest, options)
+		require.Error(t, err)
+		require.EqualValues(t, 1, result.Missed)
+		remount()
+		require.Equal(t, map[string]string{"MARK.h": "UPPER CASE, THE LONGER ONE"}, contents(t, dest))
+	}
+}
+
+func TestFilesRestoredThroughFUSEAreOnTheDisk(t *testing.T) {
+	g, disk, dest := newGateways(t), t.TempDir(), t.TempDir()
+	if exec.CommandContext(t.Context(), "bindfs", disk, dest).Run() != nil {
+		t.Skip("this needs bindfs, and the right to mount")
+	}
+	t.Cleanup(func() { assert.NoError(t, exec.Command("fusermount", "-uz", dest).Run()) })
+	var entries []tree.Entry
+	for i := range 100 {
+		entries = append(entries, g.file(fmt.Sprint(i), random(byte(i), 5000)))
+	}
+	_, err := g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	for _, e := range entries {
+		file, err := os.Open(filepath.Join(disk, e.Path))
+		require.NoError(t, err)
+		var pages unix.Cachestat_t
+		err = unix.Cachestat(uint(file.Fd()), new(unix.CachestatRange), &pages, 0)
+		if require.NoError(t, file.Close()); err != nil {
+			t.Skip("this kernel does not say which pages are unwritten")
+		}
+		require.Zero(t, pages.Dirty+pages.Writeback, e.Path)
+	}
+}

@@ -1,0 +1,283 @@
+package restore
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// A merge first only renames, and keeps all that it replaces in the staging. If a lease still runs after the
+// last rename, it is committed: folders get their metadata, and what was kept goes. Otherwise it is undone (R15).
+
+// merged is what a merge has done in one folder of the destination.
+type merged struct {
+	name, path string
+	before     status
+	// from is where its entries were staged, and to the folder itself. They are open while it is being worked on.
+	from, to handle
+	staging  handle // of its file system
+	moves    []moved
+	below    []*merged
+}
+
+type moved struct {
+	name string
+	kept int // numbers what stood there, if anything did
+	// linked says that the entry took the name in one step, since what stood there got a further one.
+	linked, wasFolder bool
+}
+
+// asideMark starts the name of an entry that waits beside its place.
+const asideMark = ".lockvault-replaced-"
+
+func (j *job) mergedTop() *merged {
+	return &merged{before: j.before, from: j.staging, to: j.root, staging: j.staging}
+}
+
+// keptName is that of a replaced entry in a staging. No backup can hold a name with its own ID in it.
+func (j *job) keptName(kept int) string { return j.prefix + ".old-" + strconv.Itoa(kept) }
+
+// mergeRound puts all that is staged in place, or nothing.
+func (j *job) mergeRound() error {
+	top := j.mergedTop()
+	if err := j.merge(top); err != nil {
+		return j.undoAfter(err, top)
+	}
+	j.committed = true
+	return j.commit(top)
+}
+
+func (j *job) merge(m *merged) error {
+	names, err := m.from.names()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := j.mergeEntry(m, name); err != nil {
+			return err
+		}
+	}
+	return j.snapshot.EnsureLease()
+}
+
+// mergeEntry fails only for a reason to stop.
+func (j *job) mergeEntry(m *merged, name string) error {
+	if err := j.snapshot.EnsureLease(); err != nil {
+		return err
+	}
+	path := tree.Join(m.path, name)
+	err := j.replace(m, name, path)
+	switch {
+	case err == nil || errors.Is(err, ErrNotEmpty) || j.snapshot.Context().Err() != nil:
+		return err
+	case isApart(err) && j.merging && !j.repeating:
+		j.again, j.apart[m.path] = append(j.again, path), true
+		return nil
+	}
+	return j.miss(path, err)
+}
+
+func (j *job) replace(m *merged, name, path string) error {
+	present, err := m.to.stat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = move(m.from, name, m.to, name); err == nil {
+			m.note(moved{name: name})
+		} else if errors.Is(err, fs.ErrExist) && !j.Overwrite {
+			return inTheWay(path)
+		}
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	staged, err := m.from.stat(name)
+	if err != nil {
+		return err
+	}
+	if staged.isDir() && present.isDir() {
+		return j.mergeFolders(m, &merged{name: name, path: path, before: present})
+	}
+	if !j.Overwrite {
+		return inTheWay(path)
+	}
+	var folder *tree.Entry
+	if staged.isDir() {
+		folder = cmp.Or(j.folders[path], impliedFolder(path))
+	}
+	if err := j.obstacle(m.to, name, path, present, folder); err != nil {
+		return err
+	}
+	j.replaced++
+	step := moved{name: name, kept: j.replaced, wasFolder: present.isDir()}
+	kept := j.keptName(step.kept)
+	if step.linked = !staged.isDir() && !present.isDir() && m.to.link(name, m.staging, kept) == nil; step.linked {
+		err = m.from.rename(name, m.to, name)
+	} else {
+		err = j.displace(m, name, kept)
+	}
+	if err == nil {
+		m.note(step)
+	}
+	return err
+}
+
+func (m *merged) note(step moved) {
+	m.moves = append(m.moves, step)
+	afterRename()
+}
+
+func inTheWay(path string) error {
+	return fmt.Errorf("%q is there already, so %w", path, ErrNotEmpty)
+}
+
+// displace replaces in steps. What stands there leaves only once its replacement is beside it.
+func (j *job) displace(m *merged, name, kept string) error {
+	aside := asideMark + rand.Text()
+	if err := move(m.from, name, m.to, aside); err != nil {
+		return err
+	}
+	err := move(m.to, name, m.staging, kept)
+	if err != nil {
+		err = fmt.Errorf("move aside what is there: %v", err)
+	} else if err = move(m.to, aside, m.to, name); err != nil {
+		err = errors.Join(err, j.putBack(m, name, kept))
+	}
+	if err != nil {
+		return leftBehind(err, aside, removeAll(m.to, aside))
+	}
+	return nil
+}
+
+// putBack returns a replaced entry to its free name. If it cannot, the staging must stay.
+func (j *job) putBack(m *merged, name, kept string) error {
+	err := move(m.staging, kept, m.to, name)
+	if err == nil {
+		return nil
+	}
+	j.stranded = true
+	return fmt.Errorf("what was at %q is now %s in %s: %v", tree.Join(m.path, name), kept, j.name, err)
+}
+
+func (j *job) mergeFolders(in, m *merged) error {
+	if m.name == lostAndFound {
+		if _, err := namesIn(in.to, m.name); err != nil && in.from.rmdir(m.name) == nil {
+			return nil // it is root's, and the backup has nothing to put in it
+		}
+	}
+	return j.within(in, m, func() error {
+		in.below = append(in.below, m)
+		defer m.to.relock(m.before)
+		return j.merge(m)
+	})
+}
+
+// within opens both sides of a merged folder for some work.
+func (j *job) within(in, m *merged, work func() error) (err error) {
+	if v := j.volumes[m.path]; v != nil {
+		m.from, m.staging = v.staging, v.staging
+	} else {
+		staged, err := in.from.stat(m.name)
+		if err == nil {
+			m.from, err = in.from.enter(m.name, staged)
+		}
+		if m.staging = in.staging; err != nil {
+			return err
+		}
+		defer func() { _ = m.from.close() }()
+	}
+	if m.to, err = in.to.enter(m.name, m.before); err != nil {
+		return err
+	}
+	defer func() { _ = m.to.close() }()
+	return work()
+}
+
+// commit fails only for a reason to stop.
+func (j *job) commit(in *merged) error {
+	for _, step := range in.moves {
+		if err := j.dropKept(in, step); err != nil {
+			if err = j.miss(tree.Join(in.path, step.name), fmt.Errorf("it is in place, but some of what was there is left in %s: %w", j.name, err)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, m := range in.below {
+		if err := j.within(in, m, func() error { return j.commitFolder(in, m) }); err != nil {
+			if err = j.miss(m.path, err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dropKept removes a replaced folder. Other entries go with the staging.
+func (j *job) dropKept(in *merged, step moved) error {
+	if !step.wasFolder {
+		return nil
+	}
+	kept := j.keptName(step.kept)
+	found, err := in.staging.stat(kept)
+	if err == nil {
+		err = j.reportRemoved(in.staging, kept, tree.Join(in.path, step.name), found)
+	}
+	return cmp.Or(err, removeAll(in.staging, kept))
+}
+
+func (j *job) commitFolder(in, m *merged) error {
+	err := j.commit(m)
+	if err == nil && j.volumes[m.path] != nil && !j.stranded {
+		err = removeAll(m.to, j.name)
+	}
+	if err != nil {
+		m.to.relock(m.before)
+		return err
+	}
+	if err := j.settle(target{in: in.to, name: m.name, self: m.to}, m.path, m.before, false); err != nil || !j.singly() {
+		return err
+	}
+	return m.to.sync()
+}
+
+// undoAfter undoes a merge, and returns why with any failure to do so.
+func (j *job) undoAfter(why error, top *merged) error {
+	if err := j.undo(top); err != nil {
+		return fmt.Errorf("%w; part of the backup is still in place: %v", why, err)
+	}
+	return why
+}
+
+// undo goes on after a failure, and returns the first.
+func (j *job) undo(in *merged) (err error) {
+	for _, m := range in.below {
+		err = cmp.Or(err, j.within(in, m, func() error {
+			defer m.to.relock(m.before)
+			return j.undo(m)
+		}))
+	}
+	for _, step := range slices.Backward(in.moves) {
+		err = cmp.Or(err, j.undoMove(in, step))
+	}
+	if len(in.moves) == 0 {
+		return err
+	}
+	_ = target{in: in.to, name: ".", self: in.to}.setModTime(in.before.modified) // only its owner may
+	return cmp.Or(err, in.to.sync())
+}
+
+func (j *job) undoMove(in *merged, step moved) error {
+	if step.linked {
+		_ = in.to.link(step.name, in.from, step.name) // or else a resume fetches it again
+		return in.staging.rename(j.keptName(step.kept), in.to, step.name)
+	}
+	if err := move(in.to, step.name, in.from, step.name); err != nil || step.kept == 0 {
+		return err
+	}
+	return j.putBack(in, step.name, j.keptName(step.kept))
+}

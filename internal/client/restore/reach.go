@@ -1,0 +1,164 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A restore removes or replaces only what it was asked to, and what the backup can vouch for.
+// The pruner, the merge and a dry run all ask here.
+
+// reach says of which paths a backup can tell that they did not exist.
+type reach struct {
+	origin api.Origin
+	// named holds the paths that the backup was given, in the order of a tree.
+	named []string
+	held  snapshot.Selection // the outermost of those
+	// scope is nil if the backup records nothing of what it left out. It may lack more unless recorded is set.
+	scope, folded *source.Scope
+	recorded      bool
+	folding       bool // the destination was seen to take two spellings for one name
+}
+
+func newReach(manifest *api.Manifest) *reach {
+	r := &reach{
+		origin: manifest.Origin(), recorded: source.ScopeOf(manifest) != nil,
+		scope: source.KnownScope(manifest, nil), folded: source.KnownScope(manifest, fold),
+	}
+	r.setTop(impliedFolder(""))
+	return r
+}
+
+// setTop takes the backup's top folder. One that is implied was not named, whatever the manifest says.
+func (r *reach) setTop(top *tree.Entry) {
+	r.named, r.held = nil, nil
+	for _, path := range r.origin.Named {
+		place, _ := r.origin.Place("/" + path)
+		if place == "" && top.Implied && len(r.origin.Named) == 1 {
+			_, place = tree.Split(path)
+		}
+		if place != "" || !top.Implied {
+			r.named = append(r.named, place)
+		}
+	}
+	slices.SortFunc(r.named, tree.Compare)
+	for _, place := range r.named {
+		if !r.held.Contains(place) {
+			r.held = append(r.held, place)
+		}
+	}
+}
+
+// spares reports whether the backup may lack a path for another reason than that it did not exist.
+func (r *reach) spares(path string, isFolder bool) bool {
+	if !r.recorded && r.origin.Named != nil && !r.held.Contains(path) {
+		return true
+	}
+	return r.scope != nil && (r.scope.Spares(path, isFolder) || r.folding && r.folded.Spares(fold(path), isFolder))
+}
+
+// noteFolding takes a folder's names, before spares is asked about them.
+func (r *reach) noteFolding(in handle, names []string) {
+	r.folding = r.folding || r.scope != nil && foldsCase(in, names)
+}
+
+// followedLinkAt reports whether a path was named, or leads to one that was. The backup saves what a link there leads to.
+func (r *reach) followedLinkAt(path string) bool {
+	at, _ := slices.BinarySearchFunc(r.named, path, tree.Compare)
+	return at < len(r.named) && tree.Within(r.named[at], path)
+}
+
+var (
+	errFollowed  = errors.New("a link stands here, and the backup may hold what it leads to: remove the link, or restore to another folder and copy from there")
+	errOnlyLeads = errors.New("something else stands here, and the backup's folder only leads to other paths: move that away first")
+)
+
+// obstacle says why what stands at a path must not give way to the backup's entry. folder is that entry, if it is one.
+func (j *job) obstacle(in handle, name, path string, present status, folder *tree.Entry) error {
+	switch {
+	case present.kind == tree.Symlink && j.reach.followedLinkAt(path):
+		return errFollowed
+	case folder != nil && !present.isDir() && (folder.Implied || !j.selection.Contains(path)):
+		return errOnlyLeads
+	case folder != nil || !present.isDir():
+		return nil
+	case present.mounted:
+		return errMounted
+	}
+	return j.eachUnder(in, name, path, present, func(below string, found status) error {
+		if _, name := tree.Split(below); isStaging(name) || j.reach.spares(below, found.isDir()) {
+			return fmt.Errorf("the folder that stands here holds %q, which the backup does not speak for: move that away first", below)
+		}
+		return nil
+	})
+}
+
+// eachUnder visits all that is in a folder, a folder after its contents. It fails at a mount.
+func (j *job) eachUnder(in handle, name, path string, found status, visit func(string, status) error) error {
+	folder, leave, err := j.look(in, name, found)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	names, err := folder.names()
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	j.reach.noteFolding(folder, names)
+	for _, name := range names {
+		below, err := folder.stat(name)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			continue
+		case err != nil:
+		case below.startsVolume(found):
+			err = errMounted
+		case below.isDir():
+			err = j.eachUnder(folder, name, tree.Join(path, name), below, visit)
+		}
+		if err == nil {
+			err = visit(tree.Join(path, name), below)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// look opens a folder in order to read it. Unless in a dry run, it does so whatever the folder's mode, until leave.
+func (j *job) look(in handle, name string, found status) (folder handle, leave func(), err error) {
+	if j.DryRun || found.mode&ownerLooks == ownerLooks {
+		folder, err = in.openFolder(name)
+		return folder, func() { _ = folder.close() }, err
+	}
+	folder, err = in.enter(name, found)
+	return folder, func() { folder.relock(found); _ = folder.close() }, err
+}
+
+// reportRemoved tells of all that goes with a folder which an entry of another kind replaces.
+func (j *job) reportRemoved(in handle, name, path string, found status) error {
+	return j.eachUnder(in, name, path, found, func(below string, _ status) error {
+		j.noteDeleted(below)
+		return nil
+	})
+}
+
+func (j *job) noteDeleted(path string) {
+	j.result.Deleted++
+	j.tell(Deleted, path)
+}
+
+func (j *job) tell(action Action, path string) {
+	if j.Changed != nil {
+		j.Changed(action, path)
+	}
+}

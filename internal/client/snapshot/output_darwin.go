@@ -1,0 +1,8 @@
+package snapshot
+
+import "errors"
+
+// sureRoom is PIPE_BUF: what a pipe that has any room takes without a wait.
+const sureRoom = 512
+
+func writeWhatFits(int, []byte) (int, error) { return 0, errors.ErrUnsupported }

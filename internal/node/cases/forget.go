@@ -1,0 +1,43 @@
+package cases
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// blurred returns what a redacted copy keeps of the record of what its backup left out. Nothing in it has the last
+// name of one of the paths. It covers all that the record did, so a rollback to the copy spares no less.
+func blurred(c *api.Coverage, paths []string) *api.Coverage {
+	names := make([]string, len(paths))
+	for i, path := range paths {
+		_, names[i] = tree.Split(path)
+	}
+	tells := func(part string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(part, name) })
+	}
+	kept := &api.Coverage{Partial: true, TopBytes: c.TopBytes, Mounts: c.Mounts} // it lacks the paths too
+	for _, pattern := range c.Exclude {
+		parts := strings.Split(string(pattern), "/")
+		if strings.HasPrefix(parts[0], "!") && slices.ContainsFunc(parts, tells) {
+			continue
+		}
+		for i, part := range parts {
+			if part != "." && part != "**" && tells(part) {
+				parts[i] = "*"
+			}
+		}
+		kept.Exclude = append(kept.Exclude, []byte(strings.Join(parts, "/")))
+	}
+	kept.StopsAtNamed = c.StopsAtNamed
+	for _, path := range c.LeftOut {
+		parts := strings.Split(string(path), "/")
+		if at := slices.IndexFunc(parts, tells); at >= 0 {
+			parts, kept.StopsAtNamed = parts[:at], false
+		}
+		kept.LeftOut = append(kept.LeftOut, []byte(strings.Join(parts, "/")))
+	}
+	return kept
+}

@@ -1,0 +1,13 @@
+# C6: A restore without --overwrite replaced files
+
+Fixed. Without `--overwrite`, no rename replaces anything.
+
+**How it showed.** A file saved in the destination while the restore ran, and files in `.snapshot`, were replaced with exit 0.
+
+**Cause.** The destination was judged once, at the start, and a plain rename put the entries in place.
+
+**Fix.** Renames to a name that should be free use `RENAME_NOREPLACE`, or look just before where that is lacking, as on NFS and Windows. A name in the way stops the restore, undoes its renames, and keeps the staging for a resume.
+
+**Test.** `TestWithoutOverwriteNothingIsReplaced`, and the script `restore-replaces-without-overwrite`.
+
+**Cost.** None on local disks.
