@@ -26,6 +26,8 @@ const (
 	// Its paths, written out in full.
 	maxNodePathBytes = 1 << 20
 	maxLevel         = 12
+	// More than fit as pointers. A hole takes two bytes in a node, and many more in memory.
+	maxNodeExtents = 1 << 16
 )
 
 // How a pointer's ref is written.
@@ -209,6 +211,9 @@ func validPointer(p *vault.Pointer) bool {
 
 // extents appends count extents of the level to list.
 func (p *parser) extents(list []Extent, count, level int) []Extent {
+	if len(list)+count > maxNodeExtents {
+		p.fail(errEncoding)
+	}
 	for ; count > 0 && p.err == nil; count-- {
 		list = append(list, Extent{})
 		x := &list[len(list)-1]

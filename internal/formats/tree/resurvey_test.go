@@ -78,7 +78,7 @@ func TestR2_AResurveyReadsLittleAndFindsWhatASurveyDoes(t *testing.T) {
 		earlier := root
 		root = build(t, s, entries)
 		_, start := s.Counts()
-		summary, err = tree.Resurvey(t.Context(), root, earlier, stored(t, summary), s.Fetch)
+		summary, err = tree.Vet(nil).Resurvey(t.Context(), root, earlier, stored(t, summary), s.Fetch)
 		require.NoError(t, err)
 		_, middle := s.Counts()
 		want, err := tree.Survey(t.Context(), root, s.Fetch)
@@ -99,7 +99,7 @@ func TestAResurveyDoesWithoutAnEarlierTreeThatIsLost(t *testing.T) {
 	summary, err := tree.Survey(t.Context(), earlier, s.Fetch)
 	require.NoError(t, err)
 	root := build(t, s, entries[:len(entries)-1])
-	got, err := tree.Resurvey(t.Context(), root, earlier, summary, func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+	got, err := tree.Vet(nil).Resurvey(t.Context(), root, earlier, summary, func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 		if pointers[0] == earlier {
 			return nil, vault.Damaged
 		}

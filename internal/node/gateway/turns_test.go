@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+func TestACredentialWaitsOnlyForItsOwnSurveys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all turns
+		var leaves []func()
+		for _, name := range []string{"a", "a", "a", "a", "b"} {
+			leave, err := all.enter(t.Context(), name)
+			require.NoError(t, err)
+			leaves = append(leaves, leave)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := all.enter(ctx, "a")
+		require.ErrorIs(t, err, vault.Unavailable)
+		for _, leave := range leaves {
+			leave()
+		}
+		require.Empty(t, all.lines)
+	})
+}
