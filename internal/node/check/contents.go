@@ -24,11 +24,13 @@ const (
 	spareReads = 16
 )
 
+type mender = func(context.Context, []vault.Pointer) (bad, misnamed refset.Set, err error)
+
 // contents opens each stored chunk once with the key that a tree holds for it.
 // That finds wrong bytes even under good checksums, and has them mended.
 type contents struct {
 	*service
-	mend func(context.Context, []vault.Pointer) (bad, misnamed refset.Set, err error)
+	mend mender // for files' chunks
 	// suspect chunks are mended even if they open.
 	suspect refset.Set
 
@@ -110,7 +112,7 @@ func (c *contents) openChunks(ctx context.Context, pointers []vault.Pointer) err
 		}
 	}
 	c.mu.Unlock()
-	err := c.examine(ctx, own)
+	err := c.examine(ctx, own, c.mend)
 	if err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -127,7 +129,7 @@ func (c *contents) fetchTree(ctx context.Context, pointers []vault.Pointer) ([][
 	if vault.KindOf(err) != vault.Damaged && !slices.ContainsFunc(pointers, c.suspects) {
 		return plains, err
 	}
-	if err := c.examine(ctx, pointers); err != nil {
+	if err := c.examine(ctx, pointers, c.mendNodes); err != nil {
 		return nil, err
 	}
 	return c.Chunks(ctx, pointers)
@@ -136,7 +138,7 @@ func (c *contents) fetchTree(ctx context.Context, pointers []vault.Pointer) ([][
 func (c *contents) suspects(p vault.Pointer) bool { return c.suspect.Has(p.Ref) }
 
 // examine mends what it can of the chunks that are wrong, and notes the rest.
-func (c *contents) examine(ctx context.Context, pointers []vault.Pointer) error {
+func (c *contents) examine(ctx context.Context, pointers []vault.Pointer, mend mender) error {
 	var wrong, others []vault.Pointer
 	for _, p := range pointers {
 		if c.suspects(p) {
@@ -148,7 +150,7 @@ func (c *contents) examine(ctx context.Context, pointers []vault.Pointer) error 
 	if err := c.sift(ctx, others, &wrong); err != nil || len(wrong) == 0 {
 		return err
 	}
-	bad, misnamed, err := c.mend(ctx, wrong)
+	bad, misnamed, err := mend(ctx, wrong)
 	if err != nil {
 		return err
 	}
@@ -181,8 +183,14 @@ func (c *contents) sift(ctx context.Context, pointers []vault.Pointer, wrong *[]
 }
 
 func (s *service) mend(ctx context.Context, pointers []vault.Pointer) (bad, misnamed refset.Set, err error) {
-	return s.Repair.Mend(ctx, pointers, func(p *vault.Pointer, sealed []byte) bool {
-		_, err := s.Codec.Open(nil, &p.Key, sealed)
-		return err == nil
-	})
+	return s.Repair.Mend(ctx, pointers, s.opens)
+}
+
+func (s *service) mendNodes(ctx context.Context, pointers []vault.Pointer) (bad, misnamed refset.Set, err error) {
+	return s.Repair.MendNodes(ctx, pointers, s.opens)
+}
+
+func (s *service) opens(p *vault.Pointer, sealed []byte) bool {
+	_, err := s.Codec.Open(nil, &p.Key, sealed)
+	return err == nil
 }

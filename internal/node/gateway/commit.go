@@ -16,9 +16,17 @@ import (
 // maxManifestBytes bounds a backup's paths and labels, which go through the log.
 const maxManifestBytes = 64 << 10
 
+// maxNamedBytes bounds one of those paths. A case looks under each of its folders.
+const maxNamedBytes = 4096
+
 func checkManifest(manifest *api.Manifest) error {
 	if size := manifest.SizeVT(); manifest == nil || size > maxManifestBytes {
 		return vault.Errorf(vault.Invalid, "the backup's paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
+	}
+	for _, path := range manifest.Paths {
+		if len(path) > maxNamedBytes {
+			return vault.Errorf(vault.Invalid, "a path that the backup names takes %d bytes; the limit is %d", len(path), maxNamedBytes)
+		}
 	}
 	return nil
 }
@@ -117,7 +125,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err := g.awaitReadable(ctx, u, word, manifest.IsStream()); err != nil {
 		return commit, err
 	}
-	charge, err := g.Quotas.Charge(ctx, u.Upload, summary.Refs, rights.parent)
+	charge, err := g.Quotas.Charge(ctx, u.Upload, summary.Refs, rights.parent, manifest.SizeVT())
 	if err != nil {
 		return commit, err
 	}

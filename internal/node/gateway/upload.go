@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -11,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
+	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
 const (
@@ -18,9 +20,14 @@ const (
 	renewsPerTimeout = 5
 	// longestRenewal bounds how long an upload can keep a cleanup cycle waiting.
 	longestRenewal = 3 * time.Second
+	// checkpointBytes is about what a checkpoint of nothing leaves in the catalog.
+	checkpointBytes = 64
 )
 
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+	if err := g.admitEntry(from, request); err != nil {
+		return nil, err
+	}
 	// The parent's key is fetched while the log is written.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
@@ -61,6 +68,17 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	return reply, nil
 }
 
+// admitEntry holds what a Begin or its withdrawal will log against the source's quota.
+func (g *Gateway) admitEntry(from *vault.Identity, request *api.BeginRequest) error {
+	if !from.Owns(request.Source) {
+		return nil // it will be refused, and must not count against that source
+	}
+	if request.Nonce == 0 { // so that the upload gets the ID that is counted
+		request.Nonce, request.AskedAt = rand.Uint64()|1, g.Clock.Now().UnixMilli()
+	}
+	return g.Quotas.AdmitEntry(twin.UploadFor(from, g.Twin.UploadID(request), request), 0)
+}
+
 func (g *Gateway) renew(ctx context.Context, from *vault.Identity, request *api.RenewRequest) (*api.RenewReply, error) {
 	u, err := g.upload(ctx, from, request.Upload)
 	if err != nil {
@@ -74,6 +92,13 @@ func (g *Gateway) renew(ctx context.Context, from *vault.Identity, request *api.
 }
 
 func (g *Gateway) checkpoint(ctx context.Context, u *upload, grants [][]byte) error {
+	size := 0
+	for _, grant := range grants {
+		size += len(grant)
+	}
+	if err := g.Quotas.AdmitEntry(u.Upload, size+checkpointBytes); err != nil {
+		return err
+	}
 	joined, err := g.join(ctx, u)
 	if err != nil {
 		return err
@@ -114,6 +139,9 @@ func (g *Gateway) disownParent(ctx context.Context, u *upload, missed refset.Set
 
 func (g *Gateway) abort(ctx context.Context, from *vault.Identity, request *api.AbortRequest) (*api.Empty, error) {
 	if request.Unanswered != nil {
+		if err := g.admitEntry(from, request.Unanswered); err != nil {
+			return nil, err
+		}
 		return &api.Empty{}, g.Twin.Withdraw(ctx, from, request.Unanswered)
 	}
 	u, err := g.upload(ctx, from, request.Upload)

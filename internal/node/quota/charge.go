@@ -24,7 +24,8 @@ const (
 
 // Charge returns what to record with a backup, or fails as Full if that is over its quota. It gives nil
 // for a source with none. Sizes come from the packs, since those in a tree are the client's word.
-func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRefs refset.Set) (*catalog.Charge, error) {
+// The log holds it against any backups that are committed meanwhile.
+func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRefs refset.Set, manifestBytes int) (*catalog.Charge, error) {
 	limit := s.limitOf(u)
 	if limit == 0 {
 		return nil, nil
@@ -43,6 +44,16 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 	if parent == nil {
 		parentRefs = nil
 	}
+	record := max(recordBytes, uint64(manifestBytes+len(refs.Encode())))
+	allow := func(charge *catalog.Charge, total uint64) *catalog.Charge {
+		if charge.Allowance = (&catalog.Allowance{Bytes: limit - total}); newest != nil {
+			charge.Allowance.After = newest.Position()
+		}
+		if record > recordBytes {
+			charge.Record = record
+		}
+		return charge
+	}
 	wholeKnown := parent == nil || parent.Charge != nil
 	added := refs.Without(parentRefs)
 	var charge *catalog.Charge
@@ -53,9 +64,9 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 		}
 		charge = &catalog.Charge{Whole: parent.GetCharge().GetWhole() + bound, Added: bound, Parent: parent.GetId(), Rough: true}
 		earlier := newest.GetCharge().GetAllWholes()
-		charge.AllWholes = earlier + recordBytes + charge.Whole
+		charge.AllWholes = earlier + record + charge.Whole
 		if (newest == nil || earlier > 0) && charge.AllWholes <= limit/2 && s.sender(u.Source).trust(bound, limit) {
-			return charge, nil
+			return allow(charge, charge.AllWholes), nil
 		}
 	}
 
@@ -63,7 +74,7 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 	if used.backups >= maxBackups {
 		return nil, vault.Errorf(vault.Full, "source %q has %d backups, which is the most that a quota allows", u.Source, used.backups)
 	}
-	if charge != nil && used.atMost+recordBytes+charge.Added <= limit/2 && charge.Whole <= limit/2 {
+	if charge != nil && used.atMost+record+charge.Added <= limit/2 && charge.Whole <= limit/2 {
 		s.sender(u.Source).foundRoom()
 	} else {
 		var err error
@@ -71,19 +82,22 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 			return nil, err
 		}
 	}
-	charge.AllWholes = used.wholes + recordBytes + charge.Whole
-	if used.atMost+recordBytes+charge.Added <= limit {
-		return charge, nil
+	charge.AllWholes = used.wholes + record + charge.Whole
+	if total := used.atMost + record + charge.Added; total <= limit {
+		return allow(charge, total), nil
 	}
 	stored, err := s.exactly(ctx, used)
-	if err == nil && stored+recordBytes+charge.Added > limit {
-		err = overQuota(u.Source, limit, stored)
+	if err != nil {
+		return nil, err
 	}
-	return charge, err
+	if total := stored + record + charge.Added; total <= limit {
+		return allow(charge, total), nil
+	}
+	return nil, overQuota(u.Source, limit, stored)
 }
 
 // trust reports whether a backup may rest on the sum in the newest one. That sum lacks backups that
-// were committed side by side, so each node trusts it for only so much before it adds the source up.
+// were committed at both sites at once, so each node trusts it for only so much before it adds the source up.
 func (from *sender) trust(size, limit uint64) bool {
 	from.mu.Lock()
 	defer from.mu.Unlock()

@@ -29,6 +29,10 @@ type laptop struct {
 	serial     uint64
 	measures   atomic.Int64
 	unrecorded bool // its charges are not stored, as without a quota
+
+	elsewhere     bool // its commits reach this log from the twin, and so cannot be refused
+	manifestBytes int
+	refusal       error // that the log is to give
 }
 
 func newLaptop(t *testing.T, limit uint64) *laptop {
@@ -42,7 +46,7 @@ func newLaptop(t *testing.T, limit uint64) *laptop {
 
 func (l *laptop) log(command *catalog.Command) {
 	_, err := l.config.Log.Propose(l.t.Context(), rsm.Catalog, command.Encode())
-	require.NoError(l.t, err)
+	require.ErrorIs(l.t, err, l.refusal)
 }
 
 // prepare charges a backup that keeps all of the newest one's chunks, and returns how to commit it.
@@ -64,9 +68,11 @@ func (l *laptop) prepare() (commit func(), err error) {
 	}
 	refs := inherited.Clone()
 	refs.Add(vault.Ref{Pack: packID})
-	charge, err := l.Charge(l.t.Context(), u, refs, inherited)
+	charge, err := l.Charge(l.t.Context(), u, refs, inherited, l.manifestBytes)
 	if l.unrecorded {
 		charge = nil
+	} else if l.elsewhere && err == nil {
+		charge.Allowance = nil
 	}
 	return func() {
 		_, parts := catalog.Staged(id, 0, [][]byte{refs.Encode()})
@@ -117,6 +123,7 @@ func TestBackupsWithNoChargeAreNotEachChargedWhole(t *testing.T) {
 func TestBackupsSideBySideCannotHideFromTheSumForLong(t *testing.T) {
 	const fit, round = 1000, 200
 	l := newLaptop(t, fit*perBackup)
+	l.elsewhere = true
 	for made := 0; ; made += round {
 		require.LessOrEqual(t, made, fit+round)
 		var commits []func()
@@ -133,4 +140,31 @@ func TestBackupsSideBySideCannotHideFromTheSumForLong(t *testing.T) {
 			commit()
 		}
 	}
+}
+
+func TestTheLogHoldsBackupsSideBySideToTheQuota(t *testing.T) {
+	const fit = 5
+	l := newLaptop(t, fit*perBackup)
+	var commits []func()
+	for range 2 * fit {
+		commit, err := l.prepare()
+		require.NoError(t, err)
+		commits = append(commits, commit)
+	}
+	for n, commit := range commits {
+		if n == fit {
+			l.refusal = vault.Busy
+		}
+		commit()
+	}
+	require.EqualValues(t, fit*perBackup, l.used())
+}
+
+func TestALargeManifestIsCharged(t *testing.T) {
+	l := newLaptop(t, 1<<30)
+	l.manifestBytes = 60_000
+	commit, err := l.prepare()
+	require.NoError(t, err)
+	commit()
+	require.InDelta(t, chunkBytes+l.manifestBytes, l.used(), 100)
 }

@@ -25,9 +25,8 @@ import (
 )
 
 const (
-	maxQuotas = 1024
-	// recordBytes is charged for each backup, for its records and key shards.
-	recordBytes = 4 << 10
+	maxQuotas   = 1024
+	recordBytes = catalog.LeastRecordBytes
 	// maxBackups bounds the work of adding up a source that has a quota.
 	maxBackups  = 20_000
 	maxSenders  = 1 << 16

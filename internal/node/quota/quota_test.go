@@ -77,6 +77,26 @@ func TestASourceAtItsQuotaMaySendOnlyASlightPartAndCommitNothing(t *testing.T) {
 	}
 	require.NoError(t, s.Admit(u, slightBytes))
 	require.ErrorIs(t, s.Admit(u, 1), vault.Full)
-	_, err := s.Charge(t.Context(), u, nil, nil)
+	_, err := s.Charge(t.Context(), u, nil, nil, 0)
 	require.ErrorIs(t, err, vault.Full)
+}
+
+func TestEntriesThatLeadToNoBackupAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fit = 10
+		s := newService(t, &site.Quota{Sources: "*", Bytes: fit * recordBytes})
+		enter := func(source string, serial uint64, bytes int) error {
+			id := vault.NewBackupID(0, 0, 1, serial)
+			return s.AdmitEntry(&catalog.Upload{Id: id[:], Source: source}, bytes)
+		}
+		for serial := range uint64(wasteAllowed * fit) {
+			require.NoError(t, enter("laptop", serial, 0))
+			time.Sleep(recountAfter)
+		}
+		require.ErrorIs(t, enter("laptop", 0, 0), vault.Full)
+		require.NoError(t, enter("server", 0, wasteAllowed*fit*recordBytes))
+		require.ErrorIs(t, enter("server", 0, 1), vault.Full, "checkpoints count too")
+		time.Sleep(wasteFor + time.Second)
+		require.NoError(t, enter("laptop", 0, 0))
+	})
 }

@@ -29,12 +29,14 @@ type sender struct {
 	stored, open, wasted uint64
 	added                bool // stored has been added up
 
+	logged uint64 // by uploads that are not committed
+
 	trusted uint64 // committed through this node since it last found room
 }
 
 type sent struct {
-	bytes uint64
-	last  time.Time
+	bytes, logged uint64
+	last          time.Time
 }
 
 func (s *Service) sender(source string) *sender {
@@ -73,22 +75,53 @@ func (s *Service) Admit(u *catalog.Upload, bytes int) error {
 	case from.wasted/wasteAllowed >= limit:
 		return vault.Errorf(vault.Full, "source %q has lately sent %d times its quota in backups that failed: try again in an hour", u.Source, wasteAllowed)
 	}
-	if from.uploads[u.ID()] == nil {
-		from.uploads[u.ID()] = new(sent)
-	}
-	*from.uploads[u.ID()] = sent{from.uploads[u.ID()].bytes + uint64(bytes), time.Now()}
+	from.heard(u.ID()).bytes += uint64(bytes)
 	from.open += uint64(bytes)
 	return nil
+}
+
+// AdmitEntry fails as Full if an upload may not put a record and this many more bytes in the log. A source
+// that is at its quota may, since that is also how it learns that a backup was not made.
+func (s *Service) AdmitEntry(u *catalog.Upload, bytes int) error {
+	limit := s.limitOf(u)
+	if limit == 0 {
+		return nil
+	}
+	from := s.sender(u.Source)
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	if time.Since(from.counted) > recountAfter {
+		s.recount(from)
+	}
+	upload := from.uploads[u.ID()]
+	if from.logged/wasteAllowed >= limit || upload == nil && len(from.uploads) >= maxBackups {
+		return vault.Errorf(vault.Full, "source %q has lately begun more backups that it did not commit than its quota allows: try again in an hour", u.Source)
+	}
+	if upload == nil {
+		bytes += recordBytes
+	}
+	from.heard(u.ID()).logged += uint64(bytes)
+	from.logged += uint64(bytes)
+	return nil
+}
+
+func (from *sender) heard(id vault.BackupID) *sent {
+	if from.uploads[id] == nil {
+		from.uploads[id] = new(sent)
+	}
+	from.uploads[id].last = time.Now()
+	return from.uploads[id]
 }
 
 func (s *Service) recount(from *sender) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	from.counted, from.added, from.stored, from.open, from.wasted = time.Now(), false, 0, 0, 0
+	from.logged = 0
 	for id, upload := range from.uploads {
 		switch {
 		case catalog.GetUpload(state, id) != nil:
-			from.open += upload.bytes
+			from.open, from.logged = from.open+upload.bytes, from.logged+upload.logged
 			continue
 		case time.Since(upload.last) > wasteFor:
 			delete(from.uploads, id)
@@ -98,11 +131,12 @@ func (s *Service) recount(from *sender) {
 		kept := uint64(0)
 		if b := catalog.GetBackup(state, id); b != nil {
 			kept = 2*b.Charge.GetWhole() + recordBytes // a batch may have been sent twice
+			upload.logged = 0
 		}
-		if upload.bytes <= kept {
+		if from.logged += upload.logged; upload.bytes <= kept && upload.logged == 0 {
 			delete(from.uploads, id)
 			continue
 		}
-		from.wasted += upload.bytes - kept
+		from.wasted += upload.bytes - min(kept, upload.bytes)
 	}
 }

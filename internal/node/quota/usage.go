@@ -46,11 +46,11 @@ func (s *Service) usageOf(source string) (used usage) {
 		if parent, none := vault.ID16[vault.BackupID](charge.Parent); none == nil && earlier[parent] {
 			charged.parent, bytes, rough = parent, charge.Added, charge.Rough
 		}
-		used.wholes += recordBytes + charge.Whole
-		if used.atMost += recordBytes + bytes; rough {
+		used.wholes += charge.RecordBytes() + charge.Whole
+		if used.atMost += charge.RecordBytes() + bytes; rough {
 			used.rough, bytes = append(used.rough, charged), 0
 		}
-		used.sure += recordBytes + bytes
+		used.sure += charge.RecordBytes() + bytes
 		earlier[id], previous = true, id
 	}
 	used.backups = uint64(len(earlier))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -63,13 +64,22 @@ func (o Origin) Places(paths []string) (places []string) {
 	return places
 }
 
-// Readings returns the absolute paths that a relative one would be, had the top been a named folder or one above.
-func (o Origin) Readings(path string) (absolute []string) {
+// Readings yields the absolute paths that a relative one would be, had the top been a named folder or one above.
+// It makes them one at a time: together they take the square of a named path's length.
+func (o Origin) Readings(path string) iter.Seq[string] {
+	var folders []string
 	for _, folder := range o.Named {
 		for more := true; more; folder, _ = tree.Split(folder) {
-			absolute, more = append(absolute, "/"+tree.Join(folder, path)), folder != ""
+			folders, more = append(folders, folder), folder != ""
 		}
 	}
-	slices.Sort(absolute)
-	return slices.Compact(absolute)
+	slices.Sort(folders)
+	folders = slices.Compact(folders)
+	return func(yield func(string) bool) {
+		for _, folder := range folders {
+			if !yield("/" + tree.Join(folder, path)) {
+				return
+			}
+		}
+	}
 }

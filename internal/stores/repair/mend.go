@@ -20,6 +20,18 @@ var mendMethod = wire.NewMethod[MendRequest, Empty]("repair.mend", vault.RoleNod
 // bytes are given up except for ones that open. It returns the chunks that this site still cannot give,
 // and apart from them the misnamed: slots that hold another chunk than the pointer's key names.
 func (s *Service) Mend(ctx context.Context, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool) (bad, misnamed refset.Set, err error) {
+	return s.mend(ctx, pointers, opens, false)
+}
+
+// MendNodes is Mend for a tree's own nodes. A commit opened those with these keys, so even a root, which is stored
+// without a name, is spoilt if it does not open. A file's key for such a slot is only its client's word.
+func (s *Service) MendNodes(ctx context.Context, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool) (bad, misnamed refset.Set, err error) {
+	return s.mend(ctx, pointers, opens, true)
+}
+
+func (s *Service) mend(
+	ctx context.Context, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool, proven bool,
+) (bad, misnamed refset.Set, err error) {
 	byPack := map[vault.PackID][]vault.Pointer{}
 	bad, misnamed = refset.Set{}, refset.Set{}
 	for _, p := range pointers {
@@ -32,7 +44,7 @@ func (s *Service) Mend(ctx context.Context, pointers []vault.Pointer, opens func
 	for id, own := range byPack {
 		slices.SortFunc(own, func(a, b vault.Pointer) int { return a.Ref.Compare(b.Ref) })
 		own = slices.CompactFunc(own, func(a, b vault.Pointer) bool { return a.Ref == b.Ref })
-		left, err := s.mendPack(ctx, id, own, opens, misnamed)
+		left, err := s.mendPack(ctx, id, own, opens, proven, misnamed)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -44,7 +56,7 @@ func (s *Service) Mend(ctx context.Context, pointers []vault.Pointer, opens func
 }
 
 func (s *Service) mendPack(
-	ctx context.Context, id vault.PackID, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool, misnamed refset.Set,
+	ctx context.Context, id vault.PackID, pointers []vault.Pointer, opens func(*vault.Pointer, []byte) bool, proven bool, misnamed refset.Set,
 ) (bad refset.Slots, err error) {
 	refs, here := make([]vault.Ref, len(pointers)), s.self.SiteID()
 	for i := range pointers {
@@ -75,7 +87,7 @@ func (s *Service) mendPack(
 		case sound:
 		case ours[i].Sealed == nil:
 			bad = bad.With(p.Ref.Slot)
-		case name == p.Key.ID() || name == vault.ChunkID{} || mended.Has(p.Ref.Slot):
+		case name == p.Key.ID() || proven && name == vault.ChunkID{} || mended.Has(p.Ref.Slot):
 			bad, wrong = bad.With(p.Ref.Slot), wrong.With(p.Ref.Slot)
 		default: // a tree that names another chunk's slot must not spoil it for those that share it
 			misnamed.Add(p.Ref)

@@ -30,7 +30,7 @@ func (s *Service) BeginCopy(ctx context.Context, original *catalog.Backup) (*cat
 	if err := s.expectTwin(ctx); err != nil {
 		return nil, err
 	}
-	return s.OpenUpload(ctx, s.uploadID(new(api.BeginRequest)), &catalog.Begin{
+	return s.OpenUpload(ctx, s.UploadID(new(api.BeginRequest)), &catalog.Begin{
 		Upload: &catalog.Upload{Source: original.Source, Replaces: &catalog.Replaces{Original: original.Id}},
 	})
 }

@@ -1,0 +1,16 @@
+# A14: A padded chunk spent other sources' quotas
+
+Fixed. A gateway refuses a chunk that is larger than sealing can make it.
+
+## How it showed
+
+A client stored 200 bytes as 4 MB, with a skippable zstd frame. Another source's backup of those 200 bytes was refused as over its quota of 1 MiB.
+
+## Cause and fix
+
+Rule R1 checked only the plain bytes. The gateway now also requires the sealed size to be at most the plain size and `chunk.Overhead`, which every release's
+client keeps to. Chunks that were stored padded stay as they are, and restore. A check of a Put now also stops once its caller has gone.
+
+## Test
+
+`TestR1_APaddedChunkDoesNotUseUpAnotherSourcesQuota`. The fix costs nothing.
