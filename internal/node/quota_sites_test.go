@@ -27,7 +27,9 @@ func TestAQuotaHoldsAcrossBothSites(t *testing.T) {
 		})
 		var both sync.WaitGroup
 		for i, name := range siteNames {
-			both.Go(func() { _, _ = s.client(name).Backup(t.Context(), noise(uint64(i), 300<<10), client.BackupOptions{Source: "db"}) })
+			both.Go(func() {
+				_, _ = s.client(name).Backup(t.Context(), noise(uint64(i), 300<<10), client.BackupOptions{Source: "db"})
+			})
 		}
 		both.Wait()
 		usage, err := admin.Usage(t.Context(), "db")
