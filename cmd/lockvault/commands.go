@@ -22,6 +22,7 @@ func (a *app) commands() []commandGroup {
 			a.holdCommand(),
 			a.releaseCommand(), a.holdsCommand(),
 			a.eraseCommand(),
+			a.reinstateCommand(),
 			a.redactCommand(),
 			a.caseCommand(),
 			a.receiptCommand(),

@@ -31,6 +31,7 @@ The receipt goes to $XDG_STATE_HOME/lockvault/receipts unless --receipt names a 
 	}
 	receiptPath := command.Flags().String("receipt", "", "write the receipt to this new `FILE`")
 	reference, source, yes := caseFlag(command), sourceFlag(command), yesFlag(command)
+	source.ToErase = true
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
 		c, id, err := a.chosenBackup(ctx, args[0], *source)

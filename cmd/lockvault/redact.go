@@ -53,6 +53,7 @@ and erases the original, all in one change. A locked or held backup is refused w
 		Args: cobra.ExactArgs(1),
 	}
 	paths, reference, source, yes := pathsToRemove(command), caseFlag(command), sourceFlag(command), yesFlag(command)
+	source.ToErase = true
 	command.MarkFlagsOneRequired("path", "case")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()

@@ -2133,7 +2133,13 @@ type Adopt struct {
 	// Releases up to 0.4.0 did not set it, and compared records by their numbers.
 	ByName bool `protobuf:"varint,110,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
 	// The commit's intent, if the sender has yet to hear the decision on it.
-	Pending       *Intent `protobuf:"bytes,111,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending *Intent `protobuf:"bytes,111,opt,name=pending,proto3" json:"pending,omitempty"`
+	// It holds only some of done or of events, ahead of the record.
+	Ahead bool `protobuf:"varint,112,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// With a tombstone: the sender's calendar.
+	Date int64 `protobuf:"varint,113,opt,name=date,proto3" json:"date,omitempty"`
+	// In place of a record: make the backup that this site has held back live again, and audit this.
+	Reinstate     *audit.Event `protobuf:"bytes,114,opt,name=reinstate,proto3" json:"reinstate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2227,6 +2233,27 @@ func (x *Adopt) GetByName() bool {
 func (x *Adopt) GetPending() *Intent {
 	if x != nil {
 		return x.Pending
+	}
+	return nil
+}
+
+func (x *Adopt) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
+}
+
+func (x *Adopt) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Adopt) GetReinstate() *audit.Event {
+	if x != nil {
+		return x.Reinstate
 	}
 	return nil
 }
@@ -2428,7 +2455,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xcd\x02\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xad\x03\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
@@ -2438,7 +2465,10 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06events\x18( \x03(\v2\x16.lockvault.audit.EventR\x06events\x12\x16\n" +
 	"\x06erased\x18\x06 \x01(\bR\x06erased\x12\x17\n" +
 	"\aby_name\x18n \x01(\bR\x06byName\x123\n" +
-	"\apending\x18o \x01(\v2\x19.lockvault.catalog.IntentR\apending\"7\n" +
+	"\apending\x18o \x01(\v2\x19.lockvault.catalog.IntentR\apending\x12\x14\n" +
+	"\x05ahead\x18p \x01(\bR\x05ahead\x12\x12\n" +
+	"\x04date\x18q \x01(\x03R\x04date\x124\n" +
+	"\treinstate\x18r \x01(\v2\x16.lockvault.audit.EventR\treinstate\"7\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asourcesB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
@@ -2551,11 +2581,12 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	7,  // 51: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
 	37, // 52: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
 	30, // 53: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	37, // 54: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }

@@ -38,7 +38,7 @@ func TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown(t *testing.T) {
 		limits map[table]int
 	}{
 		"expired":            {func(w *world) { expire(w, 0) }, map[table]int{backupTable: 25, auditTable: 125}},
-		"locked and expired": {func(w *world) { expire(w, time.Minute) }, map[table]int{backupTable: 25, auditTable: 290}},
+		"locked and expired": {func(w *world) { expire(w, time.Minute) }, map[table]int{backupTable: 33, auditTable: 290}},
 		"erased": {func(w *world) {
 			in := w.intent(Action_ERASE)
 			in.Request, in.BytesGoneBy = make([]byte, RequestIDBytes), w.date

@@ -53,6 +53,7 @@ type standing struct {
 	count uint64 // of decisions or, without names, the settled sequence number
 	mark  uint64 // the last decision's name or, without names, the backup's order, which tells two commits of one ID apart
 	flags
+	reinstated byte
 }
 
 type flags byte
@@ -78,7 +79,7 @@ func (s standing) aborted() bool { return s.has(isGone) && s.count == FirstSeque
 
 // standingOf reads a record whose sequence number is the settled one.
 func standingOf(b *Backup, pending bool) standing {
-	s := standing{b.Sequence, b.Order, flagIf(b.Gone != nil, isGone) | flagIf(pending, isPending) | flagIf(b.Gone.GetShred() != nil, isUnfinished)}
+	s := standing{b.Sequence, b.Order, flagIf(b.Gone != nil, isGone) | flagIf(pending, isPending) | flagIf(b.Gone.GetShred() != nil, isUnfinished), byte(b.Reinstated)}
 	if b.History != nil {
 		s.count, s.mark, s.flags = b.History.Count, b.History.last(), s.flags|isNamed|flagIf(b.LastRefusal != nil, isRefused)
 	}
@@ -108,13 +109,15 @@ func behind(atHome bool, mine *Backup, pending bool, theirs standing) bool {
 		return true
 	}
 	switch own := standingOf(mine, pending); {
+	case own.reinstated != theirs.reinstated:
+		return theirs.reinstated > own.reinstated
 	case own.aborted():
 		// A home that forgot a commit may have timed its upload out since. But a commit that is undecided has lost.
 		return !theirs.aborted() && !theirs.has(isPending)
 	case theirs.aborted():
 		return false
 	case own.has(isGone):
-		return !atHome && own.has(isNamed|isUnfinished) && theirs.has(isNamed) && !theirs.has(isGone) && theirs.count >= own.count
+		return !atHome && mine.Gone.HeldBack == nil && own.has(isNamed|isUnfinished) && theirs.has(isNamed) && !theirs.has(isGone) && theirs.count >= own.count
 	case theirs.has(isGone):
 		return !atHome || !theirs.has(isNamed|isUnfinished) || !mine.History.includes(theirs)
 	case !own.has(isNamed):
@@ -130,7 +133,7 @@ func behind(atHome bool, mine *Backup, pending bool, theirs standing) bool {
 // changesOf returns all of a record that a change can alter, for the other site.
 func changesOf(r rsm.Reader, b *Backup) *Backup {
 	return &Backup{
-		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone,
+		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone.shared(), Reinstated: b.Reinstated,
 		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, ReplacedBy: b.ReplacedBy,
 	}
 }
@@ -138,7 +141,7 @@ func changesOf(r rsm.Reader, b *Backup) *Backup {
 // level gives a live backup the changes of the other site's record, and drops its intent. If each has some that the other
 // lacks, as after both sites went back at once, it keeps the holds of both, in a record that descends from the other's.
 func (m *machine) level(b, theirs *Backup) {
-	if b.History != nil && !theirs.History.includes(standingOf(b, false)) {
+	if b.History != nil && b.Reinstated == theirs.Reinstated && !theirs.History.includes(standingOf(b, false)) {
 		theirs = theirs.CloneVT()
 		for _, hold := range b.Holds {
 			if theirs.holdNamed(hold.Name) < 0 {
@@ -154,6 +157,7 @@ func (m *machine) level(b, theirs *Backup) {
 	m.adoptChanges(b, theirs)
 	b.Sequence, b.History, b.LastRefusal = sequence, theirs.History, theirs.LastRefusal
 	m.putBackup(b.ID(), b)
+	m.countReinstated(b.ID(), b.Reinstated, theirs.Reinstated)
 }
 
 // settleBy settles the home's intent if the twin's record decides it, and reports whether it did.
@@ -174,7 +178,7 @@ func (m *machine) yield(id vault.BackupID, theirs *Backup) {
 		m.level(liveBackup(m, id), theirs)
 	default:
 		theirs.Gone.Shred = &Wrap{} // as if unfinished, since this cell is serving and has leases to see out
-		m.adoptTombstone(id, liveBackup(m, id), &Adopt{Backup: theirs})
+		m.adoptTombstone(id, liveBackup(m, id), &Adopt{Backup: theirs, ByName: true})
 	}
 }
 
@@ -203,15 +207,28 @@ func (m *machine) withdraw(b *Backup) {
 	m.bury(b.ID(), nil)
 }
 
-// takeBackRemoval undoes, at the twin, what is left of a removal that the home went on to cancel. The record is then adopted.
-func (m *machine) takeBackRemoval(id vault.BackupID, gone *Tombstone) {
+// forgetRemoval clears what a removal has left beside its tombstone, which the caller replaces.
+func (m *machine) forgetRemoval(id vault.BackupID) {
 	m.meta.removed--
 	deletePrefix(m, retiredTable.key().id(id))
 	m.Delete(lingerTable.key().id(id))
-	m.Delete(verdictKey(id, gone.Erasure.GetRequest()))
-	for copied := range idsIn(gone.Erasure.GetReplacement()) {
+	m.Delete(intentTable.key().id(id))
+}
+
+// takeBack undoes, at the twin, the rest of an erasure or a redaction that the home went on to cancel.
+func (m *machine) takeBack(id vault.BackupID, erasure *Erasure) {
+	m.Delete(verdictKey(id, erasure.GetRequest()))
+	for copied := range idsIn(erasure.GetReplacement()) {
 		if b := liveBackup(m, copied); b != nil && b.History == nil {
 			m.withdraw(b)
 		}
 	}
+}
+
+// shared returns a tombstone without what only this site may say.
+func (t *Tombstone) shared() *Tombstone {
+	if t == nil {
+		return nil
+	}
+	return &Tombstone{Shred: t.Shred, Erasure: t.Erasure, Committed: t.Committed, LockJudged: t.LockJudged}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -81,3 +82,15 @@ func (m *machine) noteErasedRefsLacking() {
 
 // LacksErasedRefs reports whether Removals leaves out some erased backup, which may have reached any slot.
 func LacksErasedRefs(r rsm.Reader) bool { return r.Get(unknownBackupKey()) != nil }
+
+// UnfinishedErasures returns the erasures of a source's backups that this home has yet to finish, decided or not.
+func UnfinishedErasures(r rsm.Reader, source string) (ids [][]byte) {
+	for _, o := range Intents(r, math.MaxInt) {
+		// One that an earlier release decided names no source, and so may be any source's.
+		if o.Intent.Decided && GetTombstone(r, o.ID).GetErasure() != nil && (o.Intent.Source == source || o.Intent.Source == "") ||
+			o.Intent.Action == Action_ERASE && liveBackup(r, o.ID).GetSource() == source {
+			ids = append(ids, o.ID[:])
+		}
+	}
+	return ids
+}

@@ -13,6 +13,9 @@ func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bo
 	if b == nil {
 		return storedUpload(r, id) != nil || r.Get(groupKey(r, uint32(secret>>32))) != nil
 	}
+	if kept := b.Gone.GetHeldBack(); kept != nil {
+		b = kept
+	}
 	return b.Gone == nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
 }
 

@@ -35,7 +35,7 @@ type ListRequest struct {
 	IdPrefix string `protobuf:"bytes,4,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
 	// Only the newest backup of the source, or of the cell.
 	Newest bool `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
-	// With id_prefix: in place of backups, the bare IDs of those that were erased.
+	// With id_prefix: in place of backups, the bare IDs of those that were erased or have expired, whatever their source.
 	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
 	// Only backups whose source's name matches this glob.
 	SourcePattern string `protobuf:"bytes,20,opt,name=source_pattern,json=sourcePattern,proto3" json:"source_pattern,omitempty"`

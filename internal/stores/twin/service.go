@@ -112,6 +112,10 @@ func New(config Config) (*Service, error) {
 	changeCall.Handle(on, s.serveChange)
 	precedentCall.Handle(on, s.servePrecedent)
 	s.registerTickets()
+	erasingCall.Handle(on, s.serveErasingHere)
+	api.Erasing.Handle(on, s.serveErasing)
+	reinstateCall.Handle(on, s.reinstate)
+	api.Reinstate.Handle(on, s.serveReinstate)
 	api.List.Handle(on, s.serveList)
 	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.ReadTrail.Handle(on, s.serveTrail)
@@ -134,6 +138,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	report.Cell.Backups, report.Cell.RemovedBackups = catalog.Totals(state)
+	report.Problems = append(report.Problems, heldBack(state)...)
 	for range catalog.Uploads(state) {
 		report.Cell.OpenUploads++
 	}

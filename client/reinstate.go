@@ -1,0 +1,14 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Reinstate gives both sites back a backup that one has removed, and that the other has held back
+// because it knows of a lock in force. It fails as NotFound for any other backup.
+func (c *Client) Reinstate(ctx context.Context, id BackupID, reason string) error {
+	_, err := api.Reinstate.Call(ctx, c.routeTo(id).With(twoSiteChange), &api.ReinstateRequest{Backup: id[:], Reason: reason})
+	return err
+}

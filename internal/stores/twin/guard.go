@@ -1,0 +1,70 @@
+package twin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// maxNamedHeldBack bounds the lines that a status gives to backups that are held back.
+const maxNamedHeldBack = 20
+
+var reinstateCall = wire.NewMethod[api.ReinstateRequest, api.Empty]("twin.reinstate", vault.RoleNode, wire.Ordinary)
+
+// serveReinstate tries this site, and then the other. Any try may be repeated.
+func (s *Service) serveReinstate(ctx context.Context, from *vault.Identity, request *api.ReinstateRequest) (*api.Empty, error) {
+	if err := catalog.CheckReason(request.Reason); err != nil {
+		return nil, err
+	} else if request.Reason == "" {
+		return nil, vault.Errorf(vault.Invalid, "give a reason")
+	}
+	if _, err := s.probeTwin(ctx, &ProbeRequest{Quorum: true}); err != nil {
+		return nil, vault.NoEffect(err)
+	}
+	request.By = from.Name
+	reply, err := s.reinstate(ctx, from, request)
+	if vault.KindOf(err) == vault.NotFound {
+		return reinstateCall.Call(ctx, s.twin(), request)
+	}
+	return reply, err
+}
+
+// reinstate makes a backup that this site has held back live again, and returns once the twin has it too.
+func (s *Service) reinstate(ctx context.Context, _ *vault.Identity, request *api.ReinstateRequest) (*api.Empty, error) {
+	id, err := vault.ID16[vault.BackupID](request.Backup)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.propose(ctx, catalog.ToReinstate(id, request.By, request.Reason, s.OwnDate())); err != nil {
+		return nil, err
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	if catalog.GetBackup(state, id).GetReinstated() == 0 {
+		return nil, vault.Errorf(vault.NotFound, "neither site has held back a removal of backup %s", id)
+	}
+	if _, err = s.relay(ctx, s.relays, catalog.ToAdopt(state, id)...); err == nil {
+		err = s.config.Fetch(ctx, []vault.BackupID{id})
+	}
+	if err != nil {
+		return nil, vault.Errorf(vault.Unknown, "backup %s is back at one site, and not yet at the other: %v", id, err.Error())
+	}
+	s.copyTrail(ctx)
+	return &api.Empty{}, nil
+}
+
+// heldBack is the alarm of the last guard for locks (R13).
+func heldBack(state rsm.Reader) (problems []string) {
+	for id := range catalog.HeldBack(state) {
+		problem := fmt.Sprintf("Backup %s is locked, and yet the other site has removed it. This site keeps it: see lockvault reinstate --help.", id)
+		if problems = append(problems, problem); len(problems) == maxNamedHeldBack {
+			break
+		}
+	}
+	return problems
+}
