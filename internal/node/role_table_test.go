@@ -23,6 +23,8 @@ var mayCall = map[string]string{
 	"audit.read":          "compliance auditor",
 	"backup.cases":        "source restore recovery",
 	"backup.erase":        "compliance",
+	"backup.erasing":      "compliance",
+	"backup.reinstate":    "compliance",
 	"backup.find":         "source restore compliance recovery",
 	"backup.hold":         "compliance",
 	"backup.list":         "source restore compliance auditor admin recovery",
