@@ -143,7 +143,7 @@ func (c *Client) Register(ctx context.Context) error {
 
 // Credentials lists the credentials that the cluster has a record of, by name. If match is
 // not empty, it lists those with that name or serial. It needs RoleAdmin or RoleAuditor.
-// A site that is down keeps its recovery credentials to itself.
+// The recovery credentials that a site issued while it was cut off are listed only if it answers.
 func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
 	records, failures := c.atEachSite(true, func(_ vault.Site, at remote.Route) (records []*api.Credential, err error) {
 		for request := (&api.ListCredentialsRequest{Match: match}); ; {

@@ -26,6 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
@@ -42,7 +43,11 @@ const (
 	casePaths    = "case paths"
 )
 
-const settingsDir = "settings"
+const (
+	settingsDir = "settings"
+	// recoveryDir, in the state folder, has the mark of recovery credentials.
+	recoveryDir = "recovery"
+)
 
 // services are the parts that later ones build on.
 type services struct {
@@ -226,12 +231,21 @@ func (n *node) openEnrolment() error {
 	if err != nil {
 		return err
 	}
+	var mark *highwater.Mark
+	if n.mark != nil && n.peers.Self().Cell == 0 {
+		if mark, err = highwater.Open(n.host.FS, filepath.Join(n.stateDir(), recoveryDir)); err == nil {
+			n.closers = append(n.closers, mark.Close)
+		} else {
+			n.warnInStatus("no mark of recovery credentials is kept, so old disks could bring a revoked one back: give a state_dir that can be written", "error", err)
+		}
+	}
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
-		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit, Trail: n.twin,
+		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit, Trail: n.twin, Mark: mark,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
+		n.start(n.enrol.Run)
 	}
 	return err
 }

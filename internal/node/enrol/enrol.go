@@ -1,6 +1,6 @@
 // Package enrol issues, renews and revokes clients' credentials. A token yields a
 // certificate for one key only: cell 0 of the first site decides which, and both
-// sites log it before the certificate is signed. A recovery credential is the business of one site's cell 0 alone.
+// sites log it before the certificate is signed. A recovery credential needs only one site's cell 0.
 package enrol
 
 import (
@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/requests"
@@ -20,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // The registry is in cell 0 of each site.
@@ -51,6 +53,8 @@ type Config struct {
 	// Audit adds an event to the audit trail.
 	Audit func(context.Context, *catalog.Event) error
 	Trail requests.Trail
+	// Mark, which may be nil, outlives the data folder. Its Committed counts the changes to the site's recovery credentials.
+	Mark *highwater.Mark
 }
 
 // Service answers the credential calls. Its Admit must screen every call to the node.
@@ -60,8 +64,8 @@ type Service struct {
 	leases leases
 	// recorded has the serials that need no recording, and for those that may yet, when that was last tried.
 	recorded *lru.Cache[string, time.Time]
-	// newRecovery wakes the leader's countdown.
-	newRecovery chan struct{}
+	// These ring when one of the site's recovery credentials has changed.
+	toCount, toCopy, toMark pace.Bell
 }
 
 // New registers the service's calls and its leader's job.
@@ -70,7 +74,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, recorded: recorded, newRecovery: make(chan struct{}, 1)}
+	s := &Service{config: config, recorded: recorded, toCount: pace.NewBell(), toCopy: pace.NewBell(), toMark: pace.NewBell()}
 	s.leases.held = map[string]*lease{}
 	api.RegisterCredential.Handle(config.Server, bounded(s.register))
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
@@ -81,8 +85,13 @@ func New(config Config) (*Service, error) {
 	if self := config.Peers.Self(); self.CellID() == registryCell {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
-		config.Log.Watch(rsm.Enrol, func([]byte) { s.wakeCountdown() })
+		config.Log.Watch(rsm.Enrol, func([]byte) {
+			s.toCount.Ring()
+			s.toCopy.Ring()
+			s.toMark.Ring()
+		})
 		config.Log.Lead(s.countDown)
+		config.Log.Lead(s.copyChanges)
 		if self.SiteID() == decidingSite {
 			s.date.noteNewMap()
 			config.Log.Watch(rsm.Settings, func([]byte) { s.date.noteNewMap() })
@@ -103,13 +112,13 @@ func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request,
 }
 
 func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*api.Empty, error) {
-	_, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, func() ([]byte, error) { return encode(command) })
+	_, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, command.encode)
 	return new(api.Empty), err
 }
 
 func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
-	if err := s.config.Log.Barrier(ctx); err != nil {
-		return nil, err
+	if err := s.catchUp(ctx); err != nil {
+		return nil, vault.NoEffect(err)
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()

@@ -28,7 +28,11 @@ type Command struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Credentials []*api.Credential      `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// Only at the site that judges it.
-	Request       *requests.Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Request *requests.Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// The records are the other site's. One whose key cannot be taken counts for the rest.
+	Copied bool `protobuf:"varint,4,opt,name=copied,proto3" json:"copied,omitempty"`
+	// In place of records: a node has seen this many changes to the site's recovery credentials.
+	Seen          uint64 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,14 +81,30 @@ func (x *Command) GetRequest() *requests.Request {
 	return nil
 }
 
+func (x *Command) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+func (x *Command) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 var File_internal_node_enrol_enrol_proto protoreflect.FileDescriptor
 
 const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\x83\x01\n" +
+	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xaf\x01\n" +
 	"\aCommand\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x125\n" +
-	"\arequest\x18\x03 \x01(\v2\x1b.lockvault.requests.RequestR\arequestJ\x04\b\x02\x10\x03B4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"
+	"\arequest\x18\x03 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x16\n" +
+	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
+	"\x04seen\x18\x05 \x01(\x04R\x04seenJ\x04\b\x02\x10\x03B4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"
 
 var (
 	file_internal_node_enrol_enrol_proto_rawDescOnce sync.Once

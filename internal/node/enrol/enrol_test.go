@@ -322,7 +322,7 @@ func TestOneSiteIssuesCountsDownAndRevokesARecoveryCredential(t *testing.T) {
 		_, err = east.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: "web"})
 		require.NoError(t, err)
 		require.ErrorIs(t, east.Admit(lasting, api.Read.Spec), vault.Denied)
-		require.Empty(t, westToo.running())
+		westToo.config.Log.View(func(r rsm.Reader) { require.Empty(t, runningIn(r, 1)) })
 	})
 }
 

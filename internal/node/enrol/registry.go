@@ -11,8 +11,11 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// formatVersion is the first byte of each command and record.
-const formatVersion = 1
+// The first byte of a record, and of a command. Earlier releases logged commands with formatVersion.
+const (
+	formatVersion  = 1
+	commandVersion = 2
+)
 
 func recordKey(serial string) []byte { return append([]byte{byte(rsm.Enrol)}, serial...) }
 
@@ -26,8 +29,13 @@ func encode(m interface{ MarshalVT() ([]byte, error) }) ([]byte, error) {
 	return append([]byte{formatVersion}, raw...), err
 }
 
+func (c *Command) encode() ([]byte, error) {
+	raw, err := c.MarshalVT()
+	return append([]byte{commandVersion}, raw...), err
+}
+
 func decode(raw []byte, into interface{ UnmarshalVT([]byte) error }) error {
-	if err := rsm.CheckFormat("a credential record", raw, formatVersion); err != nil {
+	if err := rsm.CheckFormat("a credential record", raw, commandVersion); err != nil {
 		return err
 	}
 	if err := into.UnmarshalVT(raw[1:]); err != nil {
@@ -43,17 +51,29 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 	if err := decode(command, &list); err != nil {
 		return nil, err
 	}
+	if list.Seen > 0 {
+		return nil, endRunning(store, entry, list.Seen)
+	}
 	// A repeat may have matched credentials that were issued after its revocation.
 	if used, err := list.Request.Used(store); err != nil {
 		return nil, err
 	} else if used && slices.ContainsFunc(list.Credentials, (*api.Credential).GetRevoked) {
 		return nil, nil
 	}
-	values, running := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials))
+	values, running, counted := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials)), make([]bool, len(list.Credentials))
 	for i, update := range list.Credentials {
-		merged, err := merge(store.Get(recordKey(update.Serial)), update)
+		stored := store.Get(recordKey(update.Serial))
+		merged, err := merge(stored, update)
+		if list.Copied && vault.KindOf(err) == vault.Denied {
+			update.PublicKey = nil
+			merged, err = merge(stored, update)
+		}
 		if err != nil {
 			return nil, err
+		}
+		counted[i] = command[0] == commandVersion && issuedAt(merged, entry.Site)
+		if counted[i] && stored == nil && list.Request == nil {
+			merged.Recovery.Used = merged.Recovery.Life // the site has forgotten it, and so perhaps its end
 		}
 		running[i] = !merged.Revoked && merged.Recovery.Left() > 0
 		if values[i], err = encode(merged); err != nil {
@@ -64,10 +84,13 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		return nil, err
 	}
 	for i, update := range list.Credentials {
+		if counted[i] && !bytes.Equal(store.Get(recordKey(update.Serial)), values[i]) {
+			noteChange(store, update.Serial)
+			entry.Emit([]byte(update.Serial))
+		}
 		store.Set(recordKey(update.Serial), values[i])
 		if running[i] {
 			store.Set(runningKey(update.Serial), []byte{formatVersion})
-			entry.Emit([]byte(update.Serial))
 		} else if store.Get(runningKey(update.Serial)) != nil {
 			store.Delete(runningKey(update.Serial))
 		}
