@@ -271,7 +271,7 @@ func (n *node) openGateway() error {
 	}
 	n.gateway.Store(door)
 	cases.Register(cases.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
 	})
 	details.Register(details.Config{Server: twinChecked{n}, Log: n.cell, Keys: n.keys, MapVersion: func() uint64 { return n.peers.Map().Version }})

@@ -28,7 +28,9 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Case  *api.Case              `protobuf:"bytes,1,opt,name=case,proto3" json:"case,omitempty"`
 	// Only at the first site, which judges it.
-	Request       *requests.Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Request *requests.Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// In their place: the second site has logged the change with this hash.
+	Forwarded     []byte `protobuf:"bytes,3,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *Command) GetCase() *api.Case {
 func (x *Command) GetRequest() *requests.Request {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *Command) GetForwarded() []byte {
+	if x != nil {
+		return x.Forwarded
 	}
 	return nil
 }
@@ -484,10 +493,11 @@ var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"i\n" +
+	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\x87\x01\n" +
 	"\aCommand\x12'\n" +
 	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x125\n" +
-	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\"x\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x1c\n" +
+	"\tforwarded\x18\x03 \x01(\fR\tforwarded\"x\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +

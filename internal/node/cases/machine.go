@@ -46,7 +46,7 @@ func decodeCommand(raw []byte) (c *Command, err error) {
 	}
 	if c = new(Command); raw[0] == formatVersion {
 		c.Case, err = decode(raw)
-	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil {
+	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil && c.Forwarded == nil {
 		err = vault.Errorf(vault.Failed, "a change to a case is malformed")
 	}
 	return c, err
@@ -61,6 +61,10 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	sent := command.Case
+	if sent == nil {
+		store.Delete(outboxKey(command.Forwarded))
+		return nil, nil
+	}
 	merged, err := get(store, sent.Reference)
 	// A request to open a case that exists, or to close one that is closed, does nothing, and so is not recorded.
 	idle := err == nil && (sent.Deadline != 0 || sent.Closed != 0 && merged.Closed != 0)
@@ -87,6 +91,9 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	store.Set(caseKey(sent.Reference), raw)
 	for _, id := range sent.Backups {
 		store.Set(append(backupsPrefix(sent.Reference), id...), []byte{1})
+	}
+	if encoded[0] == commandVersion && at.Site == 0 {
+		keepForTwin(store, at, merged, sent.Backups)
 	}
 	return raw, nil
 }

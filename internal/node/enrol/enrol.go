@@ -155,7 +155,12 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 	if tried, known := s.recorded.Get(from.Serial); !known || !tried.IsZero() {
 		_ = s.recordAt(ctx, s.site(), from) // a listing that cannot be had says why
 	}
-	return findRecords.Call(ctx, s.config.Peers.Cell(s.site(), registryCell), request)
+	found, err := findRecords.Call(ctx, s.config.Peers.Cell(s.site(), registryCell), request)
+	// The map decides, and a revocation may have been interrupted before it marked the records.
+	for _, r := range found.GetCredentials() {
+		r.Revoked = r.Revoked || revokedBy(s.config.Peers.Map().GetCredentials(), r.Name, r.Serial, r.Made)
+	}
+	return found, err
 }
 
 func (s *Service) audit(ctx context.Context, from *vault.Identity, action, detail string) error {

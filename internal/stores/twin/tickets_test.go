@@ -25,6 +25,15 @@ func TestR18_NoSuchBackupStandsThoughTheUploadCommitsLater(t *testing.T) {
 	})
 }
 
+func TestNoRequestTakesTheIDUnderWhichACommitsLockIsRecorded(t *testing.T) {
+	simulate(t, func(r *rig) {
+		u := r.begin(east, laptop())
+		erasure := newRequest(u.ID(), 0)
+		erasure.Ticket.Request = u.Id
+		require.Equal(r, vault.Invalid, r.send(west, catalog.Action_ERASE, erasure))
+	})
+}
+
 func TestR18_WorkKeepsItsTicketFreshButRevivesNone(t *testing.T) {
 	simulate(t, func(r *rig) {
 		home, erasure := r.at(east), newRequest(r.backup(east, laptop()), 0)
