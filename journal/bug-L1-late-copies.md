@@ -26,13 +26,14 @@ Package `requests` serves the state machines of the catalog, the map, the cases 
 - A cell's leader logs a new token at each start, before the cell reads alone or opens. A token that changed only at a comparison with the twin would not do, since a site alone replaces its twin and revokes recovery credentials.
 - The entry that carries a request out marks its ID as used. After any error the client withdraws the request, and the log says whether it was in time. These marks are kept for good: each is smaller than the change's audit entry.
 - "No such backup" is logged for an ID that may yet become one. A driver whose ticket has perished cancels its intent.
+- A commit carries a ticket too, which comes with the backup's ID and so costs no call. It needs no mark, since the upload's end is its verdict. Clients up to 0.4.0 commit without one, as before.
 
 `site accept-old` has no ticket. Only the cell that it is about takes it, and it applies to what that cell has forgotten at that moment.
 
 ## Tests
 
 `TestR18_*` in `node`, `twin` and `requests`. Those in `node` jam the client's connection just after the ticket, and check that the change itself arrives late.
-They fail when `Request.Admit` admits everything and `Request.Used` knows nothing.
+They fail when every ticket is valid, `Request.Admit` admits everything and `Request.Used` knows nothing. So do the scripts that hold the second call.
 
 The two scripts held a client's first call, which is now the harmless fetch of a ticket. Their replacements hold each of the two calls in turn, and are otherwise the same.
 

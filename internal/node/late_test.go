@@ -4,8 +4,12 @@ package node_test
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/settings"
@@ -180,6 +185,66 @@ func TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, quotas)
 	})
+}
+
+// cutJam is a jam that also takes no new connections once it has begun.
+type cutJam struct {
+	jam
+	cut atomic.Bool
+}
+
+func (c *cutJam) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if c.cut.Load() {
+		return nil, syscall.ECONNREFUSED
+	}
+	return c.jam.Dial(ctx, address)
+}
+
+// reading is an empty stream, or a folder of one file, that does something as it is read.
+type reading struct {
+	archive
+	do func()
+}
+
+func (r reading) Read([]byte) (int, error) {
+	r.do()
+	return 0, io.EOF
+}
+
+func (r reading) Open(path string) (io.ReaderAt, error) {
+	r.do()
+	return r.archive.Open(path)
+}
+
+func TestR18_ACommitLastsAsLongAsItsClientWaitsAndNoLonger(t *testing.T) {
+	inputs := map[string]func(reading) client.Input{
+		"small": func(r reading) client.Input { return client.FromFS(r) },
+		"large": func(r reading) client.Input { return client.Stream("dump", r) },
+	}
+	for name, input := range inputs {
+		t.Run(name, func(t *testing.T) {
+			withSteered(t, 1, func(t *testing.T, s *steered) {
+				ctx, network := t.Context(), &cutJam{jam: jam{Network: &s.network}}
+				_, err := s.clientOn("east", network).Backup(ctx, input(reading{archive{1, 10}, sync.OnceFunc(func() {
+					network.cut.Store(true)
+					network.begin()
+				})}), client.BackupOptions{Source: "late", AllowEmpty: true})
+				require.ErrorIs(t, err, client.Unknown)
+				// A node drops a connection that is silent for a ticket's life, so this one perishes as at a restart.
+				rig, _ := s.rigs.Load(s.site(0)[0])
+				_, err = (*rig.(*steeringRig).log.Load()).Propose(ctx, rsm.Requests, requests.ToVoid(1))
+				require.NoError(t, err)
+				network.clear()
+				time.Sleep(10 * time.Second)
+				require.Empty(t, s.listedAt(1), "a backup was made under a ticket that had perished")
+
+				for _, delay := range []func(){func() { time.Sleep(2 * requests.TicketLife) }, func() { s.snapshot(s.site(0)) }} {
+					_, err = s.client("east").Backup(ctx, input(reading{archive{1, 10}, sync.OnceFunc(delay)}), client.BackupOptions{Source: fmt.Sprint(time.Now().Unix()), AllowEmpty: true})
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
 }
 
 func TestR18_AClientThatStillWaitsTakesANewTicket(t *testing.T) {

@@ -10,17 +10,32 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// conclude sends a Commit or a Save. After an error that is not vault.Unknown, no backup was made and none will be.
+// ticketTrust is how long a ticket is used for, well within its life.
+const ticketTrust = time.Minute
+
+// conclude sends a Commit or a Save, with a ticket in its field for that (R18).
+// After an error that is not vault.Unknown, no backup was made and none will be.
 func conclude[Request any](
-	interrupt context.Context, u *upload, method wire.Method[Request, api.CommitReply], request *Request,
+	interrupt context.Context, u *upload, method wire.Method[Request, api.CommitReply], request *Request, ticket **api.Ticket,
 ) (reply *api.CommitReply, err error) {
 	// The heartbeat's failures no longer count: a commit that succeeds ends the upload too.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupt))
 	defer cancel()
 	defer context.AfterFunc(interrupt, func() { time.AfterFunc(farewell, cancel) })()
-	unknown := false
+	unknown, trustedUntil := false, u.began.Add(ticketTrust)
+	*ticket = u.ticket
 	err = u.do(ctx, u.patient(false), func(_ vault.Site, node wire.Caller) (err error) {
-		reply, err = method.Call(ctx, node, request)
+		if *ticket != nil && !time.Now().Before(trustedUntil) {
+			asked := time.Now()
+			fresh, err := api.GetTicket.Call(ctx, node, &api.TicketRequest{Request: u.id[:], Cell: uint32(u.id.Cell())})
+			if err != nil {
+				return vault.NoEffect(err)
+			}
+			*ticket, trustedUntil = fresh, asked.Add(ticketTrust)
+		}
+		if reply, err = method.Call(ctx, node, request); vault.KindOf(err) == vault.Unavailable {
+			trustedUntil = time.Time{} // the cell may have restarted
+		}
 		unknown = unknown || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
 		return err
 	})

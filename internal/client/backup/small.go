@@ -81,7 +81,7 @@ func (r *run) save(interrupt context.Context, manifest *api.Manifest, root []byt
 	if len(r.draft.wants) == 0 && !r.parent.treeRef(new(r.Codec.Key(root))).IsZero() {
 		request.Tree = nil
 	}
-	reply, err := conclude(interrupt, r.upload, api.Save, request)
+	reply, err := conclude(interrupt, r.upload, api.Save, request, &request.Ticket)
 	fresh := len(request.Tree)
 	for i, w := range r.draft.wants {
 		if known := reply.GetKnown(); i >= len(known) || !known[i] {

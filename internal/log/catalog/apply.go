@@ -175,7 +175,7 @@ func (m *machine) runAtHome(id vault.BackupID, c *Command) ([]byte, error) {
 	case *Command_Abort:
 		return nil, m.abort(id, op.Abort.GetSilence())
 	case *Command_Commit:
-		return nil, m.commit(id, op.Commit)
+		return nil, m.commitUnderTicket(id, op.Commit)
 	case *Command_CommitGroup:
 		return m.commitGroup(id, op.CommitGroup)
 	case *Command_Intend:

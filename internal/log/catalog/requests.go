@@ -44,6 +44,14 @@ func (m *machine) intendUnder(t *api.Ticket, id vault.BackupID, in *Intent) erro
 	return nil
 }
 
+// commitUnderTicket is commit. The upload's own end is its verdict, which a home may forget, and which may never be logged.
+func (m *machine) commitUnderTicket(id vault.BackupID, c *Commit) error {
+	if t := c.GetTicket(); t != nil && storedUpload(m, id) != nil && !requests.Valid(m, t, int64(m.meta.runTime)) {
+		return vault.Errorf(vault.Unavailable, "the commit of upload %s took too long to arrive, or its cell has restarted since it was sent", id)
+	}
+	return m.commit(id, c)
+}
+
 // refuseEvenAbsent is refuse, also for an ID that is no backup. It may yet become one while a copy of the request is on its way.
 func (m *machine) refuseEvenAbsent(id vault.BackupID, c *Refuse) error {
 	if err := m.refuse(id, c); err != nil {

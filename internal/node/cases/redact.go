@@ -52,7 +52,7 @@ func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.Re
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ticket := s.Twin.KeepFresh(ctx, request.Ticket.Known()) // a large tree may take longer than a ticket lasts
+	ticket := s.Twin.KeepFresh(ctx, request.Ticket) // a large tree may take longer than a ticket lasts
 	for range maxCopies {
 		if reply, err := s.swap(ctx, id, in, request, ticket); !errors.Is(err, twin.ErrCopyLost) {
 			return reply, err

@@ -43,10 +43,16 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 
 func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
 	u, err := g.upload(ctx, from, request.Upload)
+	if err == nil && request.Ticket != nil {
+		err = request.Ticket.Check()
+	}
 	if err != nil {
 		return nil, err
 	}
 	began := time.Now()
+	working, done := context.WithCancel(ctx)
+	defer done()
+	ticket := g.Twin.KeepFresh(working, request.Ticket)
 	commit, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied {
 		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
@@ -54,6 +60,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, g.unlessRoomComes(ctx, vault.Busy, vault.NoEffect(err))
 	}
+	commit.Ticket = ticket()
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {
 		return nil, err

@@ -47,6 +47,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
 		MapVersion: g.MapVersion(),
 	}
+	g.Log.View(func(state rsm.Reader) { reply.Ticket = g.Twin.TicketFor(state, record.Id) })
 	go g.joinSoon(u)
 	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
 		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {

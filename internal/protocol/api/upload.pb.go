@@ -134,7 +134,9 @@ type BeginReply struct {
 	// Only if a Hello asked for it.
 	ParentRoot []byte `protobuf:"bytes,8,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
 	// An encoded refset: the parent's chunks that are second copies. Look them up as if they were new.
-	Duplicates    []byte `protobuf:"bytes,20,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	Duplicates []byte `protobuf:"bytes,20,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// For the Commit or the Save. GetTicket gives a newer one.
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *BeginReply) GetParentRoot() []byte {
 func (x *BeginReply) GetDuplicates() []byte {
 	if x != nil {
 		return x.Duplicates
+	}
+	return nil
+}
+
+func (x *BeginReply) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -585,7 +594,9 @@ type CommitRequest struct {
 	SealedRoot []byte `protobuf:"bytes,4,opt,name=sealed_root,json=sealedRoot,proto3" json:"sealed_root,omitempty"`
 	Incomplete bool   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Commit although the source has turned empty (R17).
-	AllowEmpty    bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	AllowEmpty bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// Clients up to 0.4.0 send none.
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +671,13 @@ func (x *CommitRequest) GetAllowEmpty() bool {
 		return x.AllowEmpty
 	}
 	return false
+}
+
+func (x *CommitRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type CommitReply struct {
@@ -745,9 +763,11 @@ type SaveRequest struct {
 	// The plain tree, of one node, in which those have draft refs. Empty if it is the parent's.
 	Tree []byte `protobuf:"bytes,5,opt,name=tree,proto3" json:"tree,omitempty"`
 	// Without a root.
-	Manifest      *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Incomplete    bool      `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	AllowEmpty    bool      `protobuf:"varint,8,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	Manifest   *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Incomplete bool      `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	AllowEmpty bool      `protobuf:"varint,8,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// Clients up to 0.4.0 send none.
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +856,13 @@ func (x *SaveRequest) GetAllowEmpty() bool {
 		return x.AllowEmpty
 	}
 	return false
+}
+
+func (x *SaveRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type AbortRequest struct {
@@ -931,7 +958,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"\xe3\x01\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xe3\x01\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -939,7 +966,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x1b\n" +
 	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xa6\x02\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xd6\x02\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -954,7 +981,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"parentRoot\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x14 \x01(\fR\n" +
-	"duplicatesJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
+	"duplicates\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +
@@ -980,7 +1008,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\"9\n" +
 	"\n" +
 	"RenewReply\x12+\n" +
-	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xdc\x01\n" +
+	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\x8c\x02\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants\x123\n" +
@@ -991,13 +1019,14 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1f\n" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
-	"allowEmptyJ\x04\b\a\x10\b\"\x8e\x01\n" +
+	"allowEmpty\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\x8e\x01\n" +
 	"\vCommitReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1f\n" +
 	"\vsealed_root\x18\x02 \x01(\fR\n" +
 	"sealedRoot\x12\x19\n" +
 	"\broot_key\x18\x03 \x01(\fR\arootKey\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\bR\x05known\"\xae\x02\n" +
+	"\x05known\x18\x04 \x03(\bR\x05known\"\xde\x02\n" +
 	"\vSaveRequest\x121\n" +
 	"\x05begin\x18\x01 \x01(\v2\x1b.lockvault.api.BeginRequestR\x05begin\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\x04R\x06cutOff\x12\x16\n" +
@@ -1009,7 +1038,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"incomplete\x18\a \x01(\bR\n" +
 	"incomplete\x12\x1f\n" +
 	"\vallow_empty\x18\b \x01(\bR\n" +
-	"allowEmpty\"c\n" +
+	"allowEmpty\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"c\n" +
 	"\fAbortRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12;\n" +
 	"\n" +
@@ -1046,23 +1076,27 @@ var file_internal_protocol_api_upload_proto_goTypes = []any{
 	(*Empty)(nil),         // 12: lockvault.api.Empty
 	(*Span)(nil),          // 13: lockvault.api.Span
 	(*Manifest)(nil),      // 14: lockvault.api.Manifest
-	(*Backup)(nil),        // 15: lockvault.api.Backup
+	(*Ticket)(nil),        // 15: lockvault.api.Ticket
+	(*Backup)(nil),        // 16: lockvault.api.Backup
 }
 var file_internal_protocol_api_upload_proto_depIdxs = []int32{
 	13, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
 	13, // 1: lockvault.api.BeginRequest.lock:type_name -> lockvault.api.Span
 	14, // 2: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
-	14, // 3: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
-	15, // 4: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
-	0,  // 5: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
-	4,  // 6: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
-	14, // 7: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
-	0,  // 8: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 3: lockvault.api.BeginReply.ticket:type_name -> lockvault.api.Ticket
+	14, // 4: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
+	15, // 5: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
+	16, // 6: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
+	0,  // 7: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
+	4,  // 8: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
+	14, // 9: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
+	15, // 10: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
+	0,  // 11: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_upload_proto_init() }
@@ -1071,6 +1105,7 @@ func file_internal_protocol_api_upload_proto_init() {
 		return
 	}
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -86,12 +86,15 @@ func (r request) perished() bool {
 	return !view(r.Service, func(state rsm.Reader) bool { return catalog.TicketValid(state, r.Ticket) })
 }
 
-// KeepFresh renews a ticket until ctx ends, for work that may outlast it. One that has perished stays so.
+// KeepFresh renews a ticket until ctx ends, for work that may outlast it. One that has perished stays so, as does nil.
 func (s *Service) KeepFresh(ctx context.Context, t *api.Ticket) (current func() *api.Ticket) {
 	var last atomic.Pointer[api.Ticket]
-	last.Store(t)
+	if t == nil {
+		return last.Load
+	}
+	last.Store(t.Known())
 	go func() {
-		for pace.Sleep(ctx, requests.TicketLife/8) && s.config.Log.Barrier(ctx) == nil {
+		for pace.Sleep(ctx, requests.TicketLife/8) {
 			s.config.Log.View(func(r rsm.Reader) {
 				if catalog.TicketValid(r, last.Load()) {
 					last.Store(s.TicketFor(r, t.Request))
