@@ -1042,11 +1042,13 @@ func (x *Checkpoint) GetRefs() *Parts {
 
 // Commit is the intent to turn an upload into a backup.
 type Commit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	Refs          *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
-	Checkpoints   uint32                 `protobuf:"varint,3,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	AllowEmpty    bool                   `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Backup      *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Refs        *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
+	Checkpoints uint32                 `protobuf:"varint,3,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	AllowEmpty  bool                   `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// An upload that is still open commits only if this, when given, is valid (R18).
+	Ticket        *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *Commit) GetAllowEmpty() bool {
 		return x.AllowEmpty
 	}
 	return false
+}
+
+func (x *Commit) GetTicket() *api.Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 // OpenGroup opens one upload for many small backups. Its result is the Upload.
@@ -2384,13 +2393,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
-	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xac\x01\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xdc\x01\n" +
 	"\x06Commit\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12 \n" +
 	"\vcheckpoints\x18\x03 \x01(\rR\vcheckpoints\x12\x1f\n" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
-	"allowEmpty\"Y\n" +
+	"allowEmpty\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"Y\n" +
 	"\tOpenGroup\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\"\x1e\n" +
@@ -2560,33 +2570,34 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	7,  // 30: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
 	33, // 31: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
 	7,  // 32: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	13, // 33: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	15, // 34: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 35: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	34, // 36: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	30, // 37: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	34, // 38: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	30, // 39: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	33, // 40: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 41: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	19, // 42: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	33, // 43: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	33, // 44: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	34, // 45: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	35, // 46: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	33, // 47: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	36, // 48: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	37, // 49: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	33, // 50: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 51: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	37, // 52: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	30, // 53: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	37, // 54: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	29, // 33: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	13, // 34: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	15, // 35: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 36: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	34, // 37: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	30, // 38: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	34, // 39: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	30, // 40: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	33, // 41: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 42: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	19, // 43: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	33, // 44: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	33, // 45: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	34, // 46: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	35, // 47: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	33, // 48: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	36, // 49: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	37, // 50: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	33, // 51: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 52: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	37, // 53: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	30, // 54: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	37, // 55: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
