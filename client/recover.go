@@ -82,6 +82,10 @@ type RecoverOptions struct {
 	Only []string
 	// Journal is the file through which the same call carries on after an interruption. It goes when all is back.
 	Journal string
+	// OtherJournals are those of other recoveries on this machine. A source that one of them has brought back is passed over by all.
+	OtherJournals []string
+	// Restart forgets all earlier tries.
+	Restart bool
 	// Confirm is as in RestoreOptions, for a step with Delete.
 	Confirm func(RecoveredSource) error
 	// Progress is called once the backups are chosen, and then every second.
@@ -115,15 +119,14 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options Recove
 	if err != nil {
 		return nil, err
 	}
-	r.journal = recovery.OpenJournal(options.Journal)
-	c.chooseBackups(ctx, r.tasks, r.journal)
-	for _, t := range r.tasks {
-		if t.State == Waiting && t.earlier == recovery.Done {
-			if inside, err := os.ReadDir(t.Dest); len(inside) > 0 || errors.Is(err, os.ErrPermission) {
-				t.State, t.Earlier, t.Done = Recovered, true, t.Total
-			}
+	if options.Restart && options.Journal != "" {
+		if err := os.Remove(options.Journal); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("forget the earlier tries: %w", err)
 		}
 	}
+	r.journal = recovery.OpenJournal(options.Journal)
+	r.journal.Share(options.OtherJournals, !options.Restart)
+	c.chooseBackups(ctx, r.tasks, r.journal)
 	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restore(ctx, c, t) })
 	result.Unremembered = r.journal.Close(err == nil)
 	return result, err
@@ -225,14 +228,11 @@ func (r *recoverer) progressOf(t *task) func(done, total uint64) {
 }
 
 func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
-	note := func(stage recovery.Stage) {
-		t.earlier = stage
-		r.journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: stage})
-	}
 	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, NumericOwners: t.step.NumericOwners}
 	options.Progress = func(done, total uint64) {
 		if r.progressOf(t)(done, total); t.earlier != recovery.Begun {
-			note(recovery.Begun)
+			t.earlier = recovery.Begun
+			r.journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Begun})
 		}
 	}
 	if r.Confirm != nil {
@@ -246,17 +246,18 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 		// An earlier try may have placed all of it without noting that, or all but what it could not read.
 		switch found, would := c.preview(ctx, t.Backup.ID, t.Dest, options.ReadOptions); {
 		case !would[Replaced] && t.earlier == recovery.Begun:
-			options.Overwrite = true
+			options.Overwrite, options.onlyAlike = true, true
 			restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
 		case !would[Replaced] && !would[Added] && found.Files > 0:
 			r.locked(func() { t.Earlier = true })
 			restored, err = found, nil
-		default:
-			err = fmt.Errorf(`%s holds other files: empty it, or give its step "overwrite: true"`, t.Dest)
 		}
 	}
+	if errors.Is(err, restore.ErrNotEmpty) {
+		err = fmt.Errorf(`%s holds other files: empty it, or give its step "overwrite: true"`, t.Dest)
+	}
 	if err == nil {
-		note(recovery.Done)
+		t.noteDone(r.journal)
 		cases, _ := c.OpenCasesIn(ctx, t.Backup.ID, options.Paths...) // the source is back all the same
 		r.locked(func() { t.OpenCases = cases })
 	}

@@ -5,15 +5,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/recovery"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -88,27 +85,31 @@ func (c *Client) sourcesLike(ctx context.Context, pattern string, among []string
 		return slices.DeleteFunc(slices.Clone(among), func(name string) bool { return name != pattern && !api.MatchSource(pattern, name) }), nil
 	}
 	names := map[string]bool{}
-	for l, err := range c.Backups(ctx, ListOptions{Source: pattern}) {
-		if err != nil {
-			return nil, fmt.Errorf("find the sources that match %q: %w", pattern, err)
+	// A listing takes the name before the pattern. A plan means both.
+	for _, request := range []*api.ListRequest{{SourcePattern: pattern}, {Source: pattern}} {
+		for l, err := range c.list(ctx, request) {
+			if err != nil {
+				return nil, fmt.Errorf("find the sources that match %q: %w", pattern, err)
+			}
+			names[l.Source] = true
 		}
-		names[l.Source] = true
 	}
 	return slices.Sorted(maps.Keys(names)), nil
 }
 
 // checkApart refuses two restores into one folder, or into one and another under it.
 func checkApart(tasks []*task) error {
-	folder := func(t *task) string { return strings.Trim(filepath.ToSlash(t.Dest), "/") }
 	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.Dest == "" })
-	slices.SortStableFunc(tasks, func(a, b *task) int { return tree.Compare(folder(a), folder(b)) })
-	for i := 1; i < len(tasks); i++ {
-		if a, b := tasks[i-1], tasks[i]; tree.Within(folder(b), folder(a)) {
-			return vault.Errorf(Invalid, "sources %q and %q would both write to %s: put %s in \"to\", or run each on its own machine with --only",
-				a.Source, b.Source, b.Dest, recovery.SourceMark)
-		}
+	folders := make([]string, len(tasks))
+	for i, t := range tasks {
+		folders[i] = t.Dest
 	}
-	return nil
+	outer, inner, found := recovery.Overlap(folders)
+	if !found {
+		return nil
+	}
+	return vault.Errorf(Invalid, "sources %q and %q would both write to %s: put %s in \"to\", or run each on its own machine with --only",
+		tasks[outer].Source, tasks[inner].Source, tasks[inner].Dest, recovery.SourceMark)
 }
 
 // chooseBackups keeps to the choices of earlier tries, and puts the tasks in the order in which they run.
@@ -132,6 +133,9 @@ func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *reco
 
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
 	var err error
+	if _, known := journal.Get(t.step.PlaceKey(t.Source)); !known { // so that another recovery tells this one if it brings the source back
+		journal.Note(t.step.PlaceKey(t.Source), recovery.Record{Stage: recovery.Dropped})
+	}
 	record, known := journal.Get(t.key)
 	if t.earlier = record.Stage; !known {
 		if t.Backup, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: t.step.At}); err == nil {
@@ -145,7 +149,10 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 	}
 	if err != nil {
 		t.fail(err)
-	} else if len(t.step.Paths) == 0 {
+		return
+	}
+	if len(t.step.Paths) == 0 {
 		t.Total = t.Backup.LogicalBytes
 	}
+	c.passOverIfBack(ctx, t, journal)
 }

@@ -28,6 +28,8 @@ type RestoreOptions struct {
 	Progress func(done, total uint64)
 	// Missed gets each path that could not be restored, or in a dry run would not be.
 	Missed func(path string, why error)
+
+	onlyAlike bool // see restore.Options
 }
 
 type (
@@ -69,7 +71,7 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 	}
 	defer s.Close()
 	return restore.Run(s, dest, restore.Options{
-		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
+		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed, OnlyAlike: options.onlyAlike,
 		Delete: options.Delete, Confirm: options.Confirm, DryRun: options.DryRun, NumericOwners: options.NumericOwners, Changed: options.Changed,
 	})
 }

@@ -12,6 +12,7 @@ Fixed. A rollback spares all that the record of the backup may stand for, also i
 - New records keep each named path's entries apart, and say so in `Coverage.stops_at_named`.
 - A redacted copy keeps the patterns and paths, widened where they have a redacted name in them. The top that a redaction adds to its paths no longer counts as named.
 - A file that was saved without some attributes, and is otherwise right, is left alone.
+- A volume's own folders are listed as spared. An empty `lost+found` that is not at the top of a volume is deleted like any new folder, which `TestDeleteEndsEqualToTheBackupAndSparesWhatItLeftOut` now expects. `TestDeleteSparesAVolumesOwnFoldersAndSaysSo` has the other case.
 
 **Tests.** `TestDeleteSparesWhatAFolderAboveANamedPathStandsFor`, `TestAFolderGivesWayOnlyIfTheBackupSpeaksForAllInIt`, `TestDeleteGoesByWhatARedactedCopyStillRecords`, `TestARedactedCopyStillSaysWhatWasLeftOut`,
 `TestWhatANamedPathLeftOutIsSparedHoweverShortTheRecord`, and the seeded `TestARollbackChangesNothingOutsideTheBackupsScope`.

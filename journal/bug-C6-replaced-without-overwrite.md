@@ -7,6 +7,7 @@ Fixed. Without `--overwrite`, no rename replaces anything.
 **Cause.** The destination was judged once, at the start, and a plain rename put the entries in place.
 
 **Fix.** Renames to a name that should be free use `RENAME_NOREPLACE`, or look just before where that is lacking, as on NFS and Windows. A name in the way stops the restore, undoes its renames, and keeps the staging for a resume.
+When `recover` finishes an earlier try of a step without `overwrite`, it replaces only what has the saved kind, size and time.
 
 **Test.** `TestWithoutOverwriteNothingIsReplaced`, and the script `restore-replaces-without-overwrite`.
 

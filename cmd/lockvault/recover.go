@@ -22,7 +22,7 @@ import (
 
 func (a *app) recoverCommand() *cobra.Command {
 	var options client.RecoverOptions
-	var rehearse, restart bool
+	var rehearse bool
 	var at string
 	command := &cobra.Command{
 		Use:   "recover PLAN",
@@ -49,8 +49,8 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	flags.BoolVar(&rehearse, "rehearse", false, "read and verify everything from one site, write nothing, and say whether the deadline would be met")
 	flags.StringArrayVar(&options.Only, "only", nil, "run only the part of the source with this `NAME`; may be repeated")
 	flags.StringVar(&at, "at", "", "take the newest backups up to this `TIME`, whatever the plan says")
-	flags.BoolVar(&restart, "restart", false, "forget earlier tries, and choose the backups anew")
-	yes := flags.Bool("yes", false, `let "delete" go by backups that have no record of what they left out`)
+	flags.BoolVar(&options.Restart, "restart", false, "forget earlier tries, and choose the backups anew")
+	yes := flags.Bool("yes", false, `let "delete" go by backups that have no full record of what they left out`)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		plan, err := client.ReadRecoveryPlan(args[0])
 		if err != nil {
@@ -74,9 +74,9 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 			if *yes {
 				return nil
 			}
-			return vault.Errorf(vault.Failed, "backup %s has no record of what it left out: see \"restore --delete --dry-run\", then give --yes", s.Backup.ID)
+			return vault.Errorf(vault.Failed, "backup %s has no full record of what it left out: see \"restore --delete --dry-run\", then give --yes", s.Backup.ID)
 		}
-		if options.Journal, err = journalOf(args[0], append([]string{c.OwnSource()}, options.Only...), restart); err != nil {
+		if options.Journal, options.OtherJournals, err = journalsOf(args[0], append([]string{c.OwnSource()}, options.Only...)); err != nil {
 			a.note("warning: this recovery cannot be carried on if it is interrupted: %v", err)
 		}
 		return a.recover(command.Context(), c, plan, options)
@@ -84,25 +84,26 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	return command
 }
 
-// journalOf returns where a recovery of these sources' part of a plan is remembered. A run that finishes removes
-// its journal, so those with other parts, by flag or by credential, must not share it.
-func journalOf(plan string, only []string, restart bool) (string, error) {
-	plan, err := filepath.Abs(plan)
-	if err != nil {
-		return "", err
+// journalsOf returns where a recovery of these sources' part of a plan is remembered, and all the journals that there are.
+// A run that finishes removes its journal, so those with other parts, by flag or by credential, must not have the same.
+func journalsOf(plan string, only []string) (own string, all []string, err error) {
+	if plan, err = filepath.Abs(plan); err != nil {
+		return "", nil, err
 	}
 	state, err := stateFolder()
 	if err != nil {
-		return "", err
+		return "", nil, err
+	}
+	folder := filepath.Join(state, "recoveries")
+	entries, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", nil, err
+	}
+	for _, entry := range entries {
+		all = append(all, filepath.Join(folder, entry.Name()))
 	}
 	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", plan, slices.Sorted(slices.Values(only))))
-	path := filepath.Join(state, "recoveries", fmt.Sprintf("%x", name[:16]))
-	if restart {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
-		}
-	}
-	return path, nil
+	return filepath.Join(folder, fmt.Sprintf("%x", name[:16])), all, nil
 }
 
 func (a *app) recover(ctx context.Context, c *client.Client, plan *client.RecoveryPlan, options client.RecoverOptions) error {

@@ -5,8 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -42,7 +45,8 @@ type Record struct {
 type Journal struct {
 	mu      sync.Mutex
 	file    *os.File
-	records map[string]Record
+	records map[string]Record            // as they were at the start
+	others  map[string]map[string]Record // likewise, by path
 	err     error
 }
 
@@ -52,6 +56,16 @@ func (s *Step) Key(source string) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", []any{source, s.Destination(source), at, s.Paths, fmt.Sprint(s.Delete, s.NumericOwners)})))
 }
 
+// PlaceKey names a source at its destination, whatever else the plan says of it.
+func (s *Step) PlaceKey(source string) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "place %q %q", source, s.Destination(source))))
+}
+
+// PathsKey is PlaceKey with the chosen paths, in any order.
+func (s *Step) PathsKey(source string) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s %q", s.PlaceKey(source), slices.Sorted(slices.Values(s.Paths)))))
+}
+
 // OpenJournal reads the journal at path, or starts one. With no path it remembers nothing.
 func OpenJournal(path string) *Journal {
 	j := &Journal{records: map[string]Record{}}
@@ -59,7 +73,7 @@ func OpenJournal(path string) *Journal {
 		return j
 	}
 	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) > journalLife {
+	if isStale(path) {
 		flags |= os.O_TRUNC
 	}
 	if j.err = os.MkdirAll(filepath.Dir(path), 0o700); j.err == nil {
@@ -68,17 +82,50 @@ func OpenJournal(path string) *Journal {
 	if j.err != nil {
 		return j
 	}
+	if j.records, j.err = readJournal(path); j.err == nil {
+		j.err = os.Chtimes(path, time.Time{}, time.Now()) // a try with no news counts too
+	}
+	return j
+}
+
+func isStale(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && time.Since(info.ModTime()) > journalLife
+}
+
+func readJournal(path string) (map[string]Record, error) {
+	records := map[string]Record{}
 	raw, err := os.ReadFile(path)
 	for line := range strings.Lines(string(raw)) {
 		// A line that a crash has cut short lacks its last word.
 		if words := strings.Fields(line); len(words) == 4 && words[0] == journalVersion {
 			if id, err := vault.ParseBackupID(words[3]); err == nil {
-				j.records[words[1]] = Record{id, Stage(words[2])}
+				records[words[1]] = Record{id, Stage(words[2])}
 			}
 		}
 	}
-	j.err = err
-	return j
+	return records, err
+}
+
+// Share links it with the journals of other recoveries that are unfinished, such as other parts of the plan.
+// They hear of each of their sources that comes back. If it is to learn, it also takes over those that they know to be back.
+func (j *Journal) Share(paths []string, learn bool) {
+	j.others = map[string]map[string]Record{}
+	own := maps.Clone(j.records)
+	for _, path := range paths {
+		if j.file != nil && path == j.file.Name() || isStale(path) {
+			continue
+		}
+		records, err := readJournal(path)
+		if !errors.Is(err, fs.ErrNotExist) {
+			j.others[path], j.err = records, cmp.Or(j.err, err)
+		}
+		for key, r := range records {
+			if _, known := own[key]; learn && !known && r.Stage == Done {
+				j.records[key] = r
+			}
+		}
+	}
 }
 
 // Get returns what earlier tries noted.
@@ -92,10 +139,42 @@ func (j *Journal) Note(key string, r Record) {
 	if j.file == nil {
 		return
 	}
-	_, err := fmt.Fprintf(j.file, "\n%s %s %s %s", journalVersion, key, r.Stage, r.Backup)
-	if err == nil && r.Stage == Done {
-		err = j.file.Sync()
+	j.keep(write(j.file, r, key))
+}
+
+// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source.
+func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) {
+	r, keys := Record{backup, Done}, append(keys, place)
+	if j.file != nil {
+		j.keep(write(j.file, r, keys...))
 	}
+	for path, records := range j.others {
+		if known, has := records[place]; !has || known == r {
+			continue
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		if err == nil {
+			err = errors.Join(write(file, r, keys...), file.Close())
+		}
+		if !errors.Is(err, fs.ErrNotExist) { // it may have finished
+			j.keep(err)
+		}
+	}
+}
+
+func write(file *os.File, r Record, keys ...string) error {
+	var lines []byte
+	for _, key := range keys {
+		lines = fmt.Appendf(lines, "\n%s %s %s %s", journalVersion, key, r.Stage, r.Backup)
+	}
+	_, err := file.Write(lines)
+	if err == nil && r.Stage == Done {
+		err = file.Sync()
+	}
+	return err
+}
+
+func (j *Journal) keep(err error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.err = cmp.Or(j.err, err)

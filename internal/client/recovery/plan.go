@@ -127,13 +127,22 @@ func parse(raw []byte, now time.Time) (*Plan, error) {
 }
 
 func (p *parser) readStep(entry *yaml.Node, s Step) (Step, error) {
+	mayOverwrite := true
+	overwrite := func(n *yaml.Node) error {
+		err := readSwitch(&s.Overwrite)(n)
+		mayOverwrite = s.Overwrite
+		return err
+	}
 	err := planfile.Fields(entry, readers{
 		"sources": p.readList(&s.Sources, checkSource), "paths": p.readList(&s.Paths, func(string) error { return nil }),
 		"to":       readText(func(text string) error { s.To = text; return checkDestination(text) }),
 		"at":       p.readTime(&s),
-		"critical": readSwitch(&s.Critical), "overwrite": readSwitch(&s.Overwrite), "delete": readSwitch(&s.Delete),
+		"critical": readSwitch(&s.Critical), "overwrite": overwrite, "delete": readSwitch(&s.Delete),
 		"numeric-owner": readSwitch(&s.NumericOwners),
 	})
+	if err == nil && s.Delete && !mayOverwrite {
+		err = planfile.Wrong(entry, `"delete" overwrites too, and cannot stand beside "overwrite: false"`)
+	}
 	if err == nil {
 		if err = s.Check(); err != nil {
 			err = planfile.Wrong(entry, "%v", err)
@@ -179,6 +188,8 @@ func readText(read func(text string) error) func(*yaml.Node) error {
 	return func(n *yaml.Node) error {
 		text := strings.TrimSpace(n.Value)
 		switch {
+		case n.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(n.Tag, "!!"):
+			return planfile.Wrong(n, "YAML takes %s for a tag, and drops it: nothing can be left out with \"!\", and a name that starts with one needs quotes", n.Tag)
 		case n.Kind != yaml.ScalarNode || text == "" || n.Tag == "!!null":
 			return planfile.Wrong(n, "one value belongs here")
 		case strings.ContainsFunc(text, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Cf) }):

@@ -40,21 +40,23 @@ func TestTheManualsPlanIsReadAsEditorsSaveIt(t *testing.T) {
 
 func TestNoSlipPassesInSilence(t *testing.T) {
 	for slip, message := range map[[2]string]string{
-		{"critical: true", "critcal: true"}:          `line 6: unknown key "critcal"`,
-		{"critical: true", "critical:"}:              "line 6: one value",
-		{"critical: true", "critical: ture"}:         "true or false",
-		{"2027-01-04 18:00+01:00", "04/01/2027"}:     "line 1",
-		{"2027-01-04 18:00+01:00", ""}:               "line 1: one value",
-		{"deadline: 1h", "deadline: 60"}:             "line 2",
-		{"[records-db, 'pacs-*']", "records-db, db"}: "go in a list",
-		{"[records-db, 'pacs-*']", "[]"}:             "line 4",
-		{"'web*'", "‘web*’"}:                         "typographic",
-		{"'web*'", "web\u200b*"}:                     "invisible",
-		{"'web*'", "web["}:                           "not a valid pattern",
-		{"/srv/recovered", "~/recovered"}:            "absolute",
-		{"{source}", "{name}"}:                       "only {source}",
-		{"{source}", "$HOST"}:                        "only {source}",
-		{"  - sources: 'web*'", "    sources: web*"}: "already given",
+		{"critical: true", "critcal: true"}:                   `line 6: unknown key "critcal"`,
+		{"critical: true", "critical:"}:                       "line 6: one value",
+		{"critical: true", "critical: ture"}:                  "true or false",
+		{"2027-01-04 18:00+01:00", "04/01/2027"}:              "line 1",
+		{"2027-01-04 18:00+01:00", ""}:                        "line 1: one value",
+		{"deadline: 1h", "deadline: 60"}:                      "line 2",
+		{"[records-db, 'pacs-*']", "records-db, db"}:          "go in a list",
+		{"[records-db, 'pacs-*']", "[]"}:                      "line 4",
+		{"'web*'", "‘web*’"}:                                  "typographic",
+		{"'web*'", "web\u200b*"}:                              "invisible",
+		{"'web*'", "!web2 web*"}:                              "for a tag",
+		{"critical: true", "delete: true\n    overwrite: no"}: "overwrites too",
+		{"'web*'", "web["}:                                    "not a valid pattern",
+		{"/srv/recovered", "~/recovered"}:                     "absolute",
+		{"{source}", "{name}"}:                                "only {source}",
+		{"{source}", "$HOST"}:                                 "only {source}",
+		{"  - sources: 'web*'", "    sources: web*"}:          "already given",
 	} {
 		_, err := parse([]byte(strings.Replace(manualsPlan(t), slip[0], slip[1], 1)), now)
 		require.ErrorContains(t, err, message, slip[1])

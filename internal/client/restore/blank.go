@@ -16,9 +16,11 @@ var systemFolders = []string{
 	lostAndFound, ".snapshot", ".zfs", ".fseventsd", ".Spotlight-V100", ".Trashes", ".TemporaryItems", "System Volume Information", "$RECYCLE.BIN",
 }
 
+func isSystemFolder(name string) bool { return slices.Contains(systemFolders, name) }
+
 // ofTheVolume reports whether an entry came with its volume, and holds nobody's files.
 func ofTheVolume(in handle, name string) bool {
-	if !slices.Contains(systemFolders, name) {
+	if !isSystemFolder(name) {
 		return false
 	}
 	if found, err := in.stat(name); err != nil || !found.isDir() || name != lostAndFound {

@@ -88,7 +88,7 @@ func (j *job) replace(m *merged, name, path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = move(m.from, name, m.to, name); err == nil {
 			m.note(moved{name: name})
-		} else if errors.Is(err, fs.ErrExist) && !j.Overwrite {
+		} else if errors.Is(err, fs.ErrExist) && (!j.Overwrite || j.OnlyAlike) {
 			return inTheWay(path)
 		}
 		return err
@@ -103,7 +103,7 @@ func (j *job) replace(m *merged, name, path string) error {
 	if staged.isDir() && present.isDir() {
 		return j.mergeFolders(m, &merged{name: name, path: path, before: present})
 	}
-	if !j.Overwrite {
+	if !j.Overwrite || j.OnlyAlike && !present.isLike(staged) {
 		return inTheWay(path)
 	}
 	var folder *tree.Entry

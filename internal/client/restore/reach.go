@@ -30,7 +30,7 @@ type reach struct {
 func newReach(manifest *api.Manifest) *reach {
 	r := &reach{
 		origin: manifest.Origin(), recorded: source.ScopeOf(manifest) != nil,
-		scope: source.KnownScope(manifest, nil), folded: source.KnownScope(manifest, fold),
+		scope: source.KnownScope(manifest, nil), folded: source.KnownScope(manifest, Fold),
 	}
 	r.setTop(impliedFolder(""))
 	return r
@@ -61,7 +61,7 @@ func (r *reach) spares(path string, isFolder bool) bool {
 	if !r.recorded && r.origin.Named != nil && !r.held.Contains(path) {
 		return true
 	}
-	return r.scope != nil && (r.scope.Spares(path, isFolder) || r.folding && r.folded.Spares(fold(path), isFolder))
+	return r.scope != nil && (r.scope.Spares(path, isFolder) || r.folding && r.folded.Spares(Fold(path), isFolder))
 }
 
 // noteFolding takes a folder's names, before spares is asked about them.

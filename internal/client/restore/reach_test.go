@@ -165,3 +165,15 @@ func TestDeleteReachesIntoAFolderThatCannotBeListed(t *testing.T) {
 	require.NoFileExists(t, dest+"/drop/new")
 	require.EqualValues(t, 0o333, statOf(t, dest+"/drop").Mode&0o777)
 }
+
+func TestDeleteSparesAVolumesOwnFoldersAndSaysSo(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.madeOf("/srv")
+	mountSmall(t, dest)
+	write(t, dest, map[string]string{".snapshot/nightly": "", "new": ""})
+	require.NoError(t, os.Mkdir(dest+"/lost+found", 0o700))
+	told, err := g.rollBack(t, g.save(), dest, client.RestoreOptions{Delete: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"delete new", "spare .snapshot", "spare lost+found"}, told)
+	require.DirExists(t, dest+"/lost+found")
+}

@@ -125,7 +125,7 @@ func TestDeleteEndsEqualToTheBackupAndSparesWhatItLeftOut(t *testing.T) {
 	require.Equal(t, hit, contents(t, dest))
 	require.Equal(t, []string{
 		"metadata ", "replace a", "metadata d", "add d/b", "delete d/b.enc", "spare d/unreadable",
-		"delete gone/note", "delete gone", "delete new/deep/note", "delete new/deep", "spare new/work.tmp", "delete out",
+		"delete gone/note", "delete gone", "delete lost+found", "delete new/deep/note", "delete new/deep", "spare new/work.tmp", "delete out",
 	}, actions)
 
 	erased := g.save(g.file("a", []byte("a")))
@@ -141,9 +141,9 @@ func TestDeleteEndsEqualToTheBackupAndSparesWhatItLeftOut(t *testing.T) {
 
 	result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Delete: true})
 	require.NoError(t, err)
-	require.EqualValues(t, 6, result.Deleted)
+	require.EqualValues(t, 7, result.Deleted)
 	require.Equal(t, map[string]string{
-		"a": "a", "d": "/", "d/b": "b", "same": "same", "d/unreadable": "u", "new": "/", "new/work.tmp": "w", "lost+found": "/",
+		"a": "a", "d": "/", "d/b": "b", "same": "same", "d/unreadable": "u", "new": "/", "new/work.tmp": "w",
 	}, contents(t, dest))
 	require.Equal(t, map[string]string{"x": "x"}, contents(t, outside))
 	for _, path := range []string{dest, dest + "/d"} {

@@ -15,8 +15,8 @@ import (
 // Some volumes take several spellings for one name. Only a folder's listing tells which it holds:
 // any of them can be opened, and FUSE gives each an inode number of its own.
 
-// fold gives the same text for all names that some volume may take for one.
-func fold(name string) string { return norm.NFC.String(cases.Fold().String(strings.ToUpper(name))) }
+// Fold gives the same text for all names that some volume may take for one.
+func Fold(name string) string { return norm.NFC.String(cases.Fold().String(strings.ToUpper(name))) }
 
 // foldsCase reports whether one of all a folder's names can be found in a spelling that is not listed.
 func foldsCase(in handle, names []string) bool {
@@ -58,10 +58,10 @@ func (l *listing) spelling(name string) string {
 	if l.folded == nil {
 		l.folded = make(map[string]string, len(l.exact))
 		for listed := range l.exact {
-			l.folded[fold(listed)] = listed
+			l.folded[Fold(listed)] = listed
 		}
 	}
-	return l.folded[fold(name)]
+	return l.folded[Fold(name)]
 }
 
 // checkSpelling reports whether what was found at an entry's path has just that name.

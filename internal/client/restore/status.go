@@ -23,3 +23,7 @@ func (s status) isDir() bool { return s.kind == tree.Dir }
 
 // startsVolume reports whether the entry is on another file system than the folder that holds it.
 func (s status) startsVolume(in status) bool { return s.mounted || s.isDir() && s.device != in.device }
+
+func (s status) isLike(other status) bool {
+	return s.kind == other.kind && s.size == other.size && s.modified.Equal(other.modified)
+}

@@ -1,0 +1,145 @@
+//go:build unix
+
+package backups
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/client/recovery"
+)
+
+func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	trees := map[string]string{}
+	for _, source := range []string{"db", "web1", "web*"} {
+		trees[source] = t.TempDir()
+		e2e.WriteFile(t, trees[source]+"/a/file", []byte(source))
+		e2e.WriteFile(t, trees[source]+"/b/file", []byte(source))
+		c.Backup(trees[source], source)
+	}
+	// begin returns a new folder, and runs a plan for it whose last source keeps it from finishing.
+	begin := func(t *testing.T) (out string, run func(step string, args ...string) string) {
+		out, plans := t.TempDir(), t.TempDir()
+		return out, func(step string, args ...string) string {
+			plan := filepath.Join(plans, "plan.yaml")
+			e2e.WriteFile(t, plan, fmt.Appendf(nil, "restore:\n- {to: '%s/{source}', %s}\n- {sources: never, to: '%[1]s/never'}\n", out, step))
+			return c.Run(append([]string{"recover", plan}, args...)...).Stdout
+		}
+	}
+
+	t.Run("a source in use is left alone, however the plan is mended", func(t *testing.T) {
+		out, run := begin(t)
+		run("sources: db, paths: [a, b], delete: true")
+		e2e.WriteFile(t, out+"/db/a/admissions", nil)
+		for _, again := range [][]string{
+			{"sources: db, paths: [a, b], delete: true", "--at", "2100-01-01"},
+			{"sources: db, paths: [b, a], delete: true"},
+			{"sources: db, paths: [a, b], delete: true", "--only", "db"},
+		} {
+			require.Contains(t, run(again[0], again[1:]...), "restored earlier", again)
+			require.FileExists(t, out+"/db/a/admissions", again)
+		}
+		require.Contains(t, run("sources: db, delete: true"), "may be in use")
+		require.FileExists(t, out+"/db/a/admissions")
+		run("sources: db, delete: true", "--restart", "--only", "db")
+		require.NoFileExists(t, out+"/db/a/admissions")
+		e2e.WriteFile(t, out+"/db/a/admissions", nil)
+		require.Contains(t, run("sources: db, delete: true"), "restored earlier")
+		require.FileExists(t, out+"/db/a/admissions")
+	})
+
+	t.Run("each try counts as one", func(t *testing.T) {
+		out, options := t.TempDir(), client.RecoverOptions{Journal: filepath.Join(t.TempDir(), "journal")}
+		direct := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}}))
+		defer direct.Close()
+		plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"db", "never"}, To: out + "/{source}", Delete: true}}}
+		for try := range 3 {
+			_, err := direct.Recover(t.Context(), plan, options)
+			require.ErrorIs(t, err, client.NotFound)
+			if try == 0 {
+				e2e.WriteFile(t, out+"/db/admissions", nil)
+			}
+			require.FileExists(t, out+"/db/admissions")
+			require.NoError(t, os.Chtimes(options.Journal, time.Time{}, must(os.Stat(options.Journal)).ModTime().Add(-48*time.Hour)))
+		}
+	})
+
+	t.Run("a step without overwrite replaces nothing when it finishes an earlier try", func(t *testing.T) {
+		out, options := t.TempDir(), client.RecoverOptions{Journal: filepath.Join(t.TempDir(), "journal")}
+		direct := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}}))
+		defer direct.Close()
+		plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"db"}, To: out}}}
+		id := must(direct.Newest(t.Context(), client.NewestOptions{Source: "db"})).ID
+		journal := recovery.OpenJournal(options.Journal)
+		journal.Note(plan.Steps[0].Key("db"), recovery.Record{Backup: id, Stage: recovery.Begun})
+		require.NoError(t, journal.Close(false))
+		// The same bytes under another time stand for a file that is saved after the recovery has looked.
+		e2e.WriteFile(t, out+"/a/file", []byte("db"))
+		_, err := direct.Recover(t.Context(), plan, options)
+		require.ErrorContains(t, err, "holds other files")
+		saved := must(os.Stat(trees["db"] + "/a/file")).ModTime()
+		require.NoError(t, os.Chtimes(out+"/a/file", saved, saved))
+		_, err = direct.Recover(t.Context(), plan, options)
+		require.NoError(t, err)
+		require.Equal(t, e2e.DescribeTree(t, trees["db"]), e2e.DescribeTree(t, out))
+	})
+
+	t.Run("a new volume is not taken for the source", func(t *testing.T) {
+		out, run := begin(t)
+		run("sources: db, overwrite: true")
+		require.NoError(t, os.RemoveAll(out+"/db"))
+		require.NoError(t, os.MkdirAll(out+"/db/lost+found", 0o700))
+		require.NotContains(t, run("sources: db, overwrite: true"), "restored earlier")
+		require.FileExists(t, out+"/db/a/file")
+		require.NoError(t, os.RemoveAll(out+"/db"))
+		e2e.WriteFile(t, out+"/db/other", nil)
+		require.Contains(t, run("sources: db, overwrite: true"), "none of its files")
+	})
+
+	t.Run("a pattern is one even if a source has it for its name", func(t *testing.T) {
+		out, run := begin(t)
+		run("sources: 'web*'")
+		require.FileExists(t, out+"/web1/a/file")
+		require.FileExists(t, out+"/web*/a/file")
+	})
+
+	t.Run("a link leads no second source into a folder", func(t *testing.T) {
+		out, plan := t.TempDir(), filepath.Join(t.TempDir(), "plan.yaml")
+		require.NoError(t, os.Symlink("db", out+"/web1"))
+		e2e.WriteFile(t, plan, fmt.Appendf(nil, "restore: [{sources: [db, web1], to: '%s/{source}', delete: true}]", out))
+		require.Contains(t, c.Fails(2, "recover", plan), "would both write")
+	})
+
+	t.Run("the manual's step puts home back, or changes nothing", func(t *testing.T) {
+		_, step, found := strings.Cut(string(must(os.ReadFile("../../docs/recover.md"))), "```yaml\nrestore:\n")
+		require.True(t, found)
+		step, _, _ = strings.Cut(step, "```")
+		root, plan := t.TempDir(), filepath.Join(t.TempDir(), "plan.yaml")
+		rooted := strings.NewReplacer("to: /,", "to: "+root+",", "[/home]", "["+root+"/home]").Replace(step)
+		require.Equal(t, 2, strings.Count(rooted, root), "it must stay in the test's own folder")
+		e2e.WriteFile(t, plan, []byte("restore:\n"+rooted))
+		for _, path := range []string{"/etc/fstab", "/home/ana/notes"} {
+			e2e.WriteFile(t, root+path, []byte("saved"))
+		}
+		c.OK("backup", root+"/etc", root+"/home", "--source", "files-1")
+		c.OK("backup", root+"/home", "--source", "files-2")
+		for _, path := range []string{"/etc/fstab", "/home/ana/notes"} {
+			e2e.WriteFile(t, root+path, []byte("today"))
+		}
+		before := e2e.DescribeTree(t, root)
+		require.Contains(t, c.Run("recover", plan, "--only", "files-2").Stdout, "does not fit")
+		require.Equal(t, before, e2e.DescribeTree(t, root))
+		c.OK("recover", plan, "--only", "files-1")
+		require.Equal(t, "today saved", string(must(os.ReadFile(root+"/etc/fstab")))+" "+string(must(os.ReadFile(root+"/home/ana/notes"))))
+	})
+}

@@ -1,0 +1,101 @@
+package restore
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// Presence says whether what was restored earlier is still in its place. It
+// compares no contents and wants only some of the names: the files may be in use.
+type Presence struct {
+	// Lacking is a chosen path, or a volume mounted under one, that has nothing of the backup.
+	Lacking string
+	// Blank says that nothing stands at any chosen path, so another restore would replace nothing.
+	Blank bool
+}
+
+// IsBlank reports whether nothing stands at a path, or only a folder that counts as empty.
+func IsBlank(path string) bool {
+	folder, found, err := openPath(path)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer folder.closeTop()
+	names, err := folder.names()
+	return err == nil && isBlank(folder, found, names)
+}
+
+// FindPresence looks for some paths of a backup, or with none for all of it, in dest.
+func FindPresence(s *snapshot.Snapshot, selection snapshot.Selection, dest string) (p Presence, err error) {
+	p.Blank = true
+	for _, path := range selection {
+		p.Blank = p.Blank && IsBlank(filepath.Join(dest, path))
+	}
+	for _, path := range append(mountsUnder(dest, selection), selection...) {
+		there, err := holdsSome(s, dest, path)
+		if err != nil {
+			return p, err
+		}
+		if !there {
+			p.Lacking = filepath.Join(dest, path)
+		}
+	}
+	return p, nil
+}
+
+// mountsUnder returns the chosen paths at which a volume is mounted that looks new.
+func mountsUnder(dest string, selection snapshot.Selection) (paths []string) {
+	top, _ := filepath.EvalSymlinks(dest)
+	all, _ := mountinfo.GetMounts(nil) // not every system has a table
+	for _, m := range all {
+		path, under := strings.CutPrefix(m.Mountpoint, strings.TrimSuffix(top, "/")+"/")
+		// A mount of memory or of the kernel's has no device, and is empty after any start.
+		if under && top != "" && selection.Contains(path) && strings.Contains(m.Source, "/") && IsBlank(m.Mountpoint) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// holdsSome reports whether one of the entries in a folder of the backup is in dest. Anything else must be there itself.
+func holdsSome(s *snapshot.Snapshot, dest, path string) (there bool, err error) {
+	wanted, found := false, errors.New("found")
+	look := func(path string) error {
+		_, err := os.Lstat(filepath.Join(dest, path))
+		if wanted = true; err == nil {
+			return found
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return fs.SkipDir
+		}
+		return err
+	}
+	err = s.Walk(path, func(e *tree.Entry) error {
+		_, name := tree.Split(e.Path)
+		switch {
+		case e.Path == path && e.Kind == tree.Dir:
+			return nil
+		case e.Path != path && isSystemFolder(name):
+			return fs.SkipDir
+		}
+		return look(e.Path)
+	})
+	switch {
+	case errors.Is(err, found):
+		return true, nil
+	case vault.KindOf(err) == vault.NotFound && !s.Gone():
+		return true, nil // a mount of which the backup has nothing
+	case err == nil && !wanted:
+		_, err = os.Lstat(filepath.Join(dest, path))
+		return err == nil, nil
+	}
+	return false, err
+}

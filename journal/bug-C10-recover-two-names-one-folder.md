@@ -1,0 +1,13 @@
+# C10: recover let two sources into one folder
+
+Fixed. Destinations are compared by where they lead.
+
+**How it showed.** With `srv -> data`, a step into `srv` with `delete` removed the source in `data/records`, and both were listed as restored.
+
+**Cause.** Destinations were compared as text.
+
+**Fix.** `recovery/apart.go` also compares them with links resolved, those that lead to nothing yet included, and with one name for a folder that is mounted twice. If two differ only in spelling, a probe tells whether the volume folds case.
+
+**Tests.** `TestTwoWaysIntoOneFolderAreFound`, `TestARecoveryTouchesOnlyWhatIsNotBack`, and the script `recover-two-names-one-folder`.
+
+**Cost.** A folder is made and removed for the probe. Folding always was not taken: it would refuse a whole plan for `Web9` and `web9` on ext4.
