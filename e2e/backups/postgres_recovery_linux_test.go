@@ -64,11 +64,16 @@ func TestPostgreSQLIsRecoveredToAMomentByTheManual(t *testing.T) {
 	sql("CREATE TABLE visits AS SELECT i FROM generate_series(1, 1000) i")
 	run(baseBackup)
 	sql("INSERT INTO visits SELECT generate_series(1001, 50000)")
-	env = append(env, "MOMENT="+sql("SELECT clock_timestamp()"), "PGDATA="+home+"/new")
+	early := sql("SELECT clock_timestamp()")
+	sql("INSERT INTO visits VALUES (0)")
+	later := sql("SELECT clock_timestamp()")
 	sql("DELETE FROM visits WHERE i > 10")
 	run(baseBackup)
-	last := sql("SELECT pg_walfile_name(pg_switch_wal())")
-	e2e.Eventually(t, "the WAL to be archived", says("SELECT last_archived_wal >= '"+last+"' FROM pg_stat_archiver"))
+	archiveAll := func() {
+		last := sql("SELECT pg_walfile_name(pg_switch_wal())")
+		e2e.Eventually(t, "the WAL to be archived", says("SELECT last_archived_wal >= '"+last+"' FROM pg_stat_archiver"))
+	}
+	archiveAll()
 	stop()
 
 	segments := c.List("--source", "wal-records")
@@ -79,8 +84,19 @@ func TestPostgreSQLIsRecoveredToAMomentByTheManual(t *testing.T) {
 	}
 	require.NotContains(t, c.OK("list", "--source", "wal-records"), "shrunk", "that would raise an alert each night")
 
-	c.Dev("kill", "east")
-	run("mkdir new\n" + unpacking)
-	start("new", strings.Replace(recovering, "2027-01-04 17:55:00+00", run(`echo "$MOMENT"`), 1)+"archive_mode = off\n")
+	recoverTo := func(data, moment, settings string) (stop func()) {
+		env = append(env, "MOMENT="+moment, "PGDATA="+home+"/"+data)
+		run("mkdir " + data + "\n" + unpacking)
+		return start(data, strings.Replace(recovering, "2027-01-04 17:55:00+00", moment, 1)+settings)
+	}
+	// The first try proves too early, but has archived a timeline of its own by then.
+	stop = recoverTo("first", early, "")
 	require.Equal(t, "50000", sql("SELECT count(*) FROM visits"))
+	sql("CREATE TABLE meanwhile ()")
+	archiveAll()
+	stop()
+
+	c.Dev("kill", "east")
+	recoverTo("second", later, "archive_mode = off\n")
+	require.Equal(t, "50001", sql("SELECT count(*) FROM visits"))
 }

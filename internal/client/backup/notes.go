@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -11,6 +10,8 @@ import (
 
 // coverageBytes is what a manifest may grow to with its coverage: more than maxManifestBytes, less than the servers' limit.
 const coverageBytes = 63 << 10
+
+const whyVanished = "it was gone when its turn came"
 
 // NoteKind says what became of an entry that is not in the backup as it is in the source.
 type NoteKind int
@@ -64,7 +65,7 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 	switch {
 	case errors.Is(n.Err, source.ErrVanished):
 		c.Vanished++
-		return Note{Vanished, in.Locate(n.Path), "it was gone when its turn came"}
+		return Note{Vanished, in.Locate(n.Path), whyVanished}
 	case n.Err != nil:
 		c.Unreadable++
 		return Note{Unreadable, in.Locate(n.Path), n.Err.Error()}
@@ -83,7 +84,9 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 
 // record adds a finished node to the tree, if there is anything to save of it.
 func (r *run) record(n *source.Node) error {
-	if note := r.counts.Count(r.Tree, n); note.Kind != 0 {
+	if note := r.counts.Count(r.Tree, n); note.Kind == Vanished && r.review != nil {
+		r.review.Vanished(n.Path)
+	} else if note.Kind != 0 {
 		r.tell(note)
 	}
 	if r.review != nil {
@@ -96,7 +99,7 @@ func (r *run) record(n *source.Node) error {
 		return errNotSmall
 	}
 	if (n.XattrErr != nil || n.Unstamped) && n.Kind == tree.File {
-		n.ChangeTime = time.Unix(0, 0) // so that the next backup reads it again
+		n.Unstamp()
 	}
 	return r.builder.Add(&n.Entry)
 }
@@ -146,8 +149,21 @@ func (r *run) finishReview(manifest *api.Manifest) {
 	if !r.AllowEmpty {
 		expected = r.parent.coverage.GetMounts()
 	}
-	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), func(path string, why error) {
-		r.counts.Unreadable++
-		r.tell(Note{Unreadable, path, why.Error()})
+	named := map[string]bool{}
+	missed := func(path string, why error) {
+		if !named[path] {
+			named[path] = true
+			r.counts.Unreadable++
+			r.tell(Note{Unreadable, path, why.Error()})
+		}
+	}
+	r.review.Confirm(r.ctx, func(path string, why error) {
+		if why == nil {
+			r.tell(Note{Vanished, path, whyVanished})
+			return
+		}
+		r.counts.Vanished--
+		missed(path, why)
 	})
+	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), missed)
 }

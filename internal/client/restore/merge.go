@@ -34,7 +34,7 @@ type moved struct {
 }
 
 // asideMark starts the name of an entry that waits beside its place.
-const asideMark = ".lockvault-replaced-"
+const asideMark = tree.AsideMark
 
 func (j *job) mergedTop() *merged {
 	return &merged{before: j.before, from: j.staging, to: j.root, staging: j.staging}

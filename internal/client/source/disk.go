@@ -24,6 +24,7 @@ const (
 	skippedKernel  = "the kernel makes up its contents"
 	skippedCache   = "it is tagged as a cache"
 	skippedSecret  = "it holds a credential, a token, key shards or the master secret of this cluster"
+	skippedRestore = "it belongs to a restore that has not finished"
 	skippedNode    = "it is the data folder of one of this cluster's nodes"
 )
 
@@ -58,7 +59,8 @@ type Secrets interface {
 type Disk struct {
 	// Secrets, if set before the walk, are left out, but for files that were named.
 	Secrets Secrets
-	// IgnoreInode, if set before the walk, lets a file with a new inode number count as unchanged.
+	// IgnoreInode, if set before the walk, lets a file with a new inode number count as unchanged,
+	// and so one on a volume that keeps no change time.
 	IgnoreInode bool
 
 	filter   Filter
@@ -71,7 +73,7 @@ type Disk struct {
 	mounts       mounts          // when the backup began
 	mountParents map[string]bool // the real paths of the folders that have mount points in them
 	expected     []*api.Mount    // kept for a further attempt, which may have no parent
-	mappings     sync.Map        // by device
+	volumes      sync.Map        // by device
 }
 
 type place struct {

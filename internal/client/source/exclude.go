@@ -2,10 +2,12 @@ package source
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -48,7 +50,9 @@ const (
 type pattern struct {
 	typed                      string // before it was expanded
 	text, glob                 string
+	fileGlob                   string // differs if glob ends in "/**", which is about a folder and what it holds
 	suffix                     string // that every match has
+	anyStrayByte               bool   // as releases up to 0.4.0 read it
 	subject                    subject
 	literal, foldersOnly, keep bool
 	slip                       *slip // if it is watched
@@ -84,9 +88,18 @@ func parsePattern(text string) (p pattern, ok bool) {
 		p.subject, p.glob = ofPath, "**/"+path.Clean(p.glob)
 	}
 	p.suffix = strings.TrimPrefix(p.glob[strings.LastIndexAny(p.glob, `*?]}\`)+1:], "/")
+	p.fileGlob = lastStars.ReplaceAllString(p.glob, "/**/*$1")
 	p.literal = !strings.ContainsAny(p.glob, `*?[{\`)
 	return p, p.glob != "" && p.glob != "." && len(p.glob) <= maxPatternBytes &&
 		strings.Count(p.glob, "{") <= maxAlternatives && doublestar.ValidatePattern(p.glob)
+}
+
+var lastStars = regexp.MustCompile(`/\*\*($|[,}])`)
+
+// asBefore returns the pattern as releases up to 0.4.0 read it, which decides what their backups lack.
+func (p pattern) asBefore() pattern {
+	p.fileGlob, p.anyStrayByte = p.glob, true
+	return p
 }
 
 // subjects holds a path in each form that a pattern may be about.
@@ -97,9 +110,19 @@ func subjectsOf(top, path string) subjects {
 	return subjects{ofName: name, ofPath: path, ofAbsolutePath: top + "/" + path}
 }
 
-func (p *pattern) matches(of *subjects) bool {
-	s := of[p.subject]
-	return s == p.glob || !p.literal && strings.HasSuffix(s, p.suffix) && doublestar.MatchUnvalidated(p.glob, s)
+func (p *pattern) matches(of *subjects) bool { return p.matchesGlob(p.glob, of) }
+
+// matchesFile reports whether a path that matches does so as a file too.
+func (p *pattern) matchesFile(of *subjects) bool {
+	return !p.foldersOnly && (p.fileGlob == p.glob || p.matchesGlob(p.fileGlob, of))
+}
+
+func (p *pattern) matchesGlob(glob string, of *subjects) bool {
+	s, match := of[p.subject], tree.MatchGlob
+	if p.anyStrayByte {
+		match = doublestar.MatchUnvalidated
+	}
+	return s == p.glob || !p.literal && strings.HasSuffix(s, p.suffix) && match(glob, s)
 }
 
 // Match reports whether a path of the tree whose root is at top is excluded if it is a folder, and if it is not.
@@ -116,7 +139,7 @@ func (ps *Patterns) Match(top, path string) (asFile, asFolder bool) {
 		if !folderDecided {
 			asFolder, folderDecided = !p.keep, true
 		}
-		if !p.foldersOnly {
+		if p.matchesFile(&of) {
 			return !p.keep, asFolder
 		}
 	}
@@ -154,21 +177,23 @@ func ReadPatternFile(path string) ([]string, error) {
 	if err != nil {
 		return nil, vault.Errorf(vault.Invalid, "read the patterns to exclude: %v", err)
 	}
-	patterns, ok := patternLines(raw)
-	if !ok {
-		return nil, vault.Errorf(vault.Invalid, "%s is not a text file of patterns, in UTF-8 or UTF-16 and of 4 MiB at most", path)
+	patterns, err := patternLines(raw)
+	if err != nil {
+		return nil, vault.Errorf(vault.Invalid, "%s is not a text file of patterns: %v", path, err)
 	}
 	return patterns, nil
 }
 
-func patternLines(raw []byte) (patterns []string, ok bool) {
-	unmarked := encoding.Nop
-	if at := bytes.IndexByte(raw, 0); at >= 0 { // UTF-16 has a zero beside each ASCII letter
-		unmarked = unicode.UTF16([]unicode.Endianness{unicode.BigEndian, unicode.LittleEndian}[at%2], unicode.IgnoreBOM)
+func patternLines(raw []byte) (patterns []string, err error) {
+	if len(raw) > maxPatternFileBytes {
+		return nil, errors.New("it is larger than 4 MiB")
 	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(unmarked.NewDecoder()), raw)
-	if err != nil || len(raw) > maxPatternFileBytes || bytes.IndexByte(text, 0) >= 0 {
-		return nil, false
+	text, _, err := transform.Bytes(unicode.BOMOverride(encoding.Nop.NewDecoder()), raw)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.IndexByte(text, 0) >= 0 {
+		return nil, errors.New("it holds a zero byte, as do UTF-16 without a byte order mark, a mix of encodings and the output of find -print0: save it as UTF-8, a pattern on each line")
 	}
 	for line := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return r == '\n' || r == '\r' }) {
 		// Files that were joined have a mark in the middle, and DOS ends one with Ctrl-Z.
@@ -182,5 +207,5 @@ func patternLines(raw []byte) (patterns []string, ok bool) {
 			}
 		}
 	}
-	return patterns, true
+	return patterns, nil
 }

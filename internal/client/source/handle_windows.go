@@ -12,7 +12,7 @@ import (
 )
 
 // handle is an open file or folder. Windows lists no change time and no inode,
-// so a file's size and modification time stand for its version.
+// so its stamps do not prove a file unchanged.
 type handle struct{ file *os.File }
 
 func lost(err error) error {

@@ -27,9 +27,10 @@ var ErrMountGone = errors.New("an earlier backup saved files from a file system 
 // Review follows one walk of a Disk. It finds what the walk has missed without an error,
 // and describes all that the backup lacks.
 type Review struct {
-	disk    *Disk
-	leftOut pathList
-	walked  walkLog
+	disk     *Disk
+	leftOut  pathList
+	walked   walkLog
+	vanished []string
 
 	// mounts holds those that the walk was in, by their real paths.
 	mounts  map[string]*mountTally
@@ -162,7 +163,7 @@ func (d *Disk) under(point string) (paths []string) {
 }
 
 func (r *Review) coverage(mounts map[string]uint32, room int) *api.Coverage {
-	c := &api.Coverage{TopBytes: uint32(len(r.disk.top))}
+	c := &api.Coverage{TopBytes: uint32(len(r.disk.top)), Rules: currentRules, IgnoredInodes: r.disk.IgnoreInode}
 	// If there are too many, those that hold others matter most.
 	points := slices.SortedFunc(maps.Keys(mounts), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
 	left := min(room, maxMountBytes)

@@ -72,7 +72,7 @@ func expand(text string) string {
 
 var escape = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`, `{`, `\{`).Replace
 
-func fold(text string) string { return norm.NFC.String(strings.ToLower(text)) }
+func fold(text string) string { return norm.NFC.String(strings.ToLower(tree.Spell(text))) }
 
 // otherTexts returns what a pattern's text may have been meant as, in a backup whose root is at top.
 func otherTexts(text, top, realTop string) []string {

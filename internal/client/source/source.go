@@ -34,7 +34,7 @@ type Node struct {
 	Sparse bool
 	// Unstamped marks a file that may change while its times do not. Opening it sets this.
 	Unstamped bool
-	// Deserted marks a folder that the caller named, and that holds nothing at all.
+	// Deserted marks a folder that the caller named, and that holds nothing, or only an unfinished restore.
 	Deserted bool
 	// ListingBytes is about what a folder's names take in memory while it is walked.
 	ListingBytes int

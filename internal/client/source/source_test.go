@@ -159,15 +159,18 @@ func TestPatternFilesAsEditorsSaveThem(t *testing.T) {
 	windows := strings.ReplaceAll(text, "\n", "\r\n")
 	saved := []string{text, windows, "\ufeff" + windows, strings.ReplaceAll(text, "\n", "\r"), windows + "\r\n\x1a"}
 	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
-		for _, mark := range []unicode.BOMPolicy{unicode.UseBOM, unicode.IgnoreBOM} {
-			encoded, err := unicode.UTF16(order, mark).NewEncoder().String(windows)
-			require.NoError(t, err)
-			saved = append(saved, encoded)
+		encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(windows)
+		require.NoError(t, err)
+		saved = append(saved, encoded)
+		unmarked := encoded[2:]
+		for _, raw := range []string{unmarked, windows + unmarked, "./private\x00"} {
+			_, err := patternLines([]byte(raw))
+			require.ErrorContains(t, err, "zero byte", "%q", raw)
 		}
 	}
 	for _, raw := range saved {
-		got, ok := patternLines([]byte(raw))
-		require.True(t, ok)
+		got, err := patternLines([]byte(raw))
+		require.NoError(t, err)
 		require.Equal(t, want, got, "%q", raw)
 	}
 	got, _ := patternLines([]byte("R\xe9sum\xe9"))

@@ -23,7 +23,7 @@ type FS interface {
 
 // FileInfo describes one name in a folder of an FS. A file is read again unless its
 // Size, ModTime, ChangeTime and Inode are all as in the last backup, and its
-// ChangeTime was some seconds before that backup.
+// ChangeTime is set, and was some seconds before that backup.
 type FileInfo struct {
 	Name                string
 	Mode                fs.FileMode
@@ -86,6 +86,7 @@ func (l *virtualListing) Stat(from int, into []Node) {
 	for i := range into {
 		info, n := &l.infos[from+i], &into[i]
 		n.Path, n.ModTime, n.ChangeTime, n.Inode = tree.Join(l.dir, info.Name), info.ModTime, info.ChangeTime, info.Inode
+		n.Unstamped = info.ChangeTime.IsZero()
 		switch n.SetFileMode(info.Mode); {
 		case !tree.ValidName(info.Name) || info.Size < 0:
 			n.Kind, n.Err = 0, fs.ErrInvalid

@@ -43,7 +43,7 @@ func ParsePattern(text string, ignoreCase bool) (Pattern, error) {
 
 func (p Pattern) fold(text string) string {
 	if p.ignoreCase {
-		return strings.ToLower(text)
+		return strings.ToLower(tree.Spell(text))
 	}
 	return text
 }
@@ -79,8 +79,8 @@ func (p PlacedPattern) Matches(path string) bool {
 	if !p.whole {
 		_, path = tree.Split(path)
 	}
-	return path != "" && (doublestar.MatchUnvalidated(p.glob, p.fold(path)) ||
-		p.top != "" && doublestar.MatchUnvalidated(p.glob, p.fold(tree.Join(p.top, path))))
+	return path != "" && (tree.MatchGlob(p.glob, p.fold(path)) ||
+		p.top != "" && tree.MatchGlob(p.glob, p.fold(tree.Join(p.top, path))))
 }
 
 // MatchesBelow reports whether anything inside a folder may match.

@@ -1,0 +1,37 @@
+package source
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+func TestAPatternLeavesOutOnlyWhatItNames(t *testing.T) {
+	const cache, home = "\xca\xfd\xf8", "\xc4\xee\xec" // in Windows-1251
+	for _, c := range []struct {
+		pattern, path       string
+		folder, now, before bool
+	}{
+		{cache + "/*", cache + "/a", false, true, true},
+		{cache + "/*", home + "/a", false, false, true},
+		{"[\xca\xcb]??", cache, false, true, true},
+		{"[\xca\xcb]??", home, false, false, true},
+		{"build/**", "bin/build", false, false, true},
+		{"{build/**,out/**}", "out", false, false, true},
+		{"build/**", "bin/build", true, true, true},
+		{"build/**", "bin/build/a.o", false, true, true},
+	} {
+		patterns, err := ParsePatterns([]string{c.pattern})
+		require.NoError(t, err)
+		require.Equal(t, c.now, patterns.excludes("/top", c.path, c.folder), "%+v", c)
+
+		// A rollback spares what the backup's own program left out.
+		for rules, want := range map[uint32]bool{0: c.before, currentRules: c.now} {
+			coverage := &api.Coverage{TopBytes: 4, Exclude: [][]byte{[]byte(c.pattern)}, Rules: rules}
+			scope := ScopeOf(&api.Manifest{Paths: [][]byte{[]byte("/top")}, Coverage: coverage})
+			require.Equal(t, want, scope.Spares(c.path, c.folder), "%+v under rules %d", c, rules)
+		}
+	}
+}

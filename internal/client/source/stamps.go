@@ -1,0 +1,69 @@
+package source
+
+import (
+	"time"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// longestWrite is how long after a file's change time the write that set it may still be going on.
+// It also allows for a file server whose clock is behind.
+const longestWrite = 24 * time.Hour
+
+// noChangeTime is saved in place of a change time that proves nothing.
+var noChangeTime = time.Unix(0, 0)
+
+// volume is what a file system's stamps are worth. The zero value is for one that is not known.
+type volume struct {
+	changeTime keeping
+	local      bool // every writer is a process of this machine
+	mapping    mapping
+}
+
+type keeping int
+
+const (
+	perhapsKept keeping = iota // it may be a copy of another time
+	kept
+	notKept
+)
+
+// A write through a memory map moves a file's times only if it finds the page clean.
+// mapping says how a file system's pages can be made clean.
+type mapping int
+
+const (
+	writtenBack mapping = iota
+	overlaid            // its pages belong to a file underneath
+	inMemory            // they never are clean
+)
+
+// stampsProve reports whether any change to an open file from now on will show in its stamps.
+func (d *Disk) stampsProve(h handle, n *Node) bool {
+	v := d.volumeOf(n.Device, h)
+	if d.IgnoreInode && v.changeTime != kept { // the user has settled for what such a volume can show
+		v.changeTime, v.local = kept, true
+	}
+	if !h.cleanPages(v) || v.changeTime == notKept || v.changeTime == perhapsKept && !n.ChangeTime.After(n.ModTime) {
+		return false
+	}
+	// A write sets the times as it begins, and nothing marks its end.
+	return time.Since(n.ChangeTime) > longestWrite || v.local && !h.mayHaveWriter()
+}
+
+// volumeOf asks each device once, through something that is open on it.
+func (d *Disk) volumeOf(device uint64, on handle) volume {
+	v, known := d.volumes.Load(device)
+	if !known {
+		v, _ = d.volumes.LoadOrStore(device, on.volume())
+	}
+	return v.(volume)
+}
+
+// Unstamp has the next backup read a file again.
+func (n *Node) Unstamp() { n.ChangeTime = noChangeTime }
+
+// Unchanged reports whether a listed file's stamps show it to be as it was in an earlier backup.
+func (n *Node) Unchanged(old *tree.Entry) bool {
+	return !old.ChangeTime.Equal(noChangeTime) && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
+}

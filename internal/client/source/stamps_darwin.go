@@ -1,0 +1,20 @@
+package source
+
+import "golang.org/x/sys/unix"
+
+func (h handle) volume() volume {
+	var fs unix.Statfs_t
+	_ = unix.Fstatfs(int(h), &fs) // one that cannot tell is none of these
+	switch unix.ByteSliceToString(fs.Fstypename[:]) {
+	case "apfs", "hfs":
+		return volume{changeTime: kept, local: true}
+	case "nfs", "smbfs":
+		return volume{changeTime: kept}
+	case "msdos", "exfat":
+		return volume{changeTime: notKept}
+	}
+	return volume{}
+}
+
+func (handle) cleanPages(volume) bool { return true }
+func (handle) mayHaveWriter() bool    { return true }
