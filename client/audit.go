@@ -81,7 +81,7 @@ func (t *trailReader) advance(ctx context.Context) (err error) {
 
 // trails returns a reader for each trail, which prefers the site that wrote it.
 func (c *Client) trails(ctx context.Context) (all []*trailReader, err error) {
-	m, err := c.cluster.Refresh(ctx)
+	m, err := c.cluster.Current(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func auditorOf(t *testing.T, copies ...*api.TrailReply) *client.Client {
 		require.NoError(t, err)
 		server := wire.NewServer(wire.ServerConfig{TLS: own.ServerTLS(), Identify: pki.Identify})
 		t.Cleanup(server.Close)
-		api.GetMap.Handle(server, func(context.Context, *vault.Identity, *api.GetMapRequest) (*api.GetMapReply, error) {
+		api.CurrentMap.Handle(server, func(context.Context, *vault.Identity, *api.GetMapRequest) (*api.GetMapReply, error) {
 			return &api.GetMapReply{Map: m}, nil
 		})
 		api.ReadTrail.Handle(server, func(_ context.Context, _ *vault.Identity, request *api.TrailRequest) (*api.TrailReply, error) {

@@ -272,6 +272,9 @@ func review(ctx context.Context, to wire.Caller, change *api.CaseChange, waiting
 func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, casesPatience)
 	defer cancel()
+	if err := c.cluster.KnowCell(ctx, id); err != nil {
+		return nil, err
+	}
 	reply, err := api.CasesIn.Call(ctx, c.routeTo(id).With(remote.Query), &api.CasesInRequest{Backup: id[:], Paths: cleanPaths(paths)})
 	return reply.GetReferences(), err
 }
@@ -300,7 +303,7 @@ func (c *Client) SearchCase(ctx context.Context, of *Case) iter.Seq2[*Finding, e
 
 func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Seq2[*api.Finding, error] {
 	return func(yield func(*api.Finding, error) bool) {
-		m, err := c.cluster.Refresh(ctx)
+		m, err := c.cluster.Current(ctx)
 		for cell := 0; err == nil && cell < len(m.Cells); cell++ {
 			for more := true; more && err == nil; more = len(request.After) > 0 {
 				var reply *api.SearchReply

@@ -50,6 +50,9 @@ func (c *Client) Erase(ctx context.Context, id BackupID) (*Receipt, error) {
 
 // Receipt returns the receipt of an earlier erasure.
 func (c *Client) Receipt(ctx context.Context, id BackupID) (*Receipt, error) {
+	if err := c.cluster.KnowCell(ctx, id); err != nil {
+		return nil, err
+	}
 	sent, err := api.GetReceipt.Call(ctx, c.routeTo(id).With(remote.Query), &api.ReceiptRequest{Backup: id[:]})
 	if err != nil {
 		return nil, err
@@ -57,13 +60,8 @@ func (c *Client) Receipt(ctx context.Context, id BackupID) (*Receipt, error) {
 	return receipt.From(sent)
 }
 
-// routeTo reaches a backup's cell, or for a cell that the client does not know of, one that may.
-func (c *Client) routeTo(id BackupID) remote.Route {
-	if int(id.Cell()) >= len(c.cluster.Map().Cells) {
-		return c.anywhere(0)
-	}
-	return c.anywhere(id.Cell()).Prefer(id.Home())
-}
+// routeTo reaches a backup's cell, which the map must have.
+func (c *Client) routeTo(id BackupID) remote.Route { return c.anywhere(id.Cell()).Prefer(id.Home()) }
 
 func (c *Client) change(
 	ctx context.Context, method wire.Method[api.ChangeRequest, api.ChangeReply], id BackupID, request *api.ChangeRequest,
@@ -88,6 +86,9 @@ func judged[Request, Reply any](
 func finalAnswer[Request any](
 	ctx context.Context, c *Client, method wire.Method[Request, api.ChangeReply], id BackupID, request *Request, ticket **api.Ticket,
 ) (*api.ChangeReply, error) {
+	if err := c.cluster.KnowCell(ctx, id); err != nil {
+		return nil, err
+	}
 	home := remote.Judge{Site: id.Home(), Cell: id.Cell(), Remembers: true} // its twin knows which requests were done
 	reply, err := judged(ctx, c.routeTo(id).Gathered().With(twoSiteChange), home, method, request, ticket)
 	switch {

@@ -36,7 +36,7 @@ type Damage struct {
 // With readData it reads every shard. Finding damage is no error, and nor is a
 // site that cannot be checked: see each SiteCheck.
 func (c *Client) Check(ctx context.Context, readData bool) ([]SiteCheck, error) {
-	current, err := c.cluster.Refresh(ctx)
+	current, err := c.cluster.Current(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -127,7 +127,7 @@ func (c *Client) firstPages(ctx context.Context, request *api.ListRequest, ask p
 	if err != nil || !slices.ContainsFunc(pages, func(p *cellPage) bool { return p.MapVersion > known.Version }) {
 		return pages, err
 	}
-	current, err := c.cluster.Refresh(ctx)
+	current, err := c.cluster.Current(ctx)
 	if err != nil || len(current.OpenCells()) == len(known.OpenCells()) {
 		return pages, err
 	}

@@ -36,7 +36,7 @@ func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
 
 // Quotas returns all quotas.
 func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
-	m, err := c.cluster.RefreshFrom(ctx, c.anywhere(0).Prefer(0))
+	m, err := c.cluster.CurrentFrom(ctx, c.anywhere(0).Prefer(0))
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
 
 // Usage returns what a source is charged for, and its quota.
 func (c *Client) Usage(ctx context.Context, source string) (*Usage, error) {
-	m, err := c.cluster.Refresh(ctx)
+	m, err := c.cluster.Current(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,8 @@ var whoMayCall = map[string]string{
 	"credential.register": "srcua",
 	"catalog.details":     "sr", "catalog.stream": "sr", "rehearsal.record": "r",
 	"cluster.reshape": "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
-	"peers.doubt": "srcua",
+	"settings.current": "srcua",
+	"peers.doubt":      "srcua",
 
 	"hearsay.removed": "srcua", "rebuild.accept": "a",
 	"request.ticket": "srcua", "request.withdraw": "ca",

@@ -122,6 +122,7 @@ func (n *node) openSettings() (err error) {
 	n.settings, err = settings.New(settings.Config{
 		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
 		Trail: trailOf{n},
+		Open:  func() bool { return n.rebuild.Stage() >= rebuild.Stage_OPEN },
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)
@@ -194,13 +195,13 @@ func (n *node) openStorage() (err error) {
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
-		Fetch: n.rebuild.Fetch, Raw: n.host.Raw,
+		Fetch: n.rebuild.Fetch, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 	}); err != nil {
 		return err
 	}
 	n.server.OnDenied(n.twin.AuditDenial)
 	keeper := retention.New(retention.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, UpdateMap: n.settings.Update,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.Confirm, UpdateMap: n.settings.Update,
 	})
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Retention: keeper, Packs: n.repair,
@@ -242,6 +243,7 @@ func (n *node) openEnrolment() error {
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit, Trail: n.twin, Mark: mark,
+		SpreadMap: n.settings.Spread,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
@@ -256,7 +258,7 @@ func (n *node) openGateway() error {
 		return err
 	}
 	quotas, err := quota.New(quota.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, UpdateMap: n.settings.Update,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, SpreadMap: n.settings.Spread, UpdateMap: n.settings.Update,
 	})
 	if err != nil {
 		return err

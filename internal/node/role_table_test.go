@@ -62,6 +62,7 @@ var mayCall = map[string]string{
 	"restore.open":        "source restore recovery",
 	"restore.read":        "source restore recovery",
 	"settings.map":        "source restore compliance auditor admin recovery",
+	"settings.current":    "source restore compliance auditor admin recovery",
 	"source.hold":         "compliance",
 	"source.holds":        "compliance auditor admin",
 	"status.cluster":      "restore compliance auditor admin",

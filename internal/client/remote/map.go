@@ -16,8 +16,7 @@ import (
 // maxAskedAround bounds the nodes dialled for a newer map when a whole cell is silent.
 const maxAskedAround = 16
 
-// Refresh asks the cluster for its map, and returns the newest known. Call it before
-// work that must cover every cell, and when a reply names a newer version.
+// Refresh asks any node for its map, which may be of any age, and returns the newest known. See also Current.
 func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
 	if c.askAround(ctx, nil) == nil {
 		return c.Map(), nil

@@ -69,7 +69,7 @@ type lease struct {
 
 // Open starts to read a backup, until Close or the end of ctx.
 func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, error) {
-	if err := knowCell(ctx, config.Cluster, id); err != nil {
+	if err := config.Cluster.KnowCell(ctx, id); err != nil {
 		return nil, err
 	}
 	// Only the home lists a backup that is unconfirmed (R6).
@@ -99,17 +99,6 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)
 	go s.keep(max(time.Duration(reply.LeaseFor)/renewalsPerLease, shortestRenewal))
 	return s, nil
-}
-
-func knowCell(ctx context.Context, cluster *remote.Cluster, id vault.BackupID) error {
-	if int(id.Cell()) < len(cluster.Map().Cells) {
-		return nil
-	}
-	m, err := cluster.Refresh(ctx)
-	if err == nil && int(id.Cell()) >= len(m.Cells) {
-		return vault.Errorf(vault.NotFound, "no such backup: %s", id)
-	}
-	return err
 }
 
 func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {

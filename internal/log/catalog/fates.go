@@ -10,6 +10,9 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
+// ByPolicy stands for the requester of a policy's lock or expiry in the audit trail.
+const ByPolicy = "policy"
+
 // Order is what the policies want done to one backup. Either period may be nil.
 type Order struct {
 	Backup *Backup
@@ -17,6 +20,18 @@ type Order struct {
 	Lock, Age *Period
 	// Spared means that a waiting change will lock it, so it must not expire, even by its own retention.
 	Spared bool
+}
+
+// Intent returns the order's next step, given an intent that has only dates and a requester.
+// A lock comes first: the backup's expiry is judged again at the next plan.
+func (o Order) Intent(dated *Intent) *Intent {
+	in := dated.CloneVT()
+	if o.Lock != nil {
+		in.Action, in.Lock, in.By = Action_LOCK, o.Lock, ByPolicy
+	} else {
+		in.Action, in.Age = Action_EXPIRE, o.Age
+	}
+	return in
 }
 
 // Orders returns what the policies want of a source's backups that is not so already, and whether any backup is unconfirmed (R17).

@@ -33,7 +33,7 @@ func (s *service) passToHome(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, err
 	}
-	request.By = from.Name
+	request.Caller = api.CallerOf(from)
 	return redactCall.Call(ctx, home, request)
 }
 
@@ -76,8 +76,8 @@ func (s *service) swap(
 		}
 	})
 	erasure := &twin.Change{
-		Id: request.Backup, Ticket: ticket(),
-		Intent: &catalog.Intent{Action: catalog.Action_ERASE, Request: request.Ticket.Request, By: request.By, Redacts: true},
+		Id: request.Backup, Ticket: ticket(), Caller: request.Caller,
+		Intent: &catalog.Intent{Action: catalog.Action_ERASE, Request: request.Ticket.Request, By: request.Caller.GetName(), Redacts: true},
 	}
 	if original == nil {
 		return s.Twin.Carry(ctx, erasure)

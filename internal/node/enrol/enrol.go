@@ -48,6 +48,8 @@ type Config struct {
 
 	Issuer      *pki.Authority
 	DedupSecret [32]byte
+	// SpreadMap returns once this node's map is in force in every cell.
+	SpreadMap func(context.Context) error
 	// UpdateMap changes the map at both sites.
 	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
 	// Audit adds an event to the audit trail.
@@ -158,7 +160,7 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 	found, err := findRecords.Call(ctx, s.config.Peers.Cell(s.site(), registryCell), request)
 	// The map decides, and a revocation may have been interrupted before it marked the records.
 	for _, r := range found.GetCredentials() {
-		r.Revoked = r.Revoked || revokedBy(s.config.Peers.Map().GetCredentials(), r.Name, r.Serial, r.Made)
+		r.Revoked = r.Revoked || s.config.Peers.Map().GetCredentials().Revokes(r.Name, r.Serial, r.Made)
 	}
 	return found, err
 }

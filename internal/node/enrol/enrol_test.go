@@ -82,6 +82,7 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 				f.audited.Store(event)
 				return nil
 			},
+			SpreadMap: func(context.Context) error { return nil }, // all share one map
 			UpdateMap: func(_ context.Context, _ *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 				f.updating.Lock()
 				defer f.updating.Unlock()

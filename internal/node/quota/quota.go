@@ -40,6 +40,8 @@ type Config struct {
 	Log    rsm.Log
 	// Size returns the stored bytes of chunks.
 	Size func(context.Context, refset.Set) (uint64, error)
+	// SpreadMap returns once this node's map is in force in every cell.
+	SpreadMap func(context.Context) error
 	// UpdateMap changes the map at both sites.
 	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
 }
@@ -147,5 +149,5 @@ func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.Quo
 	if err != nil {
 		return nil, err
 	}
-	return new(api.Empty), nil
+	return new(api.Empty), s.config.SpreadMap(ctx)
 }

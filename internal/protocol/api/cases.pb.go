@@ -715,7 +715,7 @@ type RedactRequest struct {
 	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	Paths  [][]byte               `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Set by the node that passes it on to the backup's home.
-	By            string  `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Caller        *Caller `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
 	Links         []*Link `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -766,11 +766,11 @@ func (x *RedactRequest) GetPaths() [][]byte {
 	return nil
 }
 
-func (x *RedactRequest) GetBy() string {
+func (x *RedactRequest) GetCaller() *Caller {
 	if x != nil {
-		return x.By
+		return x.Caller
 	}
-	return ""
+	return nil
 }
 
 func (x *RedactRequest) GetLinks() []*Link {
@@ -1326,7 +1326,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x04\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x04\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1385,13 +1385,13 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"unreadable\x12\x17\n" +
 	"\aheld_as\x18\x04 \x01(\fR\x06heldAs\x12\x12\n" +
 	"\x04held\x18\x05 \x03(\fR\x04held\x12)\n" +
-	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\xae\x01\n" +
+	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\xd4\x01\n" +
 	"\rRedactRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
-	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02by\x12)\n" +
+	"\x05paths\x18\x03 \x03(\fR\x05paths\x12.\n" +
+	"\x06caller\x18\xa0\x01 \x01(\v2\x15.lockvault.api.CallerR\x06caller\x12)\n" +
 	"\x05links\x18\x05 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03\">\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\">\n" +
 	"\x0eCasesInRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\".\n" +
@@ -1470,7 +1470,8 @@ var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*SourceHoldsReply)(nil), // 15: lockvault.api.SourceHoldsReply
 	(*Ticket)(nil),           // 16: lockvault.api.Ticket
 	(*Backup)(nil),           // 17: lockvault.api.Backup
-	(*Hold)(nil),             // 18: lockvault.api.Hold
+	(*Caller)(nil),           // 18: lockvault.api.Caller
+	(*Hold)(nil),             // 19: lockvault.api.Hold
 }
 var file_internal_protocol_api_cases_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
@@ -1481,16 +1482,17 @@ var file_internal_protocol_api_cases_proto_depIdxs = []int32{
 	7,  // 5: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
 	17, // 6: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
 	1,  // 7: lockvault.api.Finding.links:type_name -> lockvault.api.Link
-	1,  // 8: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
-	16, // 9: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
-	13, // 10: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
-	16, // 11: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
-	18, // 12: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 8: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
+	1,  // 9: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
+	16, // 10: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
+	13, // 11: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
+	16, // 12: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
+	19, // 13: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }
@@ -1499,6 +1501,7 @@ func file_internal_protocol_api_cases_proto_init() {
 		return
 	}
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_caller_proto_init()
 	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

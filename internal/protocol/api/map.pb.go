@@ -61,7 +61,9 @@ func (*GetMapRequest) Descriptor() ([]byte, []int) {
 type GetMapReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest that the node knows.
-	Map           *site.Map `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Map *site.Map `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// For CurrentMap: the cell has not caught up with its twin, which may have a newer one.
+	Alone         bool `protobuf:"varint,160,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *GetMapReply) GetMap() *site.Map {
 		return x.Map
 	}
 	return nil
+}
+
+func (x *GetMapReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 type NodeCount struct {
@@ -152,9 +161,10 @@ var File_internal_protocol_api_map_proto protoreflect.FileDescriptor
 const file_internal_protocol_api_map_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/protocol/api/map.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\x0f\n" +
-	"\rGetMapRequest\"4\n" +
+	"\rGetMapRequest\"K\n" +
 	"\vGetMapReply\x12%\n" +
-	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"#\n" +
+	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x15\n" +
+	"\x05alone\x18\xa0\x01 \x01(\bR\x05alone\"#\n" +
 	"\tNodeCount\x12\x16\n" +
 	"\x06enough\x18\x01 \x01(\bR\x06enoughB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 

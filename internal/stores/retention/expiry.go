@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -59,19 +60,41 @@ func (s *Service) expireDue(ctx context.Context) (next time.Duration, err error)
 	if err != nil {
 		return 0, err
 	}
-	dated.Action, dated.By = catalog.Action_EXPIRE, expiredBy
+	dated.By = expiredBy
+	set := s.policies()
+	planner, err := set.Planner()
+	if err != nil {
+		return 0, err
+	}
 	state, release := s.config.Log.Snapshot()
 	due, next := catalog.Due(state, min(dated.Passed[0], dated.Passed[1]))
+	orders := ordersForDue(state, planner, due)
 	release()
 	var mu sync.Mutex // guards next
-	err = rsm.InParallel(ctx, site.CallTimeout, due, func(ctx context.Context, id vault.BackupID) error {
-		refusal, err := s.config.Catalog.Drive(ctx, id, dated.CloneVT())
-		if refusal != nil {
-			mu.Lock()
-			defer mu.Unlock()
-			next = min(next, time.Duration(refusal.Wait))
-		}
-		return err
+	err = s.drive(ctx, set, dated, orders, func(_ catalog.Order, refusal *catalog.Refusal) {
+		mu.Lock()
+		defer mu.Unlock()
+		next = min(next, time.Duration(refusal.Wait))
 	})
 	return next, err
+}
+
+// ordersForDue has each backup expire, unless a policy has yet to lock it.
+func ordersForDue(r rsm.Reader, planner *policy.Planner, due []vault.BackupID) (orders []catalog.Order) {
+	planned, wanted := map[string]bool{}, map[vault.BackupID]catalog.Order{}
+	for _, id := range due {
+		b := catalog.GetBackup(r, id)
+		locks := planner.Locks(b.Source)
+		if locks && !planned[b.Source] {
+			planned[b.Source] = true
+			all, _ := catalog.Orders(r, planner, b.Source)
+			for _, o := range all {
+				wanted[o.Backup.ID()] = o
+			}
+		}
+		if o := wanted[id]; o.Lock != nil || !o.Spared && (!locks || !b.Unconfirmed) {
+			orders = append(orders, catalog.Order{Backup: b, Lock: o.Lock})
+		}
+	}
+	return orders
 }

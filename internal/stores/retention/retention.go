@@ -45,6 +45,8 @@ type Config struct {
 	Log     rsm.Log
 	Logger  *slog.Logger
 	Catalog Catalog
+	// ConfirmMap returns once Peers has the current map.
+	ConfirmMap func(context.Context) error
 	// UpdateMap changes the map, which holds the policies, at both sites.
 	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/requests"
@@ -32,6 +33,8 @@ type Config struct {
 	Trail  requests.Trail
 	// OnChange is given each newer map, in order, and must hand it to Peers. New may call it.
 	OnChange func(*site.Map)
+	// Open reports whether the cell has caught up with its twin (R16).
+	Open func() bool
 }
 
 // Service is one node's part in keeping the map.
@@ -41,7 +44,8 @@ type Service struct {
 	logged  pace.Bell // cell 0's log has a new map
 	changed pace.Bell // current has; for the leader
 
-	clientsNeed atomic.Uint64
+	clientsNeed   atomic.Uint64
+	confirmations *batch.Batcher[struct{}, struct{}]
 
 	taking pace.Lock
 	saved  uint64 // the version that a restart would find
@@ -61,6 +65,11 @@ func New(config Config) (*Service, error) {
 	api.GetMap.Handle(config.Server, func(context.Context, *vault.Identity, *api.GetMapRequest) (*api.GetMapReply, error) {
 		return &api.GetMapReply{Map: s.Map()}, nil
 	})
+	s.confirmations = batch.New(confirmLimits, s.confirmBatch)
+	api.CurrentMap.Handle(config.Server, s.serveCurrent)
+	confirmMethod.Handle(config.Server, s.serveConfirm)
+	enforceMethod.Handle(config.Server, s.serveEnforce)
+	informMethod.Handle(config.Server, s.serveInform)
 	fetchMethod.Handle(config.Server, s.serveFetch)
 	offerMethod.Handle(config.Server, s.serveOffer)
 	noticeMethod.Handle(config.Server, s.serveNotice)

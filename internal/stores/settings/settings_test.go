@@ -26,6 +26,8 @@ type node struct {
 	*settings.Service
 	disk *disktest.Disk
 	seen atomic.Uint64 // the version last given to OnChange
+	// behind is set while its cell has yet to catch up with its twin.
+	behind atomic.Bool
 }
 
 // simulate gives a test three cells of two nodes at each site. Nodes 0 and 1 are
@@ -39,6 +41,7 @@ func simulate(t *testing.T, test func(t *testing.T, net *testnet.Net, nodes []*n
 			var err error
 			n.Service, err = settings.New(settings.Config{
 				Peers: member, Server: member, Log: member.Log, FS: n.disk, Dir: "settings", Logger: slog.New(slog.DiscardHandler),
+				Open:     func() bool { return !n.behind.Load() },
 				OnChange: func(m *site.Map) { assert.Less(t, n.seen.Swap(m.Version), m.Version) },
 			})
 			require.NoError(t, err)

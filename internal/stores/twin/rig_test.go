@@ -74,6 +74,9 @@ type lossy struct {
 
 func (n lossy) Map() *site.Map { return n.rig.siteMap.Load() }
 
+// confirmMap has nothing to do, since all the rig's nodes share one map.
+func confirmMap(context.Context) error { return nil }
+
 func (r *rig) updateMap(_ context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 	r.updating.Lock()
 	defer r.updating.Unlock()
@@ -118,12 +121,12 @@ func simulate(t *testing.T, test func(*rig)) {
 			require.NoError(t, err)
 			s, err := New(Config{
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
-				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(),
+				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: confirmMap,
 			})
 			require.NoError(t, err)
 			r.services = append(r.services, s)
 			keeper := retention.New(retention.Config{
-				Peers: s.config.Peers, Server: s.config.Server, Log: node.Log, Logger: s.config.Logger, Catalog: s, UpdateMap: r.updateMap,
+				Peers: s.config.Peers, Server: s.config.Server, Log: node.Log, Logger: s.config.Logger, Catalog: s, ConfirmMap: confirmMap, UpdateMap: r.updateMap,
 			})
 			if len(r.services) == nodesPerCell {
 				r.retention = keeper

@@ -62,6 +62,8 @@ type Config struct {
 	Raw func() time.Duration
 	// Fetch returns once both sites have the keys and packs of some backups.
 	Fetch func(context.Context, []vault.BackupID) error
+	// ConfirmMap returns once Peers has the current map.
+	ConfirmMap func(context.Context) error
 	// Credential is the node's own. It signs erasure receipts.
 	Credential *pki.Credential
 }

@@ -381,6 +381,7 @@ type Change struct {
 	Lock   *api.Span       `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
 	// Refuse it for this reason, unless another copy of it has got further.
 	Refusal       *catalog.Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Caller        *api.Caller      `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
 	Ticket        *api.Ticket      `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -444,6 +445,13 @@ func (x *Change) GetRefusal() *catalog.Refusal {
 	return nil
 }
 
+func (x *Change) GetCaller() *api.Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 func (x *Change) GetTicket() *api.Ticket {
 	if x != nil {
 		return x.Ticket
@@ -455,7 +463,7 @@ var File_internal_stores_twin_twin_proto protoreflect.FileDescriptor
 
 const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/stores/twin/twin.proto\x12\x0elockvault.twin\x1a\"internal/protocol/api/backup.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\" \n" +
+	"\x1finternal/stores/twin/twin.proto\x12\x0elockvault.twin\x1a\"internal/protocol/api/backup.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\" \n" +
 	"\n" +
 	"ClockReply\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\":\n" +
@@ -474,12 +482,13 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\aUploads\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\" \n" +
 	"\x06Behind\x12\x16\n" +
-	"\x06behind\x18\x01 \x03(\bR\x06behind\"\xda\x01\n" +
+	"\x06behind\x18\x01 \x03(\bR\x06behind\"\x8a\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12'\n" +
 	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x124\n" +
 	"\arefusal\x18\x04 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12.\n" +
+	"\x06caller\x18\xa0\x01 \x01(\v2\x15.lockvault.api.CallerR\x06caller\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketB5Z3github.com/lockvault/lockvault/internal/stores/twinb\x06proto3"
 
 var (
@@ -507,18 +516,20 @@ var file_internal_stores_twin_twin_proto_goTypes = []any{
 	(*catalog.Intent)(nil),  // 8: lockvault.catalog.Intent
 	(*api.Span)(nil),        // 9: lockvault.api.Span
 	(*catalog.Refusal)(nil), // 10: lockvault.catalog.Refusal
-	(*api.Ticket)(nil),      // 11: lockvault.api.Ticket
+	(*api.Caller)(nil),      // 11: lockvault.api.Caller
+	(*api.Ticket)(nil),      // 12: lockvault.api.Ticket
 }
 var file_internal_stores_twin_twin_proto_depIdxs = []int32{
 	8,  // 0: lockvault.twin.Change.intent:type_name -> lockvault.catalog.Intent
 	9,  // 1: lockvault.twin.Change.lock:type_name -> lockvault.api.Span
 	10, // 2: lockvault.twin.Change.refusal:type_name -> lockvault.catalog.Refusal
-	11, // 3: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 3: lockvault.twin.Change.caller:type_name -> lockvault.api.Caller
+	12, // 4: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_twin_twin_proto_init() }

@@ -1,0 +1,98 @@
+package settings
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A node's own map may be of any age, and its twin's as old. Only cell 0 can say what is current.
+
+// otherSiteWait is how long a confirmation waits for one site once the other has answered. Either has every
+// change that was acknowledged, but one may also have a change that is listed and has yet to reach the other.
+const otherSiteWait = time.Second
+
+var (
+	confirmMethod = wire.NewMethod[FetchRequest, FetchReply]("settings.confirm", vault.RoleNode, wire.NeedsLeader)
+	confirmLimits = batch.Limits{InFlight: 4, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
+)
+
+// Confirm returns once this node's map has every change that was acknowledged before the call.
+// It fails as Unavailable if no cell 0 that has caught up with its twin is in reach.
+func (s *Service) Confirm(ctx context.Context) error {
+	if _, err := s.confirmations.Do(ctx, struct{}{}, 1); err != nil {
+		return vault.Errorf(vault.Unavailable, "neither site's cell 0 confirms the holds, policies and credentials: %s", err.Error())
+	}
+	return nil
+}
+
+func (s *Service) confirmBatch(waiting []struct{}) ([]struct{}, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*site.ElectionPatience)
+	defer cancel()
+	answers := make(chan error, vault.Sites)
+	for at := range vault.Site(vault.Sites) {
+		go func() {
+			reply, err := confirmMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Have: s.Map().Version})
+			if err == nil {
+				err = s.use(reply.Map)
+			}
+			answers <- err
+		}()
+	}
+	if <-answers != nil {
+		return waiting, <-answers
+	}
+	select {
+	case <-answers: //nolint:errcheck // one site is enough
+	case <-time.After(otherSiteWait):
+	}
+	return waiting, nil
+}
+
+// use is take for a caller that needs the map in force, and not on disk.
+func (s *Service) use(m *site.Map) error {
+	if m.GetVersion() <= s.Map().Version {
+		return nil
+	}
+	if err := s.take(m); s.Map().Version < m.Version {
+		return err
+	}
+	return nil
+}
+
+// readCurrent reads the map behind a barrier, in cell 0.
+func (s *Service) readCurrent(ctx context.Context) (*site.Map, error) {
+	if s.config.Peers.Self().Cell != 0 {
+		return nil, vault.Errorf(vault.Invalid, "only cell 0 has the current map")
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, vault.NoEffect(err)
+	}
+	m, err := s.readLog()
+	if err == nil {
+		err = s.use(m)
+	}
+	return s.Map(), err
+}
+
+func (s *Service) serveConfirm(ctx context.Context, _ *vault.Identity, request *FetchRequest) (*FetchReply, error) {
+	if !s.config.Open() {
+		return nil, vault.Errorf(vault.Unavailable, "%s has yet to catch up with the other site", s.config.Peers.Self().Name)
+	}
+	m, err := s.readCurrent(ctx)
+	if m.GetVersion() <= request.Have {
+		m = nil
+	}
+	return &FetchReply{Map: m}, err
+}
+
+func (s *Service) serveCurrent(ctx context.Context, _ *vault.Identity, _ *api.GetMapRequest) (*api.GetMapReply, error) {
+	alone := !s.config.Open()
+	m, err := s.readCurrent(ctx)
+	return &api.GetMapReply{Map: m, Alone: alone}, err
+}

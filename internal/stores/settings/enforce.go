@@ -1,0 +1,114 @@
+package settings
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// The first goes to any node of a cell, which passes it on to its leader as the second.
+var (
+	enforceMethod = wire.NewMethod[Notice, Noted]("settings.enforce", vault.RoleNode, wire.NeedsLeader)
+	informMethod  = wire.NewMethod[Notice, Noted]("settings.inform", vault.RoleNode, wire.Ordinary)
+)
+
+// Spread returns once this node's map is in force in every catalog cell of both sites: each node that
+// its cell's leader reaches has it. Otherwise it fails as Unknown, and names the cells.
+func (s *Service) Spread(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var (
+		m       = s.Map()
+		asking  sync.WaitGroup
+		mu      sync.Mutex // guards lacking
+		lacking []string
+	)
+	for _, cell := range m.OpenCells() {
+		for at := range vault.Site(vault.Sites) {
+			asking.Go(func() {
+				err := pace.Retry(ctx, site.ElectionPatience, func() error {
+					_, err := enforceMethod.Call(ctx, s.config.Peers.Cell(at, cell), &Notice{Version: m.Version})
+					return err
+				})
+				if err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					lacking = append(lacking, fmt.Sprintf("cell %d of %s", cell, m.Sites[at].Name))
+				}
+			})
+		}
+	}
+	if asking.Wait(); len(lacking) > 0 {
+		slices.Sort(lacking)
+		return vault.Errorf(vault.Unknown, "the change is recorded, but may not yet be in force in %s: repeat the command to finish it", strings.Join(lacking, ", "))
+	}
+	return nil
+}
+
+func (s *Service) serveEnforce(ctx context.Context, from *vault.Identity, notice *Notice) (*Noted, error) {
+	if err := s.catchUp(ctx, from, notice); err != nil {
+		return nil, err
+	}
+	leader, _ := s.config.Log.Leader()
+	if leader == 0 {
+		return nil, vault.Errorf(vault.Unavailable, "%s has no leader", s.config.Peers.Self().Name)
+	}
+	return informMethod.Call(ctx, s.config.Peers.Node(leader), notice)
+}
+
+func (s *Service) catchUp(ctx context.Context, from *vault.Identity, notice *Notice) error {
+	if notice.Version > s.Map().Version {
+		if err := s.fetch(ctx, s.config.Peers.Node(from.Node)); notice.Version > s.Map().Version {
+			return vault.Errorf(vault.Unavailable, "%s cannot fetch the map: %v", s.config.Peers.Self().Name, err)
+		}
+	}
+	return nil
+}
+
+// serveInform runs on a leader. A member that it cannot reach cannot pass a barrier, and so serves nothing.
+func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice *Notice) (*Noted, error) {
+	if err := s.catchUp(ctx, from, notice); err != nil {
+		return nil, err
+	}
+	peers := s.config.Peers
+	var members errgroup.Group
+	for _, member := range peers.Members() {
+		members.Go(func() error { return s.bringUp(ctx, member, notice.Version) })
+	}
+	if err := members.Wait(); err != nil {
+		return nil, vault.Rekind(vault.Unavailable, err)
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, vault.NoEffect(err)
+	}
+	if leader, _ := s.config.Log.Leader(); leader != peers.Self().NodeID() {
+		return nil, vault.Errorf(vault.Unavailable, "%s no longer leads its cell", peers.Self().Name)
+	}
+	return &Noted{}, nil
+}
+
+// bringUp returns nil once a member has a version of the map, or is down.
+func (s *Service) bringUp(ctx context.Context, member *site.Node, version uint64) error {
+	to := s.config.Peers.Node(member.NodeID())
+	for offered := false; ; offered = true {
+		switch reply, err := fetchMethod.Call(ctx, to, &FetchRequest{Have: math.MaxUint64}); {
+		case err != nil && wire.Down(to), err == nil && reply.Version >= version:
+			return nil
+		case err != nil:
+			return err
+		case offered:
+			return vault.Errorf(vault.Unavailable, "%s has not taken up the map", member.Name)
+		}
+		_, _ = offerMethod.Call(ctx, to, &Offer{Map: s.Map()}) // a node whose disk is full fails, and uses the map all the same
+	}
+}
