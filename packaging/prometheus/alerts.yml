@@ -40,9 +40,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} cannot spare another node.'}
       - alert: LockvaultDataLost
-        expr: max by (site, cell) (lockvault_cell_lost_packs) > 0
+        expr: max by (site, cell) (lockvault_cell_lost_packs > 0 or lockvault_cell_lost_keys > 0)
         labels: {severity: critical}
-        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has chunks that neither site can read. Run lockvault check.'}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has chunks or keys that neither site can read. Run lockvault check.'}
       - alert: LockvaultCleanupStalled
         # An idle site runs no cycles, so an old one is no fault by itself.
         expr: max by (site) (lockvault_cell_cleanup_age_seconds) > 3600 and max by (site) (lockvault_cell_cleanup_held_up) == 1

@@ -1856,6 +1856,7 @@ type Revise struct {
 	//	*Revise_Damaged
 	//	*Revise_OpenSecret
 	//	*Revise_SwitchSecret
+	//	*Revise_KeyLost
 	Change        isRevise_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1932,6 +1933,15 @@ func (x *Revise) GetSwitchSecret() *Wrap {
 	return nil
 }
 
+func (x *Revise) GetKeyLost() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Revise_KeyLost); ok {
+			return x.KeyLost
+		}
+	}
+	return false
+}
+
 type isRevise_Change interface {
 	isRevise_Change()
 }
@@ -1948,11 +1958,17 @@ type Revise_SwitchSecret struct {
 	SwitchSecret *Wrap `protobuf:"bytes,4,opt,name=switch_secret,json=switchSecret,proto3,oneof"`
 }
 
+type Revise_KeyLost struct {
+	KeyLost bool `protobuf:"varint,140,opt,name=key_lost,json=keyLost,proto3,oneof"`
+}
+
 func (*Revise_Damaged) isRevise_Change() {}
 
 func (*Revise_OpenSecret) isRevise_Change() {}
 
 func (*Revise_SwitchSecret) isRevise_Change() {}
+
+func (*Revise_KeyLost) isRevise_Change() {}
 
 // Tick advances the cell's run time (R13).
 type Tick struct {
@@ -2448,13 +2464,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06buried\x18q \x01(\fR\x06buried\"\n" +
 	"\n" +
 	"\bShredded\"\b\n" +
-	"\x06Finish\"\xad\x01\n" +
+	"\x06Finish\"\xcb\x01\n" +
 	"\x06Revise\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\adamaged\x18\x02 \x01(\bH\x00R\adamaged\x12!\n" +
 	"\vopen_secret\x18\x03 \x01(\x04H\x00R\n" +
 	"openSecret\x12>\n" +
-	"\rswitch_secret\x18\x04 \x01(\v2\x17.lockvault.catalog.WrapH\x00R\fswitchSecretB\b\n" +
+	"\rswitch_secret\x18\x04 \x01(\v2\x17.lockvault.catalog.WrapH\x00R\fswitchSecret\x12\x1c\n" +
+	"\bkey_lost\x18\x8c\x01 \x01(\bH\x00R\akeyLostB\b\n" +
 	"\x06change\"^\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -2641,6 +2658,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
+		(*Revise_KeyLost)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

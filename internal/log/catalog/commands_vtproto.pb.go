@@ -860,6 +860,15 @@ func (m *Revise_SwitchSecret) CloneVT() isRevise_Change {
 	return r
 }
 
+func (m *Revise_KeyLost) CloneVT() isRevise_Change {
+	if m == nil {
+		return (*Revise_KeyLost)(nil)
+	}
+	r := new(Revise_KeyLost)
+	r.KeyLost = m.KeyLost
+	return r
+}
+
 func (m *Tick) CloneVT() *Tick {
 	if m == nil {
 		return (*Tick)(nil)
@@ -3107,6 +3116,25 @@ func (m *Revise_SwitchSecret) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Revise_KeyLost) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Revise_KeyLost) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.KeyLost {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
 func (m *Tick) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4407,6 +4435,15 @@ func (m *Revise_SwitchSecret) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Revise_KeyLost) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *Tick) SizeVT() (n int) {
@@ -8678,6 +8715,27 @@ func (m *Revise) UnmarshalVT(dAtA []byte) error {
 				m.Change = &Revise_SwitchSecret{SwitchSecret: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &Revise_KeyLost{KeyLost: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13614,6 +13672,27 @@ func (m *Revise) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &Revise_SwitchSecret{SwitchSecret: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &Revise_KeyLost{KeyLost: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

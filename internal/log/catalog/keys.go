@@ -38,6 +38,7 @@ const (
 	leftoverTable   table = 'w'
 	retiredTable    table = 'x'
 	lingerTable     table = 'y'
+	lostKeyTable    table = 'K'
 )
 
 // Uses says how the large tables are read.

@@ -69,6 +69,8 @@ func (m *machine) revise(id vault.BackupID, c *Revise) error {
 			return nil
 		}
 		b.Damaged = change.Damaged
+	case *Revise_KeyLost:
+		b.Damaged = true
 	case *Revise_OpenSecret:
 		if b.FreshSecret == change.OpenSecret {
 			return nil
@@ -87,6 +89,11 @@ func (m *machine) revise(id vault.BackupID, c *Revise) error {
 	}
 	if !current {
 		return vault.Errorf(vault.Busy, "backup %s was revised meanwhile", id)
+	}
+	if c.GetKeyLost() {
+		m.Set(lostKeyTable.key().id(id), present)
+	} else if c.GetSwitchSecret() != nil && KeyLost(m, id) {
+		m.Delete(lostKeyTable.key().id(id))
 	}
 	b.Revision++
 	m.putBackup(id, b)

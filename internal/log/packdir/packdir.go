@@ -2,7 +2,7 @@
 // whether each slot is live, condemned or reclaimed.
 //
 // A slot is reclaimed only by the second of two cycles that found it unmarked
-// with no rescue between them, and stays reclaimed. A shard begun before the
+// with no rescue between them, and stays reclaimed unless its pack is stored anew. A shard begun before the
 // fence is never given a place. The package does no I/O.
 package packdir
 
@@ -18,7 +18,7 @@ import (
 )
 
 // formatVersion is the first byte of a command. Records gain fields as protocol buffers do.
-const formatVersion = 1
+const formatVersion = 2
 
 // The second byte of each key.
 const (
@@ -42,6 +42,8 @@ const (
 	LackChanged = 'l'
 	// LossChanged says that OwnLosses may have changed.
 	LossChanged = 'x'
+	// MissingChanged says that some slots have gone missing, or been found.
+	MissingChanged = 'g'
 	// SlotsTrimmed says that some bytes may leave the disks.
 	SlotsTrimmed = 't'
 	// SlotsMended says that the bytes of some slots were replaced.
@@ -104,6 +106,11 @@ func (d *directory) run(c *Command) error {
 		return d.trim(c.Trim)
 	case c.MarkLost != nil:
 		d.markLost(c.MarkLost)
+		return nil
+	case c.MarkMissing != nil:
+		return d.markMissing(c.MarkMissing)
+	case c.Recount != nil:
+		d.recount(c.Recount)
 		return nil
 	case c.MarkSpoilt != nil:
 		return d.markSpoilt(c.MarkSpoilt)

@@ -157,7 +157,7 @@ type Pack struct {
 	// The applied cycle at registration, and the last cycle that touched the pack (R11).
 	Registered uint64 `protobuf:"varint,11,opt,name=registered,proto3" json:"registered,omitempty"`
 	Swept      uint64 `protobuf:"varint,12,opt,name=swept,proto3" json:"swept,omitempty"`
-	// Too few shards are left to read it.
+	// Logged by releases up to 0.4.0: every kept slot counts as missing and reached, until MarkMissing says which are.
 	Lost bool `protobuf:"varint,14,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When the oldest slot not yet trimmed was reclaimed, in Unix milliseconds by
 	// a clock that may be wrong. It is only reported.
@@ -172,7 +172,13 @@ type Pack struct {
 	// A pack that was merged into another has this in place of a stripe.
 	Place *Place `protobuf:"bytes,19,opt,name=place,proto3" json:"place,omitempty"`
 	// It stores other packs' chunks. Its slots are reclaimed and trimmed at once, when theirs are trimmed.
-	Merged        bool `protobuf:"varint,20,opt,name=merged,proto3" json:"merged,omitempty"`
+	Merged bool `protobuf:"varint,20,opt,name=merged,proto3" json:"merged,omitempty"`
+	// Slots that neither site could give. Of those, the ones that a backup is known to reach, and not to.
+	Missing  []byte `protobuf:"bytes,140,opt,name=missing,proto3" json:"missing,omitempty"`
+	Reached  []byte `protobuf:"bytes,141,opt,name=reached,proto3" json:"reached,omitempty"`
+	Unneeded []byte `protobuf:"bytes,142,opt,name=unneeded,proto3" json:"unneeded,omitempty"`
+	// It has had missing slots, so the count of a shard's slots does not tell which they are.
+	Ragged        bool `protobuf:"varint,143,opt,name=ragged,proto3" json:"ragged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +325,34 @@ func (x *Pack) GetMerged() bool {
 	return false
 }
 
+func (x *Pack) GetMissing() []byte {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *Pack) GetReached() []byte {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+func (x *Pack) GetUnneeded() []byte {
+	if x != nil {
+		return x.Unneeded
+	}
+	return nil
+}
+
+func (x *Pack) GetRagged() bool {
+	if x != nil {
+		return x.Ragged
+	}
+	return false
+}
+
 // Place says where a member of a merged pack is.
 type Place struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -395,8 +429,11 @@ type Totals struct {
 	RegisteredPacks uint64 `protobuf:"varint,6,opt,name=registered_packs,json=registeredPacks,proto3" json:"registered_packs,omitempty"`
 	ReclaimedChunks uint64 `protobuf:"varint,7,opt,name=reclaimed_chunks,json=reclaimedChunks,proto3" json:"reclaimed_chunks,omitempty"`
 	RescuedChunks   uint64 `protobuf:"varint,8,opt,name=rescued_chunks,json=rescuedChunks,proto3" json:"rescued_chunks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Stored packs with missing slots, and with some that are neither reached nor unneeded.
+	MissingPacks  uint64 `protobuf:"varint,140,opt,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
+	DoubtfulPacks uint64 `protobuf:"varint,141,opt,name=doubtful_packs,json=doubtfulPacks,proto3" json:"doubtful_packs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -485,21 +522,38 @@ func (x *Totals) GetRescuedChunks() uint64 {
 	return 0
 }
 
+func (x *Totals) GetMissingPacks() uint64 {
+	if x != nil {
+		return x.MissingPacks
+	}
+	return 0
+}
+
+func (x *Totals) GetDoubtfulPacks() uint64 {
+	if x != nil {
+		return x.DoubtfulPacks
+	}
+	return 0
+}
+
 // Command holds exactly one of its fields.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Register      *Register              `protobuf:"bytes,1,opt,name=register,proto3" json:"register,omitempty"`
-	Rescue        *Rescue                `protobuf:"bytes,2,opt,name=rescue,proto3" json:"rescue,omitempty"`
-	Sweep         *Sweep                 `protobuf:"bytes,3,opt,name=sweep,proto3" json:"sweep,omitempty"`
-	Relocate      *Relocate              `protobuf:"bytes,4,opt,name=relocate,proto3" json:"relocate,omitempty"`
-	Trim          *Trim                  `protobuf:"bytes,5,opt,name=trim,proto3" json:"trim,omitempty"`
-	MarkLost      *MarkLost              `protobuf:"bytes,6,opt,name=mark_lost,json=markLost,proto3" json:"mark_lost,omitempty"`
-	Fence         *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
-	MarkSpoilt    *MarkSpoilt            `protobuf:"bytes,8,opt,name=mark_spoilt,json=markSpoilt,proto3" json:"mark_spoilt,omitempty"`
-	Listing       *Listing               `protobuf:"bytes,9,opt,name=listing,proto3" json:"listing,omitempty"`
-	Merge         *Merge                 `protobuf:"bytes,10,opt,name=merge,proto3" json:"merge,omitempty"`
-	Lack          *Lack                  `protobuf:"bytes,20,opt,name=lack,proto3" json:"lack,omitempty"`
-	Resume        *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Register    *Register              `protobuf:"bytes,1,opt,name=register,proto3" json:"register,omitempty"`
+	Rescue      *Rescue                `protobuf:"bytes,2,opt,name=rescue,proto3" json:"rescue,omitempty"`
+	Sweep       *Sweep                 `protobuf:"bytes,3,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Relocate    *Relocate              `protobuf:"bytes,4,opt,name=relocate,proto3" json:"relocate,omitempty"`
+	Trim        *Trim                  `protobuf:"bytes,5,opt,name=trim,proto3" json:"trim,omitempty"`
+	MarkLost    *MarkLost              `protobuf:"bytes,6,opt,name=mark_lost,json=markLost,proto3" json:"mark_lost,omitempty"`
+	Fence       *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	MarkSpoilt  *MarkSpoilt            `protobuf:"bytes,8,opt,name=mark_spoilt,json=markSpoilt,proto3" json:"mark_spoilt,omitempty"`
+	Listing     *Listing               `protobuf:"bytes,9,opt,name=listing,proto3" json:"listing,omitempty"`
+	Merge       *Merge                 `protobuf:"bytes,10,opt,name=merge,proto3" json:"merge,omitempty"`
+	Lack        *Lack                  `protobuf:"bytes,20,opt,name=lack,proto3" json:"lack,omitempty"`
+	Resume      *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
+	MarkMissing *MarkMissing           `protobuf:"bytes,140,opt,name=mark_missing,json=markMissing,proto3" json:"mark_missing,omitempty"`
+	// Corrects a pack's bytes, unless its trimmed slots are others by now.
+	Recount       *Trimmed `protobuf:"bytes,141,opt,name=recount,proto3" json:"recount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +672,20 @@ func (x *Command) GetResume() *Resume {
 	return nil
 }
 
+func (x *Command) GetMarkMissing() *MarkMissing {
+	if x != nil {
+		return x.MarkMissing
+	}
+	return nil
+}
+
+func (x *Command) GetRecount() *Trimmed {
+	if x != nil {
+		return x.Recount
+	}
+	return nil
+}
+
 // Result is what a command returns.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -675,12 +743,15 @@ func (x *Result) GetMissed() []byte {
 
 // Register adds a pack whose shards are durable. If the
 // pack is already there nothing changes, even if the stripe differs. A pack
-// copied from the twin names as trimmed the slots that it comes without. A new one gives may_wait.
+// copied from the twin names as trimmed the slots that it comes without,
+// and as missing those that the twin keeps and could not give. A new one gives may_wait.
 type Register struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pack  *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
 	// The node that made the pack was busy with clients. This changes no state.
-	Rush          bool `protobuf:"varint,2,opt,name=rush,proto3" json:"rush,omitempty"`
+	Rush bool `protobuf:"varint,2,opt,name=rush,proto3" json:"rush,omitempty"`
+	// It takes the place of a record that has reclaimed some of its slots, which a backup reaches.
+	Revive        bool `protobuf:"varint,140,opt,name=revive,proto3" json:"revive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +796,13 @@ func (x *Register) GetPack() *Pack {
 func (x *Register) GetRush() bool {
 	if x != nil {
 		return x.Rush
+	}
+	return false
+}
+
+func (x *Register) GetRevive() bool {
+	if x != nil {
+		return x.Revive
 	}
 	return false
 }
@@ -1248,7 +1326,84 @@ func (x *Trimmed) GetBytes() uint64 {
 	return 0
 }
 
-// MarkLost records that a pack cannot be read at either site, or can be again.
+// MarkMissing adds to what is known of a stored pack's missing slots.
+type MarkMissing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Missing       []byte                 `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`
+	Found         []byte                 `protobuf:"bytes,3,opt,name=found,proto3" json:"found,omitempty"`
+	Reached       []byte                 `protobuf:"bytes,4,opt,name=reached,proto3" json:"reached,omitempty"`
+	Unneeded      []byte                 `protobuf:"bytes,5,opt,name=unneeded,proto3" json:"unneeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkMissing) Reset() {
+	*x = MarkMissing{}
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkMissing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkMissing) ProtoMessage() {}
+
+func (x *MarkMissing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkMissing.ProtoReflect.Descriptor instead.
+func (*MarkMissing) Descriptor() ([]byte, []int) {
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MarkMissing) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *MarkMissing) GetMissing() []byte {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *MarkMissing) GetFound() []byte {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *MarkMissing) GetReached() []byte {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+func (x *MarkMissing) GetUnneeded() []byte {
+	if x != nil {
+		return x.Unneeded
+	}
+	return nil
+}
+
+// MarkLost sets or clears Pack.lost. Only releases up to 0.4.0 log it.
 type MarkLost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
@@ -1259,7 +1414,7 @@ type MarkLost struct {
 
 func (x *MarkLost) Reset() {
 	*x = MarkLost{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1426,7 @@ func (x *MarkLost) String() string {
 func (*MarkLost) ProtoMessage() {}
 
 func (x *MarkLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[16]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1439,7 @@ func (x *MarkLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkLost.ProtoReflect.Descriptor instead.
 func (*MarkLost) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkLost) GetPack() []byte {
@@ -1313,7 +1468,7 @@ type MarkSpoilt struct {
 
 func (x *MarkSpoilt) Reset() {
 	*x = MarkSpoilt{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1480,7 @@ func (x *MarkSpoilt) String() string {
 func (*MarkSpoilt) ProtoMessage() {}
 
 func (x *MarkSpoilt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[17]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1493,7 @@ func (x *MarkSpoilt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSpoilt.ProtoReflect.Descriptor instead.
 func (*MarkSpoilt) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkSpoilt) GetPack() []byte {
@@ -1377,7 +1532,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1544,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[18]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1557,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Listing) GetList() List {
@@ -1444,7 +1599,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[19]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1611,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[19]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1624,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fence) GetBefore() uint64 {
@@ -1490,7 +1645,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[20]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1657,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[20]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1670,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lack) GetCell() uint32 {
@@ -1545,7 +1700,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1712,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1725,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Resume) GetCycle() uint64 {
@@ -1597,7 +1752,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\vdata_shards\x18\x03 \x01(\rR\n" +
 	"dataShards\x12#\n" +
 	"\rparity_shards\x18\x04 \x01(\rR\fparityShards\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xc9\x03\n" +
+	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xb5\x04\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
@@ -1617,11 +1772,15 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\bmay_wait\x18\x11 \x01(\fR\amayWait\x12\x18\n" +
 	"\awaiting\x18\x12 \x01(\rR\awaiting\x12.\n" +
 	"\x05place\x18\x13 \x01(\v2\x18.lockvault.packdir.PlaceR\x05place\x12\x16\n" +
-	"\x06merged\x18\x14 \x01(\bR\x06merged\"G\n" +
+	"\x06merged\x18\x14 \x01(\bR\x06merged\x12\x19\n" +
+	"\amissing\x18\x8c\x01 \x01(\fR\amissing\x12\x19\n" +
+	"\areached\x18\x8d\x01 \x01(\fR\areached\x12\x1b\n" +
+	"\bunneeded\x18\x8e\x01 \x01(\fR\bunneeded\x12\x17\n" +
+	"\x06ragged\x18\x8f\x01 \x01(\bR\x06ragged\"G\n" +
 	"\x05Place\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\fR\x05slots\"\x9e\x02\n" +
+	"\x05slots\x18\x03 \x01(\fR\x05slots\"\xec\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1d\n" +
 	"\n" +
@@ -1632,7 +1791,9 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\"\xfb\x04\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\x12$\n" +
+	"\rmissing_packs\x18\x8c\x01 \x01(\x04R\fmissingPacks\x12&\n" +
+	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\"\xf6\x05\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1647,13 +1808,16 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x05merge\x18\n" +
 	" \x01(\v2\x18.lockvault.packdir.MergeR\x05merge\x12+\n" +
 	"\x04lack\x18\x14 \x01(\v2\x17.lockvault.packdir.LackR\x04lack\x121\n" +
-	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\"6\n" +
+	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\x12B\n" +
+	"\fmark_missing\x18\x8c\x01 \x01(\v2\x1e.lockvault.packdir.MarkMissingR\vmarkMissing\x125\n" +
+	"\arecount\x18\x8d\x01 \x01(\v2\x1a.lockvault.packdir.TrimmedR\arecount\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
-	"\x06missed\x18\x02 \x01(\fR\x06missed\"K\n" +
+	"\x06missed\x18\x02 \x01(\fR\x06missed\"d\n" +
 	"\bRegister\x12+\n" +
 	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x12\x12\n" +
-	"\x04rush\x18\x02 \x01(\bR\x04rush\"i\n" +
+	"\x04rush\x18\x02 \x01(\bR\x04rush\x12\x17\n" +
+	"\x06revive\x18\x8c\x01 \x01(\bR\x06revive\"i\n" +
 	"\x05Merge\x12+\n" +
 	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.lockvault.packdir.MemberR\amembers\"2\n" +
@@ -1685,7 +1849,13 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\aTrimmed\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\fR\x05slots\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"4\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x87\x01\n" +
+	"\vMarkMissing\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x18\n" +
+	"\amissing\x18\x02 \x01(\fR\amissing\x12\x14\n" +
+	"\x05found\x18\x03 \x01(\fR\x05found\x12\x18\n" +
+	"\areached\x18\x04 \x01(\fR\areached\x12\x1a\n" +
+	"\bunneeded\x18\x05 \x01(\fR\bunneeded\"4\n" +
 	"\bMarkLost\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\"N\n" +
@@ -1724,31 +1894,32 @@ func file_internal_log_packdir_packdir_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_log_packdir_packdir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_log_packdir_packdir_proto_goTypes = []any{
-	(List)(0),          // 0: lockvault.packdir.List
-	(*Stripe)(nil),     // 1: lockvault.packdir.Stripe
-	(*Pack)(nil),       // 2: lockvault.packdir.Pack
-	(*Place)(nil),      // 3: lockvault.packdir.Place
-	(*Totals)(nil),     // 4: lockvault.packdir.Totals
-	(*Command)(nil),    // 5: lockvault.packdir.Command
-	(*Result)(nil),     // 6: lockvault.packdir.Result
-	(*Register)(nil),   // 7: lockvault.packdir.Register
-	(*Merge)(nil),      // 8: lockvault.packdir.Merge
-	(*Member)(nil),     // 9: lockvault.packdir.Member
-	(*Rescue)(nil),     // 10: lockvault.packdir.Rescue
-	(*Sweep)(nil),      // 11: lockvault.packdir.Sweep
-	(*Unmarked)(nil),   // 12: lockvault.packdir.Unmarked
-	(*Relocate)(nil),   // 13: lockvault.packdir.Relocate
-	(*Move)(nil),       // 14: lockvault.packdir.Move
-	(*Trim)(nil),       // 15: lockvault.packdir.Trim
-	(*Trimmed)(nil),    // 16: lockvault.packdir.Trimmed
-	(*MarkLost)(nil),   // 17: lockvault.packdir.MarkLost
-	(*MarkSpoilt)(nil), // 18: lockvault.packdir.MarkSpoilt
-	(*Listing)(nil),    // 19: lockvault.packdir.Listing
-	(*Fence)(nil),      // 20: lockvault.packdir.Fence
-	(*Lack)(nil),       // 21: lockvault.packdir.Lack
-	(*Resume)(nil),     // 22: lockvault.packdir.Resume
+	(List)(0),           // 0: lockvault.packdir.List
+	(*Stripe)(nil),      // 1: lockvault.packdir.Stripe
+	(*Pack)(nil),        // 2: lockvault.packdir.Pack
+	(*Place)(nil),       // 3: lockvault.packdir.Place
+	(*Totals)(nil),      // 4: lockvault.packdir.Totals
+	(*Command)(nil),     // 5: lockvault.packdir.Command
+	(*Result)(nil),      // 6: lockvault.packdir.Result
+	(*Register)(nil),    // 7: lockvault.packdir.Register
+	(*Merge)(nil),       // 8: lockvault.packdir.Merge
+	(*Member)(nil),      // 9: lockvault.packdir.Member
+	(*Rescue)(nil),      // 10: lockvault.packdir.Rescue
+	(*Sweep)(nil),       // 11: lockvault.packdir.Sweep
+	(*Unmarked)(nil),    // 12: lockvault.packdir.Unmarked
+	(*Relocate)(nil),    // 13: lockvault.packdir.Relocate
+	(*Move)(nil),        // 14: lockvault.packdir.Move
+	(*Trim)(nil),        // 15: lockvault.packdir.Trim
+	(*Trimmed)(nil),     // 16: lockvault.packdir.Trimmed
+	(*MarkMissing)(nil), // 17: lockvault.packdir.MarkMissing
+	(*MarkLost)(nil),    // 18: lockvault.packdir.MarkLost
+	(*MarkSpoilt)(nil),  // 19: lockvault.packdir.MarkSpoilt
+	(*Listing)(nil),     // 20: lockvault.packdir.Listing
+	(*Fence)(nil),       // 21: lockvault.packdir.Fence
+	(*Lack)(nil),        // 22: lockvault.packdir.Lack
+	(*Resume)(nil),      // 23: lockvault.packdir.Resume
 }
 var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
 	1,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
@@ -1758,25 +1929,27 @@ var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
 	11, // 4: lockvault.packdir.Command.sweep:type_name -> lockvault.packdir.Sweep
 	13, // 5: lockvault.packdir.Command.relocate:type_name -> lockvault.packdir.Relocate
 	15, // 6: lockvault.packdir.Command.trim:type_name -> lockvault.packdir.Trim
-	17, // 7: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
-	20, // 8: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
-	18, // 9: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
-	19, // 10: lockvault.packdir.Command.listing:type_name -> lockvault.packdir.Listing
+	18, // 7: lockvault.packdir.Command.mark_lost:type_name -> lockvault.packdir.MarkLost
+	21, // 8: lockvault.packdir.Command.fence:type_name -> lockvault.packdir.Fence
+	19, // 9: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
+	20, // 10: lockvault.packdir.Command.listing:type_name -> lockvault.packdir.Listing
 	8,  // 11: lockvault.packdir.Command.merge:type_name -> lockvault.packdir.Merge
-	21, // 12: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
-	22, // 13: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
-	2,  // 14: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
-	2,  // 15: lockvault.packdir.Merge.pack:type_name -> lockvault.packdir.Pack
-	9,  // 16: lockvault.packdir.Merge.members:type_name -> lockvault.packdir.Member
-	12, // 17: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	14, // 18: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	16, // 19: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	0,  // 20: lockvault.packdir.Listing.list:type_name -> lockvault.packdir.List
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 12: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
+	23, // 13: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
+	17, // 14: lockvault.packdir.Command.mark_missing:type_name -> lockvault.packdir.MarkMissing
+	16, // 15: lockvault.packdir.Command.recount:type_name -> lockvault.packdir.Trimmed
+	2,  // 16: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
+	2,  // 17: lockvault.packdir.Merge.pack:type_name -> lockvault.packdir.Pack
+	9,  // 18: lockvault.packdir.Merge.members:type_name -> lockvault.packdir.Member
+	12, // 19: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
+	14, // 20: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	16, // 21: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	0,  // 22: lockvault.packdir.Listing.list:type_name -> lockvault.packdir.List
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_packdir_packdir_proto_init() }
@@ -1790,7 +1963,7 @@ func file_internal_log_packdir_packdir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_packdir_packdir_proto_rawDesc), len(file_internal_log_packdir_packdir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,6 +62,7 @@ func storedSlots(raw []byte) refset.Slots {
 // share is one record's part of the totals.
 type share struct {
 	packs, lost, chunks, bytes, condemned uint64
+	missing, doubtful                     uint64
 	dead                                  bool // it belongs in the dead table
 }
 
@@ -73,6 +74,14 @@ func (p *Pack) share() share {
 		s.bytes = p.Bytes * s.chunks / uint64(int(p.Slots)-trimmed)
 		if p.Lost || !p.SpoiltSlots().Empty() {
 			s.lost = 1
+		}
+	}
+	if missing := p.keptOf(p.Missing, false); !missing.Empty() && p.Place == nil {
+		if s.missing = 1; !p.ReachedSlots().Empty() {
+			s.lost = 1
+		}
+		if !missing.AndNot(p.ReachedSlots()).AndNot(p.UnneededSlots()).Empty() {
+			s.doubtful = 1
 		}
 	}
 	if p.Merged {
@@ -110,10 +119,12 @@ func (d *directory) account(p *Pack, before, after share) {
 	d.changed = true
 	d.totals.Packs += after.packs - before.packs
 	d.totals.LostPacks += after.lost - before.lost
+	d.totals.MissingPacks += after.missing - before.missing
+	d.totals.DoubtfulPacks += after.doubtful - before.doubtful
 	d.totals.Chunks += after.chunks - before.chunks
 	d.totals.ChunkBytes += after.bytes - before.bytes
 	d.totals.CondemnedChunks += after.condemned - before.condemned
-	if before.lost+after.lost > 0 || p.Lost {
+	if before.lost+after.lost+before.missing+after.missing > 0 || p.Lost || len(p.Missing) > 0 {
 		d.at.Emit([]byte{LossChanged})
 	}
 	switch {

@@ -51,7 +51,12 @@ func (d *directory) register(c *Register) error {
 	if _, err := parseSlots(given.MayWait); err != nil {
 		return err
 	}
-	if known := get(d.store, given.Id); known != nil {
+	missing, err := parseSlots(given.Missing)
+	if err != nil {
+		return err
+	}
+	known := get(d.store, given.Id)
+	if known != nil && !c.revives(known, absent) {
 		// Cycles may have condemned its slots since, so a repeat vouches for no later one.
 		d.result.Cycle = known.Registered
 		return nil
@@ -59,10 +64,18 @@ func (d *directory) register(c *Register) error {
 	if err := d.checkFence(stripe.Begun); err != nil {
 		return err
 	}
+	if known != nil {
+		if err := d.giveWay(known, absent); err != nil {
+			return err
+		}
+	}
 	stripe.Begun = d.at.Index
 	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle, MayWait: given.MayWait}
 	p.Reclaimed, p.Trimmed = EncodeSlots(absent), EncodeSlots(absent)
-	d.insert(p)
+	p.Missing, p.Ragged = EncodeSlots(missing.And(p.KeptSlots())), !missing.Empty() || known != nil
+	if d.insert(p); p.Ragged {
+		d.at.Emit([]byte{MissingChanged})
+	}
 	d.totals.RegisteredPacks++
 	if c.Rush {
 		d.at.Emit([]byte{Rush})

@@ -8,11 +8,17 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
 
 // repairPatience is how long a check waits for repairs before it gives up as Unavailable.
 const repairPatience = 30 * time.Second
+
+var errUnderRepair = vault.Errorf(vault.Unavailable, "packs are being repaired, or wait for the other site")
 
 // verify is Repair.Verify, but waits until a repair has brought back, or given up on, what the site
 // lacks. A backup must not be marked damaged for chunks that are on their way.
@@ -21,6 +27,16 @@ func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (l
 		return lost, suspect, err
 	}
 	err = pace.Retry(ctx, repairPatience, func() error {
+		// No repair looks at chunks that the directory does not keep.
+		if err := s.Log.Barrier(ctx); err != nil {
+			return err
+		}
+		state, release := s.Log.Snapshot()
+		lost.Subtract(lost.Without(reachedBy(state)))
+		release()
+		if err := s.Repair.Account(ctx, lost); err != nil {
+			return err
+		}
 		still, _, err := s.Repair.Verify(ctx, lost, readData)
 		if err != nil {
 			return err
@@ -31,23 +47,51 @@ func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (l
 	return lost, suspect, err
 }
 
-// goneForGood asks for one chunk of each pack as a client would, which fails while a repair is due.
-func (s *service) goneForGood(ctx context.Context, refs refset.Set) error {
-	var samples []vault.Ref
-	for id, slots := range refs {
-		for slot := range slots.All() {
-			samples = append(samples, vault.Ref{Pack: id, Slot: slot})
-			break
+// reachedBy returns the refs of all the cell's backups.
+func reachedBy(state rsm.Reader) refset.Set {
+	all := refset.Set{}
+	for b := range catalog.Backups(state) {
+		for _, part := range b.EncodedRefs(state) {
+			_ = all.MergeEncoded(part) // an unreadable refset is reported with its backup
 		}
 	}
-	for some := range slices.Chunk(samples, readChunks) {
+	return all
+}
+
+// goneForGood asks for the chunks as a client would, which fails while a repair is due.
+func (s *service) goneForGood(ctx context.Context, refs refset.Set) error {
+	for some := range slices.Chunk(slices.Collect(refs.All()), readChunks) {
 		sealed, err := s.Packs.Read(ctx, some, packs.Backup)
 		if err != nil {
 			return err
 		}
 		if slices.ContainsFunc(sealed, func(chunk []byte) bool { return chunk != nil }) {
-			return vault.Errorf(vault.Unavailable, "packs are being repaired, or wait for the other site")
+			return errUnderRepair
 		}
 	}
 	return nil
+}
+
+// pastRepairs makes a fetch wait for the repair of chunks that go missing during the check, and not call them damaged.
+func (s *service) pastRepairs(fetch tree.Fetch) tree.Fetch {
+	return func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+		plains, err := fetch(ctx, pointers)
+		if vault.KindOf(err) != vault.Damaged {
+			return plains, err
+		}
+		refs := make([]vault.Ref, len(pointers))
+		for i := range pointers {
+			refs[i] = pointers[i].Ref
+		}
+		if err := pace.Retry(ctx, repairPatience, func() error {
+			sealed, err := s.Packs.Read(ctx, refs, packs.Backup)
+			if err == nil && slices.ContainsFunc(sealed, api.IsOutOfReach) {
+				return errUnderRepair
+			}
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		return fetch(ctx, pointers)
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -59,6 +60,7 @@ type Keys interface {
 // Packs is this node's part in storing packs.
 type Packs interface {
 	Pull(ctx context.Context, id vault.PackID) error
+	Account(ctx context.Context, id vault.PackID, reached refset.Slots) error
 }
 
 // Service is one node's part in keeping its cell level with its twin.
@@ -70,6 +72,7 @@ type Service struct {
 	stage     atomic.Int32
 	joined    atomic.Bool            // the node has caught up with its own cell
 	wasBehind atomic.Bool            // as leader, it found the twin ahead
+	spare     atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
 	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
 	twinCame  pace.Bell              // the twin has called
@@ -143,7 +146,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	} else if report.Leader && s.joined.Load() && (stage < Stage_SETTLED || !view(s, packdir.SiteWhole)) {
 		report.Problems = append(report.Problems, "Its site is catching up with the other.")
 	}
-	if report.Cell != nil && !view(s, s.complete) {
+	if report.Cell != nil && !view(s, s.complete) && !s.spare.Load() {
 		report.Cell.WorstMissingShards = vault.TotalShards
 	}
 	switch {

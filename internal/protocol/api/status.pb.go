@@ -254,7 +254,9 @@ type CellReport struct {
 	// Packs and key secrets that lack a shard.
 	DegradedPacks uint64 `protobuf:"varint,6,opt,name=degraded_packs,json=degradedPacks,proto3" json:"degraded_packs,omitempty"`
 	DegradedKeys  uint64 `protobuf:"varint,7,opt,name=degraded_keys,json=degradedKeys,proto3" json:"degraded_keys,omitempty"`
-	LostPacks     uint64 `protobuf:"varint,8,opt,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
+	// Packs with chunks that backups need, and backup keys, that neither site can read.
+	LostPacks uint64 `protobuf:"varint,8,opt,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
+	LostKeys  uint64 `protobuf:"varint,140,opt,name=lost_keys,json=lostKeys,proto3" json:"lost_keys,omitempty"`
 	// The most shards that any pack or secret lacks.
 	WorstMissingShards uint32 `protobuf:"varint,9,opt,name=worst_missing_shards,json=worstMissingShards,proto3" json:"worst_missing_shards,omitempty"`
 	LiveVoters         uint32 `protobuf:"varint,10,opt,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
@@ -359,6 +361,13 @@ func (x *CellReport) GetDegradedKeys() uint64 {
 func (x *CellReport) GetLostPacks() uint64 {
 	if x != nil {
 		return x.LostPacks
+	}
+	return 0
+}
+
+func (x *CellReport) GetLostKeys() uint64 {
+	if x != nil {
+		return x.LostKeys
 	}
 	return 0
 }
@@ -474,7 +483,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
 	"slow_nodes\x18< \x03(\rR\tslowNodes\x12\x1a\n" +
 	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1c\n" +
-	"\tsurveying\x18x \x01(\bR\tsurveying\"\xad\x05\n" +
+	"\tsurveying\x18x \x01(\bR\tsurveying\"\xcb\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -486,7 +495,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\x0edegraded_packs\x18\x06 \x01(\x04R\rdegradedPacks\x12#\n" +
 	"\rdegraded_keys\x18\a \x01(\x04R\fdegradedKeys\x12\x1d\n" +
 	"\n" +
-	"lost_packs\x18\b \x01(\x04R\tlostPacks\x120\n" +
+	"lost_packs\x18\b \x01(\x04R\tlostPacks\x12\x1c\n" +
+	"\tlost_keys\x18\x8c\x01 \x01(\x04R\blostKeys\x120\n" +
 	"\x14worst_missing_shards\x18\t \x01(\rR\x12worstMissingShards\x12\x1f\n" +
 	"\vlive_voters\x18\n" +
 	" \x01(\rR\n" +

@@ -83,6 +83,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.DegradedPacks = m.DegradedPacks
 	r.DegradedKeys = m.DegradedKeys
 	r.LostPacks = m.LostPacks
+	r.LostKeys = m.LostKeys
 	r.WorstMissingShards = m.WorstMissingShards
 	r.LiveVoters = m.LiveVoters
 	r.Cycle = m.Cycle
@@ -339,6 +340,13 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostKeys))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Rehearsal != nil {
 		size, err := m.Rehearsal.MarshalToSizedBufferVT(dAtA[:i])
@@ -606,6 +614,9 @@ func (m *CellReport) SizeVT() (n int) {
 	if m.Rehearsal != nil {
 		l = m.Rehearsal.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostKeys))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1592,6 +1603,25 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKeys", wireType)
+			}
+			m.LostKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostKeys |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2603,6 +2633,25 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKeys", wireType)
+			}
+			m.LostKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostKeys |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,7 +45,7 @@ func (j *judge) anySite(is func(Site) bool) bool { return slices.ContainsFunc(j.
 
 func (j *judge) conclude() {
 	switch {
-	case j.anySite(func(s Site) bool { return s.LostPacks > 0 }):
+	case j.anySite(func(s Site) bool { return s.LostPacks+s.LostKeys > 0 }):
 		j.Verdict = DataLost
 	case j.Healthy:
 		j.Verdict = Healthy
@@ -73,6 +73,8 @@ func (j *judge) risk() (atRisk bool, text string) {
 		return fmt.Sprintf("%s can lose %s in any cell", s.Name, human.Count(s.FailuresTolerated, "more node"))
 	}
 	switch {
+	case j.anySite(func(s Site) bool { return s.LostKeys > 0 }):
+		return true, "Data is lost: the keys of some backups can be read at neither site."
 	case j.Verdict == DataLost:
 		return true, "Data is lost: some chunks can be read at neither site."
 	case !j.allReadable():
@@ -89,7 +91,9 @@ func (j *judge) risk() (atRisk bool, text string) {
 
 func (j *judge) works() string {
 	restores := "Every backup can be restored."
-	if j.Verdict == DataLost {
+	if j.anySite(func(s Site) bool { return s.LostKeys > 0 }) {
+		restores = "Backups whose keys are lost do not restore, and any that need lost chunks only in part."
+	} else if j.Verdict == DataLost {
 		restores = "Backups that need the lost chunks restore only in part."
 	} else if !j.allReadable() {
 		restores = "Some backups cannot be restored for now."

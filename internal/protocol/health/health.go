@@ -53,6 +53,7 @@ type Site struct {
 	DegradedPacks     uint64 `json:"degraded_packs"`
 	DegradedKeys      uint64 `json:"degraded_keys"`
 	LostPacks         uint64 `json:"lost_packs"`
+	LostKeys          uint64 `json:"lost_keys"`
 
 	Backups     uint64 `json:"backups"`
 	OpenUploads uint64 `json:"open_uploads"`

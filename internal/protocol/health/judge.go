@@ -151,6 +151,7 @@ func (s *Site) addCell(c *api.CellReport) {
 	s.DegradedPacks += c.DegradedPacks
 	s.DegradedKeys += c.DegradedKeys
 	s.LostPacks += c.LostPacks
+	s.LostKeys += c.LostKeys
 	s.ReclaimedChunks += c.ReclaimedChunks
 	s.RescuedChunks += c.RescuedChunks
 	s.RemovedBackups += c.RemovedBackups
@@ -162,7 +163,7 @@ func (s *Site) addCell(c *api.CellReport) {
 func failuresTolerated(c *api.CellReport, nodes int) int {
 	quorum := min(nodes, vault.Voters)/2 + 1
 	tolerated := min(vault.ParityShards-int(c.WorstMissingShards), int(c.LiveVoters)-quorum)
-	if c.LostPacks > 0 {
+	if c.LostPacks+c.LostKeys > 0 {
 		tolerated = -1
 	}
 	return max(tolerated, -1)
@@ -195,6 +196,9 @@ func (j *judge) explainSite(s *Site) {
 	before := len(j.Problems)
 	if s.LostPacks > 0 {
 		j.problem("%s has %s with chunks that neither site can read: run lockvault check", s.Name, human.Count(s.LostPacks, "pack"))
+	}
+	if s.LostKeys > 0 {
+		j.problem("%s has %s that neither site can read: run lockvault check", s.Name, human.Count(s.LostKeys, "backup key"))
 	}
 	if len(s.CellsWithoutLeader) > 0 {
 		j.problem("%s has %s without a leader: %s", s.Name, human.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))

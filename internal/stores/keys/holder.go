@@ -38,6 +38,7 @@ func (s *Service) register() {
 	fetchCall.Handle(s.Server, s.serveFetch)
 	destroyCall.Handle(s.Server, s.serveDestroy)
 	wrapCall.Handle(s.Server, s.serveWrap)
+	lacksCall.Handle(s.Server, s.serveLacks)
 	revealCall.Handle(s.Server, s.serveReveal)
 }
 
@@ -149,6 +150,6 @@ func (s *Service) serveReveal(ctx context.Context, _ *vault.Identity, request *B
 	if b == nil {
 		return nil, catalog.NoSuchBackup(id)
 	}
-	key, err := s.StartRead(b).Key(ctx)
+	key, err := s.StartRead(b).here(ctx)
 	return &Blob{Items: key[:]}, err
 }

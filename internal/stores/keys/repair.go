@@ -2,7 +2,6 @@ package keys
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -42,14 +40,23 @@ func (s *Service) repairOwn(ctx context.Context) {
 		case <-s.lacking.wake:
 		}
 		s.ownRepairs.Store(int64(s.lacking.add()))
-		failed := s.repairAll(ctx, s.lacking.take(), s.lacks)
+		ids := s.lacking.take()
+		s.noteMending(ids)
+		failed := s.repairAll(ctx, ids, func(b *catalog.Backup) bool { return s.lacks(b) && !s.isLost(b.ID()) })
 		s.lacking.add(failed...)
+		s.noteMending(nil)
 		s.ownRepairs.Store(0)
 		if len(failed) > 0 {
 			// At random, since another node may be repairing the same keys.
 			pace.Sleep(ctx, rand.N(repairPause))
 		}
 	}
+}
+
+func (s *Service) noteMending(ids []vault.BackupID) {
+	s.lacking.mu.Lock()
+	defer s.lacking.mu.Unlock()
+	s.mending = ids
 }
 
 // watchMembers, on the leader, rewrites the keys that have shards on nodes that
@@ -109,7 +116,8 @@ func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
 	defer release()
 	worst := 0
 	for id, wrap := range catalog.Wraps(state, s.Peers.Self().SiteID()) {
-		if missing := missingFrom(wrap, usable); missing > 0 && len(wrap.Nodes) > 0 { // a key with none is a rebuild's to fetch
+		// A key with no shards is a rebuild's to fetch, and a lost one is sought apart.
+		if missing := missingFrom(wrap, usable); missing > 0 && len(wrap.Nodes) > 0 && !catalog.KeyLost(state, id) {
 			stranded, worst = append(stranded, id), max(worst, missing)
 		}
 	}
@@ -128,7 +136,7 @@ func missingFrom(wrap *catalog.Wrap, usable map[uint32]bool) int {
 	return missing
 }
 
-// repairAll rewrites the keys that still need it, and returns those that failed.
+// repairAll rewrites the keys that still need it, and returns those that failed and are not lost.
 func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed func(*catalog.Backup) bool) (failed []vault.BackupID) {
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -143,6 +151,9 @@ func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed fu
 		group.Go(func() (err error) {
 			if b := s.backup(id); b != nil && needed(b) {
 				err = s.Rewrite(ctx, b)
+			}
+			if err != nil && s.isLost(id) {
+				return nil
 			}
 			if err != nil {
 				mu.Lock()
@@ -165,17 +176,13 @@ func (s *Service) urgent() bool {
 }
 
 // Rewrite wraps a backup's key under a fresh secret at this site, and closes the
-// old one (R14). If this site cannot rebuild the key, it asks the twin.
+// old one (R14). If this site cannot rebuild the key, it asks the twin, and if that cannot either, logs the loss.
 func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
-	key, err := s.StartRead(b).Key(ctx)
+	key, err := s.recoverKey(ctx, b)
 	if err != nil {
-		reply, err := revealCall.Call(ctx, site.Twin(s.Peers), &Blob{Items: b.Id})
-		if err != nil {
-			return fmt.Errorf("fetch the key of backup %s from the twin: %w", b.ID(), err)
-		}
-		copy(key[:], reply.Items)
+		return err
 	}
 	if _, err := Unseal(&key, b.ID(), b.SealedManifest); err != nil {
 		return err
@@ -197,14 +204,4 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	}
 	_, err = s.Log.Propose(ctx, rsm.Catalog, catalog.SwitchSecretCommand(b.ID(), wrap))
 	return err
-}
-
-func (s *Service) reportRepairs(report *api.NodeReport) {
-	if own := max(s.ownRepairs.Load(), int64(s.lacking.add())); own > 0 {
-		report.Problems = append(report.Problems, fmt.Sprintf("it has lost its shards of %d backup keys, which are being rewritten", own))
-	}
-	if stranded := s.strandedKeys.Load(); stranded > 0 && report.Cell != nil {
-		report.Cell.DegradedKeys = uint64(stranded)
-		report.Cell.WorstMissingShards = max(report.Cell.WorstMissingShards, uint32(s.worstMissing.Load()))
-	}
 }

@@ -271,10 +271,8 @@ func (x *ReadReply) GetLost() []uint32 {
 
 // DescribeRequest asks the twin for its record of a pack.
 type DescribeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	// Slots that could not be copied from it, as refset.Slots.Append writes them. It marks the pack lost.
-	Uncopied      []byte `protobuf:"bytes,2,opt,name=uncopied,proto3" json:"uncopied,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,13 +310,6 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeRequest) GetPack() []byte {
 	if x != nil {
 		return x.Pack
-	}
-	return nil
-}
-
-func (x *DescribeRequest) GetUncopied() []byte {
-	if x != nil {
-		return x.Uncopied
 	}
 	return nil
 }
@@ -560,10 +551,9 @@ const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\tReadReply\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x16\n" +
 	"\x06sealed\x18\x02 \x03(\fR\x06sealed\x12\x12\n" +
-	"\x04lost\x18\x03 \x03(\rR\x04lost\"A\n" +
+	"\x04lost\x18\x03 \x03(\rR\x04lost\"+\n" +
 	"\x0fDescribeRequest\x12\x12\n" +
-	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x1a\n" +
-	"\buncopied\x18\x02 \x01(\fR\buncopied\"!\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04packJ\x04\b\x02\x10\x03\"!\n" +
 	"\vSizeRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\"!\n" +
 	"\tSizeReply\x12\x14\n" +

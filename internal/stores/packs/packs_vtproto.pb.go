@@ -142,11 +142,6 @@ func (m *DescribeRequest) CloneVT() *DescribeRequest {
 		copy(tmpBytes, rhs)
 		r.Pack = tmpBytes
 	}
-	if rhs := m.Uncopied; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Uncopied = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -517,13 +512,6 @@ func (m *DescribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Uncopied) > 0 {
-		i -= len(m.Uncopied)
-		copy(dAtA[i:], m.Uncopied)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Uncopied)))
-		i--
-		dAtA[i] = 0x12
-	}
 	if len(m.Pack) > 0 {
 		i -= len(m.Pack)
 		copy(dAtA[i:], m.Pack)
@@ -824,10 +812,6 @@ func (m *DescribeRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.Pack)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Uncopied)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1530,40 +1514,6 @@ func (m *DescribeRequest) UnmarshalVT(dAtA []byte) error {
 			m.Pack = append(m.Pack[:0], dAtA[iNdEx:postIndex]...)
 			if m.Pack == nil {
 				m.Pack = []byte{}
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Uncopied", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Uncopied = append(m.Uncopied[:0], dAtA[iNdEx:postIndex]...)
-			if m.Uncopied == nil {
-				m.Uncopied = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2574,37 +2524,6 @@ func (m *DescribeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Pack = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Uncopied", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Uncopied = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

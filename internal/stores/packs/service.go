@@ -72,7 +72,7 @@ type Service struct {
 
 	onDamage atomic.Pointer[func()]
 
-	sizes *batch.Batcher[refset.Set, uint64]
+	sizes *batch.Batcher[refset.Set, size]
 }
 
 // New opens the node's shards and registers its methods.

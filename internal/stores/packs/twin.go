@@ -15,12 +15,15 @@ import (
 
 var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.describe", vault.RoleNode, wire.Ordinary)
 
-// RecoverChunks joins what was fetched, and asks the twin for the rest.
-func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want) (slots refset.Slots, chunks []pack.Chunk, err error) {
+// TwinIsDown reports whether the twin is known to be out of reach.
+func (s *Service) TwinIsDown() bool { return wire.Down(site.Twin(s.config.Peers)) }
+
+// RecoverChunks returns those of the sought slots that can be had. It joins what was fetched, and asks the twin for the rest.
+func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want, sought refset.Slots) (slots refset.Slots, chunks []pack.Chunk, err error) {
 	found := make(map[uint16]pack.Chunk, w.Slots.Len())
 	w.Shards.Join(func(slot uint16, chunk pack.Chunk) { found[slot] = chunk })
 	var absent refset.Slots
-	for slot := range w.Slots.All() {
+	for slot := range sought.All() {
 		if found[slot].Sealed == nil {
 			absent = absent.With(slot)
 		}
@@ -38,7 +41,7 @@ func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want) (slots refse
 		}
 		found[at[i]] = chunk
 	}
-	for slot := range w.Slots.All() {
+	for slot := range sought.All() {
 		if found[slot].Sealed != nil {
 			slots, chunks = slots.With(slot), append(chunks, found[slot])
 		}
@@ -67,8 +70,7 @@ func (s *Service) awaitsRepair(ctx context.Context, wants []*shard.Want) (unsure
 	return false, nil
 }
 
-// twinHas reports whether the twin may have a slot that the want lacks. A pack is marked lost for any one
-// chunk, so there each slot is asked for.
+// twinHas reports whether the twin may have a slot that the want lacks. Those that are missing have been found if it can read them.
 func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
 	defer cancel()
@@ -78,28 +80,16 @@ func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (
 			lacking = lacking.With(slot)
 		}
 	}
-	if p.Lost {
-		return s.TwinReads(ctx, refset.Set{w.Pack: lacking})
+	if awaited := slices.Clone(lacking).AndNot(p.MissingSlots()); !awaited.Empty() {
+		theirs, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: p.Id})
+		if err != nil && vault.KindOf(err) != vault.NotFound {
+			return false, err
+		} else if err == nil && !theirs.KeptSlots().And(awaited).Empty() {
+			return true, nil
+		}
 	}
-	kept, _, err := s.TwinKeeps(ctx, w.Pack)
-	return !kept.And(lacking).Empty(), err
-}
-
-// TwinKeeps returns the slots of a pack that the twin has not reclaimed, and whether it has the pack.
-func (s *Service) TwinKeeps(ctx context.Context, id vault.PackID) (kept refset.Slots, has bool, err error) {
-	theirs, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: id[:]})
-	if err == nil {
-		return theirs.KeptSlots(), true, nil
-	}
-	if vault.KindOf(err) == vault.NotFound {
-		err = nil
-	}
-	return nil, false, err
-}
-
-// TwinReads reports whether the twin can read any of the refs.
-func (s *Service) TwinReads(ctx context.Context, refs refset.Set) (bool, error) {
-	chunks, err := s.ReadCell(ctx, s.self.SiteID().Other(), s.self.CellID(), slices.Collect(refs.All()), Background)
+	missing := refset.Set{w.Pack: lacking.And(p.MissingSlots())}
+	chunks, err := s.ReadCell(ctx, s.self.SiteID().Other(), s.self.CellID(), slices.Collect(missing.All()), Background)
 	return slices.ContainsFunc(chunks, func(c pack.Chunk) bool { return c.Sealed != nil }), err
 }
 
@@ -112,27 +102,7 @@ func (s *Service) serveDescribe(ctx context.Context, _ *vault.Identity, request 
 		return nil, err
 	}
 	if p := s.Record(id); p != nil {
-		return p, s.noteUncopied(ctx, p, request.Uncopied)
+		return p, nil
 	}
 	return nil, vault.Errorf(vault.NotFound, "pack %s is not at this site", id)
-}
-
-// MarkLost logs whether a pack has any chunks that neither site can read.
-func (s *Service) MarkLost(ctx context.Context, id vault.PackID, count int) error {
-	s.config.Logger.Warn("recording whether a pack has chunks that neither site can read", "pack", id.String(), "lost", count)
-	_, err := (&packdir.Command{MarkLost: &packdir.MarkLost{Pack: id[:], Found: count == 0}}).Propose(ctx, s.config.Log)
-	return err
-}
-
-// noteUncopied marks a pack for slots that the twin could not copy from here. The twin's record will show
-// them as reclaimed, and they must not be taken for dead.
-func (s *Service) noteUncopied(ctx context.Context, p *packdir.Pack, encoded []byte) error {
-	if len(encoded) == 0 || p.Lost {
-		return nil
-	}
-	slots, _, err := refset.Slots(nil).Read(encoded)
-	if slots = slots.And(p.KeptSlots()); err != nil || slots.Empty() {
-		return err
-	}
-	return s.MarkLost(ctx, p.PackID(), slots.Len())
 }

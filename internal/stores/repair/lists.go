@@ -20,17 +20,19 @@ const lossRepeat = time.Minute
 
 var listMethod = wire.NewMethod[packdir.Listing, Empty]("repair.list", vault.RoleNode, wire.Ordinary)
 
-// keepLossesKnown is the leader's job. It tells every cell of the site, this one included, which of
-// this cell's slots are lost, so that no backup inherits them (R3).
+// keepLossesKnown is the leader's job. It finds out which of this cell's missing slots are lost, and tells
+// every cell of the site, this one included, so that no backup inherits them (R3).
 func (s *Service) keepLossesKnown(ctx context.Context, _ uint64) {
 	for ctx.Err() == nil && s.life.Err() == nil {
+		asked := time.Now()
+		unheard := s.judgeMissing(ctx)
 		start := time.Now()
 		state, release := s.config.Log.Snapshot()
 		losses := packdir.OwnLosses(state, s.self.CellID())
 		release()
-		scan, wait := time.Since(start), lossRepeat
+		scan, wait := time.Since(start), max(lossRepeat, restFactor*start.Sub(asked))
 		// A cell that does not answer is a problem that others report.
-		if s.announce(ctx, losses) != nil {
+		if s.announce(ctx, losses) != nil || unheard != nil {
 			wait = auditTick
 		}
 		pace.Sleep(ctx, restFactor*scan)

@@ -2,106 +2,124 @@ package repair
 
 import (
 	"context"
-	"maps"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
-	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
-// waivers names the slots that this node's shards may lack: nobody can read them, and the twin does not
-// keep them. A commit needs both sites, so no backup has them and no claim gets them. They are dead,
-// and this site's cleanup has yet to find that out. After a restart the twin is asked again.
-type waivers struct {
-	mu    sync.Mutex
-	packs map[vault.PackID]waiver
+// A slot that neither site gives is logged as missing before any shard is stored without it. The leader then
+// asks the catalogs whether that is a loss, and goes on seeking it, since a disk may come back.
+
+// seekPause is the least time between two searches for the missing slots, and auditIdle the most.
+const seekPause = 5 * time.Second
+
+func (s *Service) markMissing(ctx context.Context, mark *packdir.MarkMissing) error {
+	_, err := (&packdir.Command{MarkMissing: mark}).Propose(ctx, s.config.Log)
+	return err
 }
 
-type waiver struct {
-	slots refset.Slots
-	// These are set if the twin lacks the whole pack, which may be on its way there.
-	since, review time.Time
-}
-
-func (w waiver) due() bool { return !w.review.IsZero() && !time.Now().Before(w.review) }
-
-func (w *waivers) grant(id vault.PackID, slots refset.Slots, final bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if slots.Empty() {
-		delete(w.packs, id)
-		return
-	}
-	granted := waiver{slots: slots}
-	if now := time.Now(); !final {
-		if granted.since = w.packs[id].since; granted.since.IsZero() {
-			granted.since = now
-		}
-		granted.review = now.Add(min(max(now.Sub(granted.since), auditTick), auditIdle))
-	}
-	w.packs[id] = granted
-}
-
-// needed returns the slots that a shard of the pack must have, and whether to ask the twin about the others again.
-func (w *waivers) needed(p *packdir.Pack) (slots refset.Slots, due bool) {
-	if p.Lost {
-		return p.KeptSlots(), false
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	found := w.packs[p.PackID()]
-	return p.KeptSlots().AndNot(found.slots), found.due()
-}
-
-func (w *waivers) anyDue() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, one := range w.packs {
-		if one.due() {
-			return true
+// withMissing returns the stored packs that have missing slots.
+func (s *Service) withMissing() (found []*packdir.Pack) {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	if packdir.Sum(state).AnyMissing() {
+		for p := range packdir.Stored(state) {
+			if !p.MissingSlots().Empty() {
+				found = append(found, p)
+			}
 		}
 	}
-	return false
+	return found
 }
 
-// prune forgets those that have ended, and those that are due for a shard which is not this node's.
-func (w *waivers) prune(state rsm.Reader, self uint32) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	maps.DeleteFunc(w.packs, func(id vault.PackID, one waiver) bool {
-		p := packdir.Get(state, id)
-		return p == nil || p.Lost || p.KeptSlots().And(one.slots).Empty() || one.due() && !slices.Contains(p.GetStripe().GetNodes(), self)
-	})
+// keepSeeking is the leader's job. Once it has logged a slot as found, ordinary repair puts it back in the shards.
+func (s *Service) keepSeeking(ctx context.Context, _ uint64) {
+	for ctx.Err() == nil && s.life.Err() == nil {
+		start, records := time.Now(), s.withMissing()
+		if len(records) == 0 {
+			s.missingChanged.WaitFor(ctx, auditIdle)
+			continue
+		}
+		// A failure is a node or a site that does not answer, which others report.
+		_ = inBatches(ctx, slices.Values(records), true, func(batch []*packdir.Pack) error { return s.seek(ctx, batch) })
+		pace.Sleep(ctx, min(max(restFactor*time.Since(start), seekPause), auditIdle))
+	}
 }
 
-// judge reports whether slots that neither site gave make the pack lost, and waives them if not.
-// A mark that is there stays, since it may be the one that noteUncopied made.
-func (s *Service) judge(ctx context.Context, p *packdir.Pack, missing refset.Slots) (lost bool, err error) {
-	if p.Lost {
-		return true, nil
+func (s *Service) seek(ctx context.Context, records []*packdir.Pack) error {
+	wants := wantsOf(records, (*packdir.Pack).MissingSlots)
+	err := s.fetchInBackground(ctx, wants)
+	if err != nil {
+		return err
 	}
-	kept, hasAll := refset.Set{}, true
-	for id, slots := range refset.Of(s.packs.RefsOf(p.PackID(), missing)...) {
-		theirs, has, err := s.packs.TwinKeeps(ctx, id)
-		if err != nil {
-			return false, err
-		}
-		if hasAll = hasAll && has; !theirs.And(slots).Empty() {
-			kept[id] = theirs
+	for _, w := range wants {
+		if w.Nodes != nil && w.In == nil {
+			err = errors.Join(err, s.packs.Seek(ctx, w))
 		}
 	}
-	if len(kept) == 0 {
-		s.waived.grant(p.PackID(), missing, hasAll)
-		return false, nil
+	return err
+}
+
+func (s *Service) fetchInBackground(ctx context.Context, wants []*shard.Want) error {
+	leave, err := s.packs.EnterBackground(ctx)
+	if err != nil {
+		return err
 	}
-	// The pack may have got there after the read.
-	arrived, err := s.packs.TwinReads(ctx, kept)
-	if arrived {
-		err = vault.Errorf(vault.Unavailable, "repairing pack %s: it has only just reached the other site", p.PackID())
+	defer leave()
+	_, err = s.packs.FetchOnce(ctx, wants, packs.SlotsAsked(wants), shard.Enough)
+	return err
+}
+
+// judgeMissing logs which missing slots backups reach. None counts as unneeded unless every catalog has answered.
+func (s *Service) judgeMissing(ctx context.Context) error {
+	records, among := s.withMissing(), refset.Set{}
+	if len(records) == 0 {
+		return nil
 	}
-	return true, err
+	names := make([][]vault.Ref, len(records))
+	for i, p := range records {
+		names[i] = s.packs.RefsOf(p.PackID(), p.MissingSlots())
+		among.Merge(refset.Of(slices.DeleteFunc(slices.Clone(names[i]), vault.Ref.IsZero)...))
+	}
+	reached, unheard := s.config.Reached(ctx, among)
+	for i, p := range records {
+		var lost, unneeded refset.Slots
+		for at, slot := range slices.Collect(p.MissingSlots().All()) {
+			if reached.Has(names[i][at]) {
+				lost = lost.With(slot)
+			} else if unheard == nil {
+				unneeded = unneeded.With(slot)
+			}
+		}
+		lost, unneeded = lost.AndNot(p.ReachedSlots()), unneeded.AndNot(p.UnneededSlots())
+		if !lost.Empty() {
+			s.config.Logger.Error("backups need chunks that neither site can read", "pack", p.PackID().String(), "chunks", lost.Len())
+		} else if unneeded.Empty() {
+			continue
+		}
+		if err := s.markMissing(ctx, &packdir.MarkMissing{Pack: p.Id, Reached: packdir.EncodeSlots(lost), Unneeded: packdir.EncodeSlots(unneeded)}); err != nil {
+			return err
+		}
+	}
+	return unheard
+}
+
+// slotsOf returns the slots that this node's copy of a shard has, or none if its table cannot be read.
+func (s *Service) slotsOf(key shard.Key, p *packdir.Pack) (slots refset.Slots, ok bool) {
+	reader := s.store.NewReader()
+	defer reader.Close()
+	raw, _ := reader.Read(key, p.AllSlots(), true)
+	table, err := pack.ParseTable(raw)
+	if err != nil {
+		return nil, false
+	}
+	return table.Slots, true
 }

@@ -100,6 +100,8 @@ func (s *Service) mendPack(
 		_, err := mendMethod.Call(ctx, cell, request)
 		if s.warn(ctx, "replacing wrong bytes failed", err); err == nil {
 			bad, wrong = bad.AndNot(mended), wrong.AndNot(mended)
+		} else if absent := slices.Clone(bad).AndNot(wrong).And(mended); !absent.Empty() {
+			return nil, vault.Errorf(vault.Unavailable, "pack %s is being repaired from the other site", id)
 		}
 	}
 	if !wrong.Empty() {

@@ -21,16 +21,16 @@ func (s *Service) dropOrphans(ctx context.Context, orphans []shard.Held) (err er
 	return err
 }
 
-// handOver gives an orphan's pieces of lost slots to the node that took its place, which could not rebuild them.
+// handOver gives an orphan's pieces of missing slots to the node that took its place, which could not rebuild them.
 func (s *Service) handOver(ctx context.Context, h shard.Held) error {
 	begun := s.config.Log.Applied()
 	p := s.packs.Record(h.Pack)
-	if p.GetStripe() == nil || !p.Lost || int(h.Index) >= len(p.Stripe.Nodes) {
+	if p.GetStripe() == nil || p.MissingSlots().Empty() || int(h.Index) >= len(p.Stripe.Nodes) {
 		return nil
 	}
 	reader := s.store.NewReader()
 	defer reader.Close()
-	raw, err := reader.Read(h.Key, p.KeptSlots(), false)
+	raw, err := reader.Read(h.Key, p.MissingSlots(), false)
 	if err != nil || raw == nil {
 		return err
 	}

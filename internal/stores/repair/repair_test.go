@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
-	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/repair"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
@@ -84,18 +83,20 @@ func TestAChunkThatTheTwinHasIsNotLostWithTheRestOfItsPack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := packstest.New(t, 1)
 		s := c.Store(0, 50, 1000)
-		used, struck := s.Part(1, 50), c.Holders(packstest.West, s)[:3]
-		c.Reclaim(used.Refs...)
-		synctest.Wait() // a node's first audit would rightly clear the mark, which is untrue until the disks are wiped
-		_, err := (&packdir.Command{MarkLost: &packdir.MarkLost{Pack: s.Refs[0].Pack[:]}}).Propose(t.Context(), c.Nodes[packstest.West].Peer.Log)
-		require.NoError(t, err)
-		c.Wipe(struck...)
-		time.Sleep(time.Minute)
+		used := s.Part(1, 50)
+		loseChunk(c, s, 0)
 		require.EqualValues(t, 1, c.Report(packstest.West).Cell.LostPacks)
 
-		c.Rot(struck...)
-		_, err = c.Nodes[packstest.West].Read(t.Context(), used.Refs, packs.Restore)
+		rotChunk(c, packstest.West, s, 1, 0, 1, 2)
+		away := c.Holders(0, s)[:3] // or the repair would be over before the read is
+		for _, i := range away {
+			c.Nodes[i].Halt()
+		}
+		_, err := c.Nodes[packstest.West].Read(t.Context(), used.Refs, packs.Restore)
 		require.ErrorIs(t, err, vault.Unavailable)
+		for _, i := range away {
+			c.Start(i)
+		}
 		time.Sleep(repair.AuditIdle + time.Minute)
 		c.MustRead(packstest.West, used)
 	})

@@ -40,6 +40,8 @@ type Config struct {
 	Index  Index
 	// Compared reports whether the cell has all of its twin's records. Without it, the log is taken to be current.
 	Compared func() bool
+	// Reached returns those of some refs of this cell that backups reach. After an error there may be more.
+	Reached func(context.Context, refset.Set) (refset.Set, error)
 }
 
 // Service is one node's part in the upkeep of packs.
@@ -55,10 +57,9 @@ type Service struct {
 
 	rescanWanted, swept, trimmed pace.Bell
 	lossChanged, thinned         pace.Bell
+	missingChanged               pace.Bell
 	placed                       atomic.Bool // a pack was registered or moved since the last audit
-	shrunk                       atomic.Bool // or trimmed
 	health                       health
-	waived                       waivers
 	dead                         deadClock
 }
 
@@ -67,9 +68,9 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Peers.Self(), packs: config.Packs, store: config.Packs.Disk(), clients: config.Packs.Disk().Clients,
 		rescanWanted: pace.NewBell(), swept: pace.NewBell(), trimmed: pace.NewBell(), lossChanged: pace.NewBell(), thinned: pace.NewBell(),
+		missingChanged: pace.NewBell(),
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.waived.packs = map[vault.PackID]waiver{}
 	s.dead.load(s.store.FS, s.store.Dir, config.Clock)
 	s.packs.OnDamage(s.rescan)
 	s.rescan()
@@ -77,10 +78,12 @@ func New(config Config) *Service {
 	verifyMethod.Handle(config.Server, s.serveVerify)
 	compactMethod.Handle(config.Server, s.serveCompact)
 	healthMethod.Handle(config.Server, s.serveHealth)
+	accountMethod.Handle(config.Server, s.serveAccount)
 	mendMethod.Handle(config.Server, s.serveMend)
 	listMethod.Handle(config.Server, s.serveList)
 	config.Log.Lead(s.keepTrimmed)
 	config.Log.Lead(s.keepLossesKnown)
+	config.Log.Lead(s.keepSeeking)
 	config.Log.Lead(s.keepMerged)
 	return s
 }
@@ -110,8 +113,10 @@ func (s *Service) see(event []byte) {
 		s.thinned.Ring()
 	case event[0] == packdir.LossChanged:
 		s.lossChanged.Ring()
+	case event[0] == packdir.MissingChanged:
+		s.rescan()
+		s.missingChanged.Ring()
 	case event[0] == packdir.SlotsTrimmed:
-		s.shrunk.Store(true)
 		s.thinned.Ring()
 		s.trimmed.Ring()
 	case event[0] == packdir.ShardsPlaced:

@@ -78,7 +78,11 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 			return err
 		}
 		sound, odd := refset.Set{}, refset.Set{}
+		var off []*packdir.Pack
 		for i, w := range wants {
+			if miscounted(records[i], w) {
+				off = append(off, records[i])
+			}
 			wrong := records[i].SpoiltSlots().And(w.Slots)
 			w.Shards.List(func(slot uint16, _ vault.ChunkID, _ int) {
 				if !wrong.Has(slot) {
@@ -92,6 +96,7 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 				odd[w.Pack] = wrong
 			}
 		}
+		s.warn(ctx, "counting the bytes of packs failed", s.recount(ctx, off))
 		mu.Lock()
 		defer mu.Unlock()
 		lost.Subtract(sound)
@@ -105,7 +110,7 @@ func (s *Service) keepScrubbed(ctx context.Context) {
 	for live := true; live; live = pace.Sleep(ctx, scrubRest) {
 		s.warn(ctx, "scrubbing failed", s.store.Scrub(ctx, func(id vault.PackID) (needed refset.Slots) {
 			if p := s.packs.Record(id); p.GetStripe() != nil {
-				needed, _ = s.waived.needed(p)
+				needed = p.NeededSlots()
 			}
 			return needed
 		}))

@@ -136,7 +136,7 @@ func (c *Cluster) Start(i int) {
 	logger, wall := slog.New(slog.DiscardHandler), new(clock.Wall)
 	service, err := packs.New(packs.Config{Peers: n.Peer, Server: n, Log: &n.Log, FS: n.FS, Dir: n.Dir, Clock: wall, Logger: logger, Capacity: n.Capacity})
 	require.NoError(c, err)
-	upkeep := repair.New(repair.Config{Peers: n.Peer, Server: n, Log: &n.Log, Clock: wall, Logger: logger, Packs: service, Index: &c.Index[n.Peer.Self().Site]})
+	upkeep := repair.New(repair.Config{Peers: n.Peer, Server: n, Log: &n.Log, Clock: wall, Logger: logger, Packs: service, Index: &c.Index[n.Peer.Self().Site], Reached: c.reached})
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	n.Service, n.Repair, n.Halt = service, upkeep, sync.OnceFunc(func() {
@@ -147,6 +147,23 @@ func (c *Cluster) Start(i int) {
 	})
 	n.Peer.Down.Store(false)
 	running.Go(func() { _ = upkeep.Run(ctx) })
+}
+
+// reached stands in for the catalogs: backups reach the chunks that both sites keep.
+func (c *Cluster) reached(_ context.Context, among refset.Set) (refset.Set, error) {
+	reached := among.Clone()
+	for _, n := range c.Nodes {
+		n.Peer.Log.View(func(r rsm.Reader) {
+			for id, slots := range reached {
+				if p := packdir.Get(r, id); p != nil {
+					reached[id] = slots.And(p.KeptSlots())
+				} else if id.Cell() == n.Peer.Self().CellID() {
+					delete(reached, id)
+				}
+			}
+		})
+	}
+	return reached, nil
 }
 
 // RandomChunks returns chunks of about that size.

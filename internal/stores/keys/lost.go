@@ -1,0 +1,126 @@
+package keys
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// A key is lost once, at each site, so many of its holders say that they lack it that the silent ones could not
+// make up for them. That is logged, and destroys nothing: a disk may come back.
+
+const (
+	// Searches for lost keys are seekRest times as far apart as they are long, within these bounds.
+	seekRest                  = 30
+	leastSeekGap, mostSeekGap = 5 * time.Second, 10 * time.Minute
+)
+
+// gathered is what a site's nodes gave of a secret.
+type gathered struct {
+	shards Shards
+	// silent counts the holders that gave no answer.
+	silent int
+}
+
+// here waits for the key as this site's shards give it. It is Damaged if asking again would not help.
+func (r Reading) here(ctx context.Context) (vault.BackupKey, error) {
+	got, err := r.shards.Wait(ctx)
+	if err != nil {
+		return vault.BackupKey{}, vault.Rekind(vault.Unavailable, err)
+	}
+	found := got.shards.count()
+	if found >= vault.DataShards {
+		return Unwrap(&r.service.Master, r.backup.ID(), got.shards, r.service.wrapIn(r.backup).GetWrapped())
+	}
+	// A rewrite or an erasure destroys the shards of a record that this replica may still hold.
+	if found+got.silent < vault.DataShards && r.isCurrent(ctx) {
+		return vault.BackupKey{}, vault.Errorf(vault.Damaged, "key of backup %s: %w", r.backup.ID(), errGone)
+	}
+	return vault.BackupKey{}, vault.Errorf(vault.Unavailable,
+		"key of backup %s: only %d of its %d shards can be read at this site", r.backup.ID(), found, vault.TotalShards)
+}
+
+var errGone = errors.New("too few of its shards are left at this site")
+
+func (r Reading) isCurrent(ctx context.Context) bool {
+	s := r.service
+	if s.Log.Barrier(ctx) != nil {
+		return false
+	}
+	now := s.backup(r.backup.ID())
+	return now != nil && s.wrapIn(now).GetSecret() == s.wrapIn(r.backup).GetSecret()
+}
+
+// Key waits for the key. A lack of shards is Damaged only if the key is logged as lost, and the twin still cannot give it.
+func (r Reading) Key(ctx context.Context) (vault.BackupKey, error) {
+	key, err := r.here(ctx)
+	if !errors.Is(err, errGone) {
+		return key, err
+	}
+	if id := r.backup.ID(); r.service.isLost(id) {
+		if _, theirs := r.service.reveal(ctx, id); vault.KindOf(theirs) == vault.Damaged {
+			return key, errLost(id)
+		}
+	}
+	return key, vault.Errorf(vault.Unavailable, "%v", err.Error())
+}
+
+func errLost(id vault.BackupID) error {
+	return vault.Errorf(vault.Damaged, "the key of backup %s is lost at both sites", id)
+}
+
+func (s *Service) isLost(id vault.BackupID) (lost bool) {
+	s.Log.View(func(r rsm.Reader) { lost = catalog.KeyLost(r, id) })
+	return lost
+}
+
+func (s *Service) lostKeys() (ids []vault.BackupID) {
+	s.Log.View(func(r rsm.Reader) { ids = catalog.LostKeys(r) })
+	return ids
+}
+
+func (s *Service) reveal(ctx context.Context, id vault.BackupID) (key vault.BackupKey, _ error) {
+	reply, err := revealCall.Call(ctx, site.Twin(s.Peers), &Blob{Items: id[:]})
+	copy(key[:], reply.GetItems())
+	return key, err
+}
+
+// recoverKey returns a backup's key from whichever site can rebuild it. If neither can, it logs the loss.
+func (s *Service) recoverKey(ctx context.Context, b *catalog.Backup) (vault.BackupKey, error) {
+	key, ours := s.StartRead(b).here(ctx)
+	if ours == nil {
+		return key, nil
+	}
+	key, err := s.reveal(ctx, b.ID())
+	switch {
+	case err == nil:
+		return key, nil
+	case vault.KindOf(err) != vault.Damaged:
+		return key, fmt.Errorf("fetch the key of backup %s from the twin: %w", b.ID(), err)
+	case vault.KindOf(ours) != vault.Damaged:
+		return key, ours
+	}
+	if !s.isLost(b.ID()) {
+		if _, err := s.Log.Propose(ctx, rsm.Catalog, catalog.KeyLostCommand(b)); err != nil {
+			return key, err
+		}
+		s.Logger.Error("a backup's key is lost at both sites", "backup", b.ID().String())
+	}
+	return key, errLost(b.ID())
+}
+
+// seekLost, on the leader, rewrites the lost keys that either site can rebuild after all.
+func (s *Service) seekLost(ctx context.Context, _ uint64) {
+	for gap := leastSeekGap; pace.Sleep(ctx, gap); {
+		began := time.Now()
+		s.repairAll(ctx, s.lostKeys(), func(b *catalog.Backup) bool { return s.isLost(b.ID()) })
+		gap = min(max(seekRest*time.Since(began), leastSeekGap), mostSeekGap)
+	}
+}

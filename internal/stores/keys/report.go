@@ -1,0 +1,106 @@
+package keys
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// lackTimeout is how long a leader waits for a node to say which shards it lacks. One that is silent has its own problem.
+	lackTimeout = 500 * time.Millisecond
+	// maxLacksListed bounds the keys that a node names in one answer.
+	maxLacksListed = 1 << 14
+)
+
+var lacksCall = wire.NewMethod[Blob, Blob]("keys.lacks", vault.RoleNode, wire.Ordinary)
+
+// ownLacks returns the keys of which this node awaits a shard, in order.
+func (s *Service) ownLacks() []vault.BackupID {
+	s.lacking.mu.Lock()
+	ids := slices.AppendSeq(slices.Clone(s.mending), maps.Keys(s.lacking.ids))
+	s.lacking.mu.Unlock()
+	slices.SortFunc(ids, compareIDs)
+	return slices.Compact(ids)
+}
+
+// serveLacks names the first of them, so that nodes which lack the same keys name the same.
+func (s *Service) serveLacks(context.Context, *vault.Identity, *Blob) (*Blob, error) {
+	reply := new(Blob)
+	for _, id := range s.ownLacks() {
+		if b := s.backup(id); b != nil && s.lacks(b) {
+			if reply.Items = append(reply.Items, id[:]...); len(reply.Items) == maxLacksListed*idSize {
+				break
+			}
+		}
+	}
+	return reply, nil
+}
+
+// askLacks returns, for each key that is named, the nodes that lack their shards of it.
+func (s *Service) askLacks() map[vault.BackupID][]uint32 {
+	ctx, cancel := context.WithTimeout(context.Background(), lackTimeout)
+	defer cancel()
+	var (
+		all sync.WaitGroup
+		mu  sync.Mutex
+	)
+	lackers := map[vault.BackupID][]uint32{}
+	for _, node := range s.Peers.Members() {
+		if !s.Peers.Alive(node.NodeID()) {
+			continue
+		}
+		all.Go(func() {
+			reply, err := lacksCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob))
+			if err != nil {
+				return
+			}
+			ids, _ := parseItems(reply, idSize, vault.ID16[vault.BackupID]) // a malformed answer is none
+			mu.Lock()
+			defer mu.Unlock()
+			for _, id := range ids {
+				lackers[id] = append(lackers[id], node.Id)
+			}
+		})
+	}
+	all.Wait()
+	return lackers
+}
+
+func (s *Service) reportRepairs(report *api.NodeReport) {
+	if own := max(s.ownRepairs.Load(), int64(s.lacking.add())); own > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf("it has lost its shards of %d backup keys, which are being rewritten", own))
+	}
+	cell := report.Cell
+	if cell == nil {
+		return
+	}
+	worst := 0
+	if cell.DegradedKeys = uint64(s.strandedKeys.Load()); cell.DegradedKeys > 0 {
+		worst = int(s.worstMissing.Load())
+	}
+	usable, _ := s.usableNodes()
+	for id, nodes := range s.askLacks() {
+		wrap := s.wrapIn(s.backup(id))
+		if wrap == nil {
+			continue
+		}
+		stranded := missingFrom(wrap, usable)
+		if stranded == 0 {
+			cell.DegradedKeys++
+		}
+		nodes = slices.DeleteFunc(nodes, func(node uint32) bool { return !usable[node] || !slices.Contains(wrap.Nodes, node) })
+		worst = max(worst, stranded+len(nodes))
+	}
+	if cell.LostKeys = uint64(len(s.lostKeys())); cell.LostKeys > 0 {
+		worst = max(worst, vault.ParityShards+1)
+	}
+	cell.WorstMissingShards = max(cell.WorstMissingShards, uint32(worst))
+}
