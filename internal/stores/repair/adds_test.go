@@ -27,6 +27,7 @@ func rotChunk(c *packstest.Cluster, via int, s packstest.Stored, at int, shards 
 // halfAtWest stores a pack at east, of which west keeps all the chunks and can read all but the first.
 func halfAtWest(c *packstest.Cluster) packstest.Stored {
 	s := c.Store(0, 10, 1000)
+	synctest.Wait() // a node's first audit or scrub would have the chunk fetched from east at once
 	holders := c.Holders(packstest.West, s)
 	shards := pack.Split(nil, s.Refs[0].Pack, c.Nodes[0].Record(s.Refs[0].Pack).AllSlots().AndNot([]uint64{1}), s.Chunks[1:])
 	for index, node := range holders {
