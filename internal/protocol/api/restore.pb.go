@@ -265,7 +265,9 @@ type ReadRequest struct {
 	// MaxBatchChunks at most, best sorted.
 	Refs []byte `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
 	// Goes ahead of other restores.
-	Critical      bool `protobuf:"varint,3,opt,name=critical,proto3" json:"critical,omitempty"`
+	Critical bool `protobuf:"varint,3,opt,name=critical,proto3" json:"critical,omitempty"`
+	// The chunks may come from the other site, if the client could not get them there itself.
+	EitherSite    bool `protobuf:"varint,140,opt,name=either_site,json=eitherSite,proto3" json:"either_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *ReadRequest) GetRefs() []byte {
 func (x *ReadRequest) GetCritical() bool {
 	if x != nil {
 		return x.Critical
+	}
+	return false
+}
+
+func (x *ReadRequest) GetEitherSite() bool {
+	if x != nil {
+		return x.EitherSite
 	}
 	return false
 }
@@ -803,11 +812,13 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\arelease\x18\x03 \x01(\bR\arelease\")\n" +
 	"\n" +
 	"LeaseReply\x12\x1b\n" +
-	"\tlease_for\x18\x01 \x01(\x03R\bleaseFor\"U\n" +
+	"\tlease_for\x18\x01 \x01(\x03R\bleaseFor\"w\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x12\n" +
 	"\x04refs\x18\x02 \x01(\fR\x04refs\x12\x1a\n" +
-	"\bcritical\x18\x03 \x01(\bR\bcritical\"=\n" +
+	"\bcritical\x18\x03 \x01(\bR\bcritical\x12 \n" +
+	"\veither_site\x18\x8c\x01 \x01(\bR\n" +
+	"eitherSite\"=\n" +
 	"\tReadReply\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\rR\alengths\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xb3\x02\n" +

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -83,4 +84,23 @@ func TestAPutTakesNoSlotAway(t *testing.T) {
 	require.NoError(t, s.Put(t.Context(), narrowed(raw), 2, true))
 	require.True(t, bytes.Equal(raw, read(t, s, key, everySlot)))
 	require.Equal(t, 2, s.List()[0].Slots)
+}
+
+func TestATableWithABadSectorIsMadeAgain(t *testing.T) {
+	disk := vfs.NewMem()
+	s := openAsLarge(t, disk, 1, nil)
+	require.NoError(t, s.AwaitLoaded(t.Context()))
+	key, raw := mustPut(t, s, 0, 100)
+	require.NoError(t, s.Close())
+	var removed atomic.Bool
+	s = open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemoveAll {
+			removed.Store(true)
+		} else if !removed.Load() && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.Contains(op.Path, "MANIFEST") {
+			return syscall.EIO
+		}
+		return nil
+	})), testDir)
+	require.True(t, removed.Load())
+	require.Equal(t, raw, read(t, s, key, everySlot))
 }
