@@ -96,7 +96,7 @@ func (c *Client) Walk(ctx context.Context, id BackupID, path string, visit func(
 	return s.Walk(path, visit)
 }
 
-// Diff reports each path at which two backups differ, in order. It reads no content.
+// Diff reports each path at which two backups differ, in order. It reads content only of files with holes.
 func (c *Client) Diff(ctx context.Context, from, to BackupID, report func(Change) error) error {
 	before, err := c.openBackup(ctx, from, ReadOptions{})
 	if err != nil {

@@ -3,10 +3,8 @@ package snapshot
 import (
 	"errors"
 	"io"
-	"iter"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -18,7 +16,7 @@ type Change struct {
 	Content bool
 }
 
-// Diff reports the changes from one backup to another, in path order. It reads no file's data.
+// Diff reports the changes from one backup to another, in path order. It reads data only of files with holes.
 func Diff(from, to *Snapshot, report func(Change) error) error {
 	var err error
 	if from.root.Key != to.root.Key {
@@ -82,7 +80,6 @@ func sameMetadata(a, b *tree.Entry) bool {
 		a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && a.ModTime.Equal(b.ModTime) && slices.Equal(a.Xattrs, b.Xattrs)
 }
 
-// sameContent goes by the chunks' keys, since one chunk can be stored under two refs.
 func sameContent(from, to *Snapshot, a, b *tree.Entry) (bool, error) {
 	if a.Kind != b.Kind || a.Size != b.Size || a.Target != b.Target || a.Major != b.Major || a.Minor != b.Minor {
 		return false, nil
@@ -90,13 +87,5 @@ func sameContent(from, to *Snapshot, a, b *tree.Entry) (bool, error) {
 	if a.Content.Equal(b.Content) {
 		return true, nil
 	}
-	next, stop := iter.Pull2(b.Content.All(to.ctx, to.chunks.Tree))
-	defer stop()
-	for x, err := range a.Content.All(from.ctx, from.chunks.Tree) {
-		y, otherErr, _ := next()
-		if x.Ref, y.Ref = (vault.Ref{}), (vault.Ref{}); err != nil || otherErr != nil || x != y {
-			return false, errors.Join(err, otherErr)
-		}
-	}
-	return true, nil
+	return sameBytes(from, to, a.Content, b.Content)
 }

@@ -13,7 +13,14 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
-const tarBufferBytes = 64 << 10
+const (
+	tarBufferBytes = 64 << 10
+	// maxRecordBytes is what package tar writes for one entry, less room for its own records but the names.
+	maxRecordBytes = 1<<20 - 4<<10
+	recordOverhead = len("1048576 =\n")
+	// mountPointMode is for a folder whose own was not saved. Tar may give it to a volume that is mounted there.
+	mountPointMode = 0o755
+)
 
 // hardLink is the kind that withHardLinks gives to a later name, whose Target is the first.
 const hardLink tree.Kind = 0
@@ -36,7 +43,7 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
 	err := s.Stream(withHardLinks(s.Entries(selection, false)), func(e *tree.Entry, content io.Reader) error {
-		if e.Implied {
+		if e.Implied && e.Path == "" {
 			return nil
 		}
 		if err := w.begin(e); err != nil {
@@ -54,6 +61,9 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 	if err != nil && w.sent > 0 && !w.inContent() {
 		_, _ = out.Write(tarFailure) // err says more
 	}
+	if err == nil && w.trimmed > 0 {
+		return fmt.Errorf("the archive has every file, but no room for some extended attributes of %q and %d more: restore those to a folder", w.firstTrimmed, w.trimmed-1)
+	}
 	return err
 }
 
@@ -66,6 +76,9 @@ type tarWriter struct {
 	// contents holds where those files' bytes start and end in the archive that are not all sent.
 	contents [][2]int64
 
+	trimmed      int // entries that lack attributes
+	firstTrimmed string
+
 	done, total uint64
 	progress    func(done, total uint64) // may be nil
 }
@@ -74,7 +87,11 @@ func (w *tarWriter) begin(e *tree.Entry) error {
 	if err := cmp.Or(w.archive.Flush(), w.passOn()); err != nil {
 		return err
 	}
-	if err := w.archive.WriteHeader(tarHeader(e)); err != nil {
+	header := tarHeader(e)
+	if trim(header, e.Xattrs) {
+		w.trimmed, w.firstTrimmed = w.trimmed+1, cmp.Or(w.firstTrimmed, strings.Clone(cmp.Or(e.Path, ".")))
+	}
+	if err := w.archive.WriteHeader(header); err != nil {
 		return fmt.Errorf("archive %q: %w", e.Path, err)
 	}
 	start := w.sent + int64(w.pending.Len())
@@ -144,8 +161,11 @@ func tarHeader(e *tree.Entry) *tar.Header {
 		Mode: int64(e.Mode), Uid: int(e.UID), Gid: int(e.GID), Uname: e.User, Gname: e.Group, ModTime: e.ModTime,
 		Devmajor: int64(e.Major), Devminor: int64(e.Minor), PAXRecords: map[string]string{},
 	}
+	if e.Implied {
+		header.Mode = mountPointMode
+	}
 	for _, xattr := range e.Xattrs {
-		header.PAXRecords["SCHILY.xattr."+tarKeyEscapes.Replace(xattr.Name)] = xattr.Value
+		header.PAXRecords[tarKey(xattr)] = xattr.Value
 		if key := tarACLKeys[xattr.Name]; key != "" {
 			if text, ok := aclText(xattr.Value); ok {
 				header.PAXRecords[key] = text
@@ -153,4 +173,21 @@ func tarHeader(e *tree.Entry) *tar.Header {
 		}
 	}
 	return header
+}
+
+func tarKey(xattr tree.Xattr) string { return "SCHILY.xattr." + tarKeyEscapes.Replace(xattr.Name) }
+
+// trim drops the last attributes until a header can be written, and reports whether it had to. ACLs stay.
+func trim(header *tar.Header, xattrs []tree.Xattr) (trimmed bool) {
+	size := len(header.Name) + len(header.Linkname) + len(header.Uname) + len(header.Gname)
+	for key, value := range header.PAXRecords {
+		size += len(key) + len(value) + recordOverhead
+	}
+	for _, xattr := range slices.Backward(xattrs) {
+		if size > maxRecordBytes && tarACLKeys[xattr.Name] == "" {
+			delete(header.PAXRecords, tarKey(xattr))
+			size, trimmed = size-len(tarKey(xattr))-len(xattr.Value)-recordOverhead, true
+		}
+	}
+	return trimmed
 }

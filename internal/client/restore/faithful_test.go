@@ -1,0 +1,86 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// headersOf reads an archive, which must be whole.
+func headersOf(t *testing.T, in io.Reader) map[string]*tar.Header {
+	headers := map[string]*tar.Header{}
+	for archive := tar.NewReader(in); ; {
+		header, err := archive.Next()
+		if err != nil {
+			require.ErrorIs(t, err, io.EOF)
+			return headers
+		}
+		headers[header.Name] = header
+	}
+}
+
+func TestAnArchiveHasTheMountPoints(t *testing.T) {
+	g := newGateways(t)
+	var out bytes.Buffer
+	id := g.save(tree.Entry{Path: "proc", Kind: tree.Dir, Mode: 0o700, Implied: true})
+	require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{}, nil))
+	require.Contains(t, headersOf(t, &out), "./proc/")
+}
+
+func TestAttributesThatNoArchiveCanHoldCostOnlyThemselves(t *testing.T) {
+	g := newGateways(t)
+	rich := g.file("a", []byte("a"))
+	for i := range 16 {
+		rich.Xattrs = append(rich.Xattrs, tree.Xattr{Name: fmt.Sprint("user.k", 10+i), Value: strings.Repeat("v", 65520)})
+	}
+	var out bytes.Buffer
+	err := g.client("").WriteTar(t.Context(), &out, g.save(rich, g.file("z", nil)), client.ReadOptions{}, nil)
+	require.ErrorContains(t, err, `attributes of "a"`)
+	headers := headersOf(t, &out)
+	require.Contains(t, headers, "./z")
+	require.Contains(t, headers["./a"].PAXRecords, "SCHILY.xattr.user.k24")
+}
+
+func TestDiffTakesAHoleForZeros(t *testing.T) {
+	g := newGateways(t)
+	// Each piece is data, or else a hole of that many bytes.
+	image := func(pieces ...any) client.BackupID {
+		writer := tree.NewContentWriter(g.store)
+		for _, piece := range pieces {
+			extent := tree.Extent{}
+			if data, ok := piece.(string); ok {
+				extent.Pointer, extent.Length = g.store.Put([]byte(data)), int64(len(data))
+			} else {
+				extent.Length = int64(piece.(int))
+			}
+			require.NoError(t, writer.Add(extent))
+		}
+		e := stamped(tree.Entry{Path: "image", Kind: tree.File, Mode: 0o600})
+		var err error
+		e.Content, e.Size, err = writer.Finish()
+		require.NoError(t, err)
+		return g.save(e)
+	}
+	holey := image("head", 4, "tail", 1<<40)
+	for id, differs := range map[client.BackupID]bool{
+		image("he", "ad\x00\x00", "\x00\x00tail\x00", 1<<40-1): false,
+		image("head\x00\x00\x00\x00", "tail", 1<<40):           false,
+		image("head\x00\x00\x01\x00", "tail", 1<<40):           true,
+		image("head\x00", 3, "tale", 1<<40):                    true,
+		image("head", 4, "tail", 1<<40-1, "!"):                 true,
+	} {
+		modified := false
+		require.NoError(t, g.client("").Diff(t.Context(), holey, id, func(c client.Change) error { modified = modified || c.Content; return nil }))
+		require.Equal(t, differs, modified)
+	}
+}

@@ -1,0 +1,93 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// side is a position in one of two contents of the same size.
+type side struct {
+	snapshot *Snapshot
+	next     func() (tree.Extent, error, bool)
+	at       tree.Extent
+	left     int64  // of that extent
+	plain    []byte // all of it, once it was needed
+}
+
+// sameBytes goes by the chunks' keys, since one chunk can be stored under two refs. Equal bytes are cut
+// alike unless holes lie differently, so only then does it read data, and only where the chunks differ.
+func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
+	nextX, stopX := iter.Pull2(from.Extents(from.ctx, a))
+	defer stopX()
+	nextY, stopY := iter.Pull2(to.Extents(to.ctx, b))
+	defer stopY()
+	x, y := &side{snapshot: from, next: nextX}, &side{snapshot: to, next: nextY}
+	for holey := false; ; {
+		if err := cmp.Or(x.fill(), y.fill()); err != nil || x.left == 0 || y.left == 0 {
+			return err == nil && x.left == y.left, err
+		}
+		length := min(x.left, y.left)
+		aligned := x.at.Length == y.at.Length && x.left == y.left
+		switch {
+		case x.at.IsHole() && y.at.IsHole():
+		case aligned && !x.at.IsHole() && !y.at.IsHole() && x.at.Key == y.at.Key:
+		default:
+			var err error
+			if !holey {
+				if holey, err = hasHole(from, a); err == nil && !holey {
+					holey, err = hasHole(to, b)
+				}
+			}
+			if !holey {
+				return false, err
+			}
+			if err := cmp.Or(x.read(), y.read()); err != nil || !sameStretch(x.stretch(length), y.stretch(length)) {
+				return false, err
+			}
+		}
+		x.left, y.left = x.left-length, y.left-length
+	}
+}
+
+func hasHole(s *Snapshot, content tree.Content) (bool, error) {
+	for extent, err := range s.Extents(s.ctx, content) {
+		if err != nil || extent.IsHole() {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// fill leaves nothing left only at the end.
+func (s *side) fill() (err error) {
+	if s.left == 0 {
+		s.at, err, _ = s.next()
+		s.left, s.plain = s.at.Length, nil
+	}
+	return err
+}
+
+func (s *side) read() (err error) {
+	if s.plain == nil && !s.at.IsHole() {
+		s.plain, err = s.snapshot.Chunk(s.snapshot.ctx, nil, &s.at.Pointer)
+	}
+	return err
+}
+
+// stretch returns the next bytes, or nil in a hole.
+func (s *side) stretch(length int64) []byte {
+	if s.at.IsHole() {
+		return nil
+	}
+	return s.plain[s.at.Length-s.left:][:length]
+}
+
+func sameStretch(a, b []byte) bool {
+	if a == nil || b == nil {
+		return len(bytes.TrimLeft(a, "\x00"))+len(bytes.TrimLeft(b, "\x00")) == 0
+	}
+	return bytes.Equal(a, b)
+}

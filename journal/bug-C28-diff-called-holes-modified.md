@@ -1,0 +1,13 @@
+# C28: diff called equal bytes modified
+
+Fixed. Where holes lie differently, `diff` compares the bytes.
+
+**How it showed.** After `fallocate --dig-holes`, `diff` listed a file as `modified`.
+
+**Cause.** Files were compared by their chunks alone.
+
+**Fix.** If either of two files of one size has a hole, `snapshot/compare.go` reads the chunks that differ, up to the first byte that does.
+
+**Test.** `TestDiffTakesAHoleForZeros`, and the script `diff-calls-holes-modified`.
+
+**Cost.** `diff` reads some data of sparse files, one chunk at a time.
