@@ -10,7 +10,7 @@ Fixed. A destination that does not fit the backup's top is refused before anythi
 or that is a folder of the backup. An absolute path that means the whole backup needs a destination with the top's name, or with no other names than the top has.
 It goes by the manifest's paths, so it holds for older backups too.
 
-**Test.** `TestADestinationThatDoesNotFitTheTopIsRefused`, and the script `delete-outside-absolute-path`.
+**Test.** `TestADestinationThatDoesNotFitTheTopIsRefused`, the manual's step as printed in `TestARecoveryTouchesOnlyWhatIsNotBack`, and the script `delete-outside-absolute-path`.
 
 **Cost.** A few looks into the tree. A copy kept elsewhere that has gained a folder named like the top is refused with `--delete` until that is renamed.
 

@@ -15,7 +15,7 @@ Fixed. A rollback spares all that the record of the backup may stand for, also i
 - A volume's own folders are listed as spared. An empty `lost+found` that is not at the top of a volume is deleted like any new folder, which `TestDeleteEndsEqualToTheBackupAndSparesWhatItLeftOut` now expects. `TestDeleteSparesAVolumesOwnFoldersAndSaysSo` has the other case.
 
 **Tests.** `TestDeleteSparesWhatAFolderAboveANamedPathStandsFor`, `TestAFolderGivesWayOnlyIfTheBackupSpeaksForAllInIt`, `TestDeleteGoesByWhatARedactedCopyStillRecords`, `TestARedactedCopyStillSaysWhatWasLeftOut`,
-`TestWhatANamedPathLeftOutIsSparedHoweverShortTheRecord`, and the seeded `TestARollbackChangesNothingOutsideTheBackupsScope`.
+`TestAFileKeepsTheAttributesThatItsBackupCouldNotRead`, `TestWhatANamedPathLeftOutIsSparedHoweverShortTheRecord`, and the seeded `TestARollbackChangesNothingOutsideTheBackupsScope`.
 The script `delete-removes-excluded-in-replaced-folder` took a dry run that exits 1 for "could not tell". Its replacement demands that the dry run names the key and exits as the real run does.
 
 **Cost.** One new field in the manifest. By a backup of 0.4.0, nothing is deleted under a named path in a skipped folder. A copy that 0.4.0 redacted has lost its record for good, so `--delete` still asks first.

@@ -29,17 +29,28 @@ func (g *gateways) erase(id vault.BackupID) {
 }
 
 func TestR15_AnOverwriteThatMeetsAnErasurePutsAllBack(t *testing.T) {
+	t.Run("on one volume", func(t *testing.T) { overwriteMeetsErasure(t, t.TempDir) })
+	t.Run("with a mount", func(t *testing.T) {
+		overwriteMeetsErasure(t, func() string { dest := t.TempDir(); mountSmall(t, dest+"/d"); return dest })
+	})
+	t.Run("without hard links", func(t *testing.T) {
+		overwriteMeetsErasure(t, func() string { dest, _ := mountExFAT(t); return dest })
+	})
+}
+
+func overwriteMeetsErasure(t *testing.T, newDest func() string) {
 	g := newGateways(t)
 	g.leaseFor.Store(int64(shortLease))
 	defer func(was func()) { *restore.AfterRename = was }(*restore.AfterRename)
 	entries := []tree.Entry{
-		g.file("added", []byte("erased")), folder("d", 0o700), g.file("d/file", []byte("erased")), g.file("file", []byte("erased")),
+		g.file("added", []byte("erased")), folder("d", 0o700), folder("d/e", 0o700), g.file("d/e/file", []byte("erased")), g.file("file", []byte("erased")),
 		folder("wasFile", 0o755), g.file("wasFile/x", []byte("erased")), g.file("wasFolder", []byte("erased")),
 	}
 	for frozenAt := 1; frozenAt <= 5; frozenAt++ {
-		id, dest, renames := g.save(entries...), t.TempDir(), 0
-		write(t, dest, map[string]string{"d/file": "mine", "file": "mine", "wasFile": "mine", "wasFolder/x": "mine"})
-		before, folderBefore := contents(t, dest), statOf(t, dest+"/d")
+		id, dest, renames := g.save(entries...), newDest(), 0
+		write(t, dest, map[string]string{"d/e/file": "mine", "file": "mine", "wasFile": "mine", "wasFolder/x": "mine"})
+		require.NoError(t, os.Chtimes(dest+"/d/e", time.Time{}, time.Unix(1e9, 0)))
+		before, folderBefore := contents(t, dest), statOf(t, dest+"/d/e")
 		*restore.AfterRename = func() {
 			if renames++; renames == frozenAt {
 				g.erase(id)
@@ -48,7 +59,7 @@ func TestR15_AnOverwriteThatMeetsAnErasurePutsAllBack(t *testing.T) {
 		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
 		require.ErrorIs(t, err, client.NotFound, frozenAt)
 		require.Equal(t, before, contents(t, dest), frozenAt)
-		folderAfter := statOf(t, dest+"/d")
+		folderAfter := statOf(t, dest+"/d/e")
 		require.Equal(t, []any{folderBefore.Mode, folderBefore.Mtim}, []any{folderAfter.Mode, folderAfter.Mtim})
 	}
 }

@@ -35,8 +35,9 @@ const (
 
 // gateways are real servers with real certificates, in front of backups held in memory.
 type gateways struct {
-	late     atomic.Bool  // leases have run out when they arrive
-	leaseFor atomic.Int64 // if not 30 s
+	late       atomic.Bool  // leases have run out when they arrive
+	leaseFor   atomic.Int64 // if not 30 s
+	incomplete atomic.Bool  // of every backup
 
 	t       testing.TB
 	store   *treetest.Store
@@ -105,7 +106,7 @@ func (g *gateways) serve(server *wire.Server, s vault.Site) {
 	api.Open.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.OpenRequest) (*api.OpenReply, error) {
 		root, err := g.find(s, api.Open.Name, r.Backup)
 		manifest := &api.Manifest{Root: root.Append(nil), Paths: g.manifest.Load().GetPaths(), Coverage: g.manifest.Load().GetCoverage()}
-		return &api.OpenReply{Backup: &api.Backup{Id: r.Backup}, Manifest: manifest, Lease: 1, LeaseFor: leaseFor()}, err
+		return &api.OpenReply{Backup: &api.Backup{Id: r.Backup, Incomplete: g.incomplete.Load()}, Manifest: manifest, Lease: 1, LeaseFor: leaseFor()}, err
 	})
 	api.Lease.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.LeaseRequest) (*api.LeaseReply, error) {
 		_, err := g.find(s, api.Lease.Name, r.Backup)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -176,4 +177,25 @@ func TestDeleteSparesAVolumesOwnFoldersAndSaysSo(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"delete new", "spare .snapshot", "spare lost+found"}, told)
 	require.DirExists(t, dest+"/lost+found")
+}
+
+func TestAFileKeepsTheAttributesThatItsBackupCouldNotRead(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.incomplete.Store(true)
+	lacking, whole := g.file("lacking", []byte("a")), g.file("whole", []byte("b"))
+	lacking.ChangeTime, whole.ChangeTime = time.Unix(0, 0), savedTime
+	id := g.save(lacking, whole)
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	for _, name := range []string{"lacking", "whole"} {
+		if unix.Setxattr(dest+"/"+name, "user.more", []byte("x"), 0) != nil {
+			t.Skip("this file system has no extended attributes")
+		}
+	}
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	_, err = unix.Getxattr(dest+"/lacking", "user.more", nil)
+	require.NoError(t, err)
+	_, err = unix.Getxattr(dest+"/whole", "user.more", nil)
+	require.ErrorIs(t, err, unix.ENODATA)
 }
