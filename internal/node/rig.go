@@ -41,6 +41,7 @@ type Cell interface {
 	rsm.Log
 	Run(context.Context) error
 	CaughtUp() <-chan struct{}
+	Confirm() error
 	Depose(slow vault.NodeID)
 	Report(*api.NodeReport)
 	Close() error

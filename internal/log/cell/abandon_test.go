@@ -21,7 +21,7 @@ func TestR8_AHistoryIsGivenUpOnlyIfItCanNeverHaveALeader(t *testing.T) {
 		"and one node is silent": {func(all []*Standing) []*Standing { return each(all, all[1:5], empty)[:7] }, false},
 		"all voters rolled back": {func(all []*Standing) []*Standing {
 			return each(all, all[1:], func(a *Standing) { a.Last, a.Commit = genesis, genesis })
-		}, true},
+		}, false}, // they copy the state of the node that asks
 		"all but one rolled back": {func(all []*Standing) []*Standing {
 			return each(all, all[2:], func(a *Standing) { a.Last, a.Commit = genesis, genesis })
 		}, false},

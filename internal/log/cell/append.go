@@ -84,7 +84,7 @@ func silence(bell pace.Bell) {
 
 // appendLoop writes the log. After a failed write nothing more is acknowledged.
 func (r *replica) appendLoop() {
-	for items := r.appends.take(r.life); items != nil; items = r.appends.take(r.life) {
+	for items := r.appends.take(r.ctx); items != nil; items = r.appends.take(r.ctx) {
 		if err := r.persist(items); err != nil {
 			r.stop(err)
 			return
@@ -120,7 +120,7 @@ func (r *replica) persist(items []work) error {
 				err = r.persisted(item.message)
 			}
 		}
-		r.lowerFloor(r.floor)
+		r.liftFloor()
 	})
 	if err != nil {
 		return fmt.Errorf("keep the cell's log in memory: %w", err)

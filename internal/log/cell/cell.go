@@ -1,8 +1,9 @@
 // Package cell replicates one cell's log over its nodes with Raft, and applies it.
 //
 // A command is applied only once a majority of the voters hold it durably, and every
-// replica applies the same commands in the same order. No node trusts its own disk after
-// a restart: it polls the others before it votes or acknowledges anything (R16).
+// replica applies the same commands in the same order. That holds within one life of the
+// cell, whatever happens to disks, since only voters that are sure of their promises count.
+// When too few are left a new life begins, which may have lost commands (R16).
 package cell
 
 import (
@@ -10,8 +11,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,8 +30,13 @@ var (
 	exchangeMethod = wire.NewMethod[Envelope, Envelope]("cell.Exchange", vault.RoleNode, wire.AnyStage|wire.Prompt)
 	pollMethod     = wire.NewMethod[Standing, Standing]("cell.Poll", vault.RoleNode, wire.AnyStage)
 	snapshotMethod = wire.NewMethod[Piece, Receipt]("cell.Snapshot", vault.RoleNode, wire.AnyStage)
+	lendMethod     = wire.NewMethod[Piece, Receipt]("cell.Lend", vault.RoleNode, wire.AnyStage)
 
 	errStopped = vault.Errorf(vault.Unavailable, "this node's replica of the cell's log is not running")
+
+	// ErrLifeOver means that the life which the replica took part in has ended. Nothing is broken:
+	// close it, drop all that was learned from it, and open it again.
+	ErrLifeOver = errors.New("the cell is starting anew")
 )
 
 // Config is what a replica needs.
@@ -44,16 +52,18 @@ type Config struct {
 
 	// WatchDisk, if set, is called as a write to the log begins, and its result when that ends.
 	WatchDisk func() (done func())
-	// MayAbandon, if set, is asked when every member answers and together they can never
-	// have a leader again. If it agrees, they drop their history and found the cell anew.
+	// MayAbandon, if set, returns nil if the cell's history could be had from elsewhere. It is asked before a
+	// node drops what no confirmed life has made up for, and when the members can never have a leader again.
 	MayAbandon func(ctx context.Context) error
 	// ForceFromSurvivors is the operator's word that a bare majority of the voters may
-	// start from the best of their logs. Each of them needs it. If one of their disks
-	// was rolled back, acknowledged commands may be lost (R16).
+	// start from the best of their logs, and that this node may drop its own for theirs.
+	// If one of their disks was rolled back, acknowledged commands may be lost (R16).
 	ForceFromSurvivors bool
 
 	// Tests lower these, to reach flushes and snapshots soon.
 	flushBytes, tailBytes int
+	// Tests replace leapFrom, to write logs as 0.4.0 did.
+	leap func(term uint64) uint64
 }
 
 // Cell is one node's replica. It implements rsm.Log.
@@ -61,7 +71,9 @@ type Cell struct {
 	config Config
 	self   *site.Node
 	disk   *disk
-	life   context.Context
+	run    uint64 // random
+	opened time.Time
+	ctx    context.Context
 	stop   context.CancelCauseFunc
 	tasks  sync.WaitGroup
 
@@ -77,10 +89,11 @@ type Cell struct {
 	needs    atomic.Int32                  // calls that wait for entries to be applied
 	needed   pace.Bell                     // one has begun
 	incoming incomingSnapshot
+	lending  sync.RWMutex // held for reading while the state is sent to a node that has asked for it
 
 	mu       sync.Mutex // guards what follows, and is taken after a replica's
 	standing *Standing  // the answer to polls until the replica starts
-	heard    map[vault.NodeID]*Standing
+	heard    map[vault.NodeID]poller
 	waiting  string // why the replica has not started
 	watchers map[rsm.Machine][]func([]byte)
 	jobs     []func(context.Context, uint64)
@@ -106,10 +119,13 @@ type reign struct {
 func Open(config Config) (*Cell, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.tailBytes = cmp.Or(config.tailBytes, defaultTailBytes)
+	if config.leap == nil {
+		config.leap = leapFrom
+	}
 	c := &Cell{
-		config: config, self: config.Peers.Self(), waiting: "it is starting",
+		config: config, self: config.Peers.Self(), waiting: "it is starting", run: rand.Uint64(), opened: time.Now(),
 		started: make(chan struct{}), caughtUp: make(chan struct{}), news: pace.NewBell(), needed: pace.NewBell(),
-		heard: map[vault.NodeID]*Standing{}, watchers: map[rsm.Machine][]func([]byte){},
+		heard: map[vault.NodeID]poller{}, watchers: map[rsm.Machine][]func([]byte){},
 	}
 	var err error
 	if c.disk, err = openDisk(config); err != nil {
@@ -126,7 +142,7 @@ func Open(config Config) (*Cell, error) {
 		return nil, errors.Join(err, c.disk.close())
 	}
 	c.standing = c.disk.standing(c.disk.hard.term, c.disk.hard.commit)
-	c.life, c.stop = context.WithCancelCause(context.Background())
+	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.leader.Store(&leadership{})
 	c.advanced.Store(new(make(chan struct{})))
 	c.commands = batch.New(commandLimits, c.proposeBatch)
@@ -134,12 +150,13 @@ func Open(config Config) (*Cell, error) {
 	exchangeMethod.Handle(config.Server, c.serveExchange)
 	pollMethod.Handle(config.Server, c.servePoll)
 	snapshotMethod.Handle(config.Server, c.serveSnapshot)
+	lendMethod.Handle(config.Server, c.serveLend)
 	return c, nil
 }
 
-// Run takes part in the cell until ctx ends, and then returns nil. An error means that
-// the node cannot use its disk, or holds a history that the cell has left behind. The
-// process must then end, since reads may never return; started again, it rejoins.
+// Run takes part in the cell until ctx ends, and then returns nil. Any error but ErrLifeOver
+// means that the node cannot use its disk. The process must then end, since reads may never
+// return; started again, it rejoins.
 func (c *Cell) Run(ctx context.Context) error {
 	c.tasks.Go(func() {
 		if err := c.join(); err != nil {
@@ -149,7 +166,7 @@ func (c *Cell) Run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		c.stop(errStopped)
-	case <-c.life.Done():
+	case <-c.ctx.Done():
 	case <-c.disk.state.Failed():
 	}
 	finished := make(chan struct{})
@@ -159,7 +176,7 @@ func (c *Cell) Run(ctx context.Context) error {
 	case <-c.disk.state.Failed(): // a task may be stuck in the store
 		c.stop(c.disk.state.Err())
 	}
-	if err := context.Cause(c.life); !errors.Is(err, errStopped) {
+	if err := context.Cause(c.ctx); !errors.Is(err, errStopped) {
 		return err
 	}
 	return nil
@@ -172,13 +189,15 @@ func (c *Cell) Close() error {
 		return nil
 	}
 	c.tasks.Wait()
-	c.incoming.mu.Lock() // waits out a piece; later ones see that life has ended
+	c.lending.Lock()
+	defer c.lending.Unlock()
+	c.incoming.mu.Lock() // waits out a piece; later ones see that the replica has stopped
 	defer c.incoming.mu.Unlock()
 	return c.disk.close()
 }
 
 // CaughtUp is closed once this node has applied all that the cell had committed when
-// the node started. Until then its state may be from any time in the past (R16).
+// the node started, as far as its present life has that. Until then its state may be from any time in the past (R16).
 func (c *Cell) CaughtUp() <-chan struct{} { return c.caughtUp }
 
 // View implements rsm.Log. It neither waits for the log nor holds it up.
@@ -210,7 +229,7 @@ func (c *Cell) WaitApplied(ctx context.Context, index uint64) error {
 		}
 		select {
 		case <-advanced:
-		case <-c.life.Done():
+		case <-c.ctx.Done():
 			return errStopped
 		case <-ctx.Done():
 			return vault.Errorf(vault.Unavailable, "wait for entry %d of the cell's log: %w", index, context.Cause(ctx))
@@ -252,7 +271,7 @@ func (c *Cell) setReign(term uint64) {
 	if c.reign = nil; term == 0 {
 		return
 	}
-	ctx, end := context.WithCancel(c.life)
+	ctx, end := context.WithCancel(c.ctx)
 	c.reign = &reign{ctx, end, term}
 	for _, job := range c.jobs {
 		c.tasks.Go(func() { job(ctx, term) })

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Farewell is the last word of a run that gives up its life.
+type Farewell int32
+
+const (
+	Farewell_STAYING Farewell = 0
+	Farewell_LEAVING Farewell = 1
+	// Two lives have gone on side by side, so every run must give up its own.
+	Farewell_ENDING_ALL Farewell = 2
+)
+
+// Enum value maps for Farewell.
+var (
+	Farewell_name = map[int32]string{
+		0: "STAYING",
+		1: "LEAVING",
+		2: "ENDING_ALL",
+	}
+	Farewell_value = map[string]int32{
+		"STAYING":    0,
+		"LEAVING":    1,
+		"ENDING_ALL": 2,
+	}
+)
+
+func (x Farewell) Enum() *Farewell {
+	p := new(Farewell)
+	*p = x
+	return p
+}
+
+func (x Farewell) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Farewell) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_log_cell_cell_proto_enumTypes[0].Descriptor()
+}
+
+func (Farewell) Type() protoreflect.EnumType {
+	return &file_internal_log_cell_cell_proto_enumTypes[0]
+}
+
+func (x Farewell) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Farewell.Descriptor instead.
+func (Farewell) EnumDescriptor() ([]byte, []int) {
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{0}
+}
+
 // Position names a log entry. Positions are ordered by term, then index.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -134,10 +185,14 @@ type Charter struct {
 	// Random, drawn when the cell was founded. It keeps two histories apart.
 	Lineage uint64 `protobuf:"fixed64,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The members at index 1, and now.
-	Founders      *Roster `protobuf:"bytes,2,opt,name=founders,proto3" json:"founders,omitempty"`
-	Roster        *Roster `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Founders *Roster `protobuf:"bytes,2,opt,name=founders,proto3" json:"founders,omitempty"`
+	Roster   *Roster `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The first entry of each of the newest terms. Those of 0.4.0 and earlier are not listed.
+	Terms []*Position `protobuf:"bytes,100,rep,name=terms,proto3" json:"terms,omitempty"`
+	// Present while the newest lives are not confirmed: the last entry before them.
+	UnconfirmedAfter *Position `protobuf:"bytes,101,opt,name=unconfirmed_after,json=unconfirmedAfter,proto3" json:"unconfirmed_after,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Charter) Reset() {
@@ -191,6 +246,84 @@ func (x *Charter) GetRoster() *Roster {
 	return nil
 }
 
+func (x *Charter) GetTerms() []*Position {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Charter) GetUnconfirmedAfter() *Position {
+	if x != nil {
+		return x.UnconfirmedAfter
+	}
+	return nil
+}
+
+// Life is a span in which a cell never lacks a majority of sure voters (R16).
+type Life struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its token, which is also its first term.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The end of the log that it began from. No vote goes to a log behind that.
+	Floor *Position `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The runs that are sure of it from the start, since they are older than it.
+	Founders      []uint64 `protobuf:"fixed64,3,rep,packed,name=founders,proto3" json:"founders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Life) Reset() {
+	*x = Life{}
+	mi := &file_internal_log_cell_cell_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Life) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Life) ProtoMessage() {}
+
+func (x *Life) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_cell_cell_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Life.ProtoReflect.Descriptor instead.
+func (*Life) Descriptor() ([]byte, []int) {
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Life) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Life) GetFloor() *Position {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *Life) GetFounders() []uint64 {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -204,7 +337,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[3]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +349,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[3]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +362,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{3}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -266,15 +399,17 @@ type Batch struct {
 	// Lets the proposer know its own.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// One byte for each command.
-	Machines      []byte   `protobuf:"bytes,2,opt,name=machines,proto3" json:"machines,omitempty"`
-	Commands      [][]byte `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	Machines []byte   `protobuf:"bytes,2,opt,name=machines,proto3" json:"machines,omitempty"`
+	Commands [][]byte `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The cell has made up for whatever it lost before this life.
+	Confirms      bool `protobuf:"varint,100,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[4]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +421,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[4]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +434,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{4}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Batch) GetId() uint64 {
@@ -323,6 +458,13 @@ func (x *Batch) GetCommands() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
 // Record is one write to the log on disk.
 type Record struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -340,7 +482,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[5]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +494,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[5]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +507,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{5}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetRaftId() uint64 {
@@ -430,7 +572,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[6]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +584,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[6]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +597,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{6}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Message) GetType() uint32 {
@@ -540,7 +682,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[7]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +694,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[7]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +707,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{7}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -597,14 +739,17 @@ type Envelope struct {
 	Messages  []*Message             `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
 	Proposals []*Proposal            `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// The sender misses the leader: a leader answers, and a voter checks for itself.
-	LeaderMissed  bool `protobuf:"varint,5,opt,name=leader_missed,json=leaderMissed,proto3" json:"leader_missed,omitempty"`
+	LeaderMissed bool `protobuf:"varint,5,opt,name=leader_missed,json=leaderMissed,proto3" json:"leader_missed,omitempty"`
+	// The token of the sender's life.
+	Life          uint64 `protobuf:"fixed64,100,opt,name=life,proto3" json:"life,omitempty"`
+	Sure          bool   `protobuf:"varint,101,opt,name=sure,proto3" json:"sure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[8]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +761,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[8]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +774,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{8}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Envelope) GetLineage() uint64 {
@@ -667,6 +812,20 @@ func (x *Envelope) GetLeaderMissed() bool {
 	return false
 }
 
+func (x *Envelope) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Envelope) GetSure() bool {
+	if x != nil {
+		return x.Sure
+	}
+	return false
+}
+
 // Standing is a node's account of its log, as a poll's question and as its answer (R16).
 type Standing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -678,19 +837,33 @@ type Standing struct {
 	Term    uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Last    *Position `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
 	Commit  *Position `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	// It has made up for anything that its disk may have lost.
+	// It is sure, and its log has reached its life's floor.
 	Settled bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The Raft ID that it follows, or its own.
 	Leader uint64 `protobuf:"fixed64,8,opt,name=leader,proto3" json:"leader,omitempty"`
 	// It had a history, and found it damaged.
-	Scarred       bool `protobuf:"varint,9,opt,name=scarred,proto3" json:"scarred,omitempty"`
+	Scarred bool `protobuf:"varint,9,opt,name=scarred,proto3" json:"scarred,omitempty"`
+	// Random, drawn each time the node starts.
+	Run uint64 `protobuf:"fixed64,100,opt,name=run,proto3" json:"run,omitempty"`
+	// The one life that this run takes part in. Absent until it has chosen.
+	Life *Life `protobuf:"bytes,101,opt,name=life,proto3" json:"life,omitempty"`
+	// It has forgotten nothing that the node has promised in that life.
+	Sure bool `protobuf:"varint,102,opt,name=sure,proto3" json:"sure,omitempty"`
+	// The operator lets a bare majority of the voters begin a life.
+	Forced   bool     `protobuf:"varint,103,opt,name=forced,proto3" json:"forced,omitempty"`
+	Farewell Farewell `protobuf:"varint,104,opt,name=farewell,proto3,enum=lockvault.cell.Farewell" json:"farewell,omitempty"`
+	// A node has just said its farewell, and is not back yet.
+	Awaits bool `protobuf:"varint,105,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	// Checksums of its newest entries from 0.4.0 or earlier, and the index of the first.
+	SumsFrom      uint64   `protobuf:"varint,106,opt,name=sums_from,json=sumsFrom,proto3" json:"sums_from,omitempty"`
+	Sums          []uint32 `protobuf:"fixed32,107,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[9]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +875,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[9]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +888,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{9}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetRaftId() uint64 {
@@ -781,7 +954,63 @@ func (x *Standing) GetScarred() bool {
 	return false
 }
 
-// Piece is a part of a snapshot.
+func (x *Standing) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Standing) GetLife() *Life {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+func (x *Standing) GetSure() bool {
+	if x != nil {
+		return x.Sure
+	}
+	return false
+}
+
+func (x *Standing) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
+func (x *Standing) GetFarewell() Farewell {
+	if x != nil {
+		return x.Farewell
+	}
+	return Farewell_STAYING
+}
+
+func (x *Standing) GetAwaits() bool {
+	if x != nil {
+		return x.Awaits
+	}
+	return false
+}
+
+func (x *Standing) GetSumsFrom() uint64 {
+	if x != nil {
+		return x.SumsFrom
+	}
+	return 0
+}
+
+func (x *Standing) GetSums() []uint32 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+// Piece is a part of a snapshot. With no more than its addresses and a transfer, it asks for one.
 type Piece struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Lineage  uint64                 `protobuf:"fixed64,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -801,7 +1030,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[10]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1042,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[10]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1055,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{10}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Piece) GetLineage() uint64 {
@@ -907,7 +1136,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_log_cell_cell_proto_msgTypes[11]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1148,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_cell_cell_proto_msgTypes[11]
+	mi := &file_internal_log_cell_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1161,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_cell_cell_proto_rawDescGZIP(), []int{12}
 }
 
 var File_internal_log_cell_cell_proto protoreflect.FileDescriptor
@@ -945,20 +1174,27 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"<\n" +
 	"\x06Roster\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\x06R\blearners\"\x87\x01\n" +
+	"\blearners\x18\x02 \x03(\x06R\blearners\"\xfe\x01\n" +
 	"\aCharter\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x122\n" +
 	"\bfounders\x18\x02 \x01(\v2\x16.lockvault.cell.RosterR\bfounders\x12.\n" +
-	"\x06roster\x18\x03 \x01(\v2\x16.lockvault.cell.RosterR\x06roster\"l\n" +
+	"\x06roster\x18\x03 \x01(\v2\x16.lockvault.cell.RosterR\x06roster\x12.\n" +
+	"\x05terms\x18d \x03(\v2\x18.lockvault.cell.PositionR\x05terms\x12E\n" +
+	"\x11unconfirmed_after\x18e \x01(\v2\x18.lockvault.cell.PositionR\x10unconfirmedAfter\"f\n" +
+	"\x04Life\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12.\n" +
+	"\x05floor\x18\x02 \x01(\v2\x18.lockvault.cell.PositionR\x05floor\x12\x1a\n" +
+	"\bfounders\x18\x03 \x03(\x06R\bfounders\"l\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
 	"\x0echanges_roster\x18\x03 \x01(\bR\rchangesRoster\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"O\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"k\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bmachines\x18\x02 \x01(\fR\bmachines\x12\x1a\n" +
-	"\bcommands\x18\x03 \x03(\fR\bcommands\"\xa8\x01\n" +
+	"\bcommands\x18\x03 \x03(\fR\bcommands\x12\x1a\n" +
+	"\bconfirms\x18d \x01(\bR\bconfirms\"\xa8\x01\n" +
 	"\x06Record\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -982,13 +1218,15 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05batch\x18\x03 \x01(\fR\x05batch\"\xca\x01\n" +
+	"\x05batch\x18\x03 \x01(\fR\x05batch\"\xf2\x01\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x123\n" +
 	"\bmessages\x18\x03 \x03(\v2\x17.lockvault.cell.MessageR\bmessages\x126\n" +
 	"\tproposals\x18\x04 \x03(\v2\x18.lockvault.cell.ProposalR\tproposals\x12#\n" +
-	"\rleader_missed\x18\x05 \x01(\bR\fleaderMissed\"\xc8\x02\n" +
+	"\rleader_missed\x18\x05 \x01(\bR\fleaderMissed\x12\x12\n" +
+	"\x04life\x18d \x01(\x06R\x04life\x12\x12\n" +
+	"\x04sure\x18e \x01(\bR\x04sure\"\xaf\x04\n" +
 	"\bStanding\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.lockvault.cell.CharterR\acharter\x120\n" +
@@ -998,7 +1236,15 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\x06commit\x18\x06 \x01(\v2\x18.lockvault.cell.PositionR\x06commit\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12\x16\n" +
 	"\x06leader\x18\b \x01(\x06R\x06leader\x12\x18\n" +
-	"\ascarred\x18\t \x01(\bR\ascarred\"\x96\x02\n" +
+	"\ascarred\x18\t \x01(\bR\ascarred\x12\x10\n" +
+	"\x03run\x18d \x01(\x06R\x03run\x12(\n" +
+	"\x04life\x18e \x01(\v2\x14.lockvault.cell.LifeR\x04life\x12\x12\n" +
+	"\x04sure\x18f \x01(\bR\x04sure\x12\x16\n" +
+	"\x06forced\x18g \x01(\bR\x06forced\x124\n" +
+	"\bfarewell\x18h \x01(\x0e2\x18.lockvault.cell.FarewellR\bfarewell\x12\x16\n" +
+	"\x06awaits\x18i \x01(\bR\x06awaits\x12\x1b\n" +
+	"\tsums_from\x18j \x01(\x04R\bsumsFrom\x12\x12\n" +
+	"\x04sums\x18k \x03(\aR\x04sums\"\x96\x02\n" +
 	"\x05Piece\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1011,7 +1257,12 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\x02at\x18\t \x01(\v2\x18.lockvault.cell.PositionR\x02at\x121\n" +
 	"\acharter\x18\n" +
 	" \x01(\v2\x17.lockvault.cell.CharterR\acharter\"\t\n" +
-	"\aReceiptB2Z0github.com/lockvault/lockvault/internal/log/cellb\x06proto3"
+	"\aReceipt*4\n" +
+	"\bFarewell\x12\v\n" +
+	"\aSTAYING\x10\x00\x12\v\n" +
+	"\aLEAVING\x10\x01\x12\x0e\n" +
+	"\n" +
+	"ENDING_ALL\x10\x02B2Z0github.com/lockvault/lockvault/internal/log/cellb\x06proto3"
 
 var (
 	file_internal_log_cell_cell_proto_rawDescOnce sync.Once
@@ -1025,39 +1276,47 @@ func file_internal_log_cell_cell_proto_rawDescGZIP() []byte {
 	return file_internal_log_cell_cell_proto_rawDescData
 }
 
-var file_internal_log_cell_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_log_cell_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_log_cell_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_log_cell_cell_proto_goTypes = []any{
-	(*Position)(nil), // 0: lockvault.cell.Position
-	(*Roster)(nil),   // 1: lockvault.cell.Roster
-	(*Charter)(nil),  // 2: lockvault.cell.Charter
-	(*Entry)(nil),    // 3: lockvault.cell.Entry
-	(*Batch)(nil),    // 4: lockvault.cell.Batch
-	(*Record)(nil),   // 5: lockvault.cell.Record
-	(*Message)(nil),  // 6: lockvault.cell.Message
-	(*Proposal)(nil), // 7: lockvault.cell.Proposal
-	(*Envelope)(nil), // 8: lockvault.cell.Envelope
-	(*Standing)(nil), // 9: lockvault.cell.Standing
-	(*Piece)(nil),    // 10: lockvault.cell.Piece
-	(*Receipt)(nil),  // 11: lockvault.cell.Receipt
+	(Farewell)(0),    // 0: lockvault.cell.Farewell
+	(*Position)(nil), // 1: lockvault.cell.Position
+	(*Roster)(nil),   // 2: lockvault.cell.Roster
+	(*Charter)(nil),  // 3: lockvault.cell.Charter
+	(*Life)(nil),     // 4: lockvault.cell.Life
+	(*Entry)(nil),    // 5: lockvault.cell.Entry
+	(*Batch)(nil),    // 6: lockvault.cell.Batch
+	(*Record)(nil),   // 7: lockvault.cell.Record
+	(*Message)(nil),  // 8: lockvault.cell.Message
+	(*Proposal)(nil), // 9: lockvault.cell.Proposal
+	(*Envelope)(nil), // 10: lockvault.cell.Envelope
+	(*Standing)(nil), // 11: lockvault.cell.Standing
+	(*Piece)(nil),    // 12: lockvault.cell.Piece
+	(*Receipt)(nil),  // 13: lockvault.cell.Receipt
 }
 var file_internal_log_cell_cell_proto_depIdxs = []int32{
-	1,  // 0: lockvault.cell.Charter.founders:type_name -> lockvault.cell.Roster
-	1,  // 1: lockvault.cell.Charter.roster:type_name -> lockvault.cell.Roster
-	3,  // 2: lockvault.cell.Record.entries:type_name -> lockvault.cell.Entry
-	3,  // 3: lockvault.cell.Message.entries:type_name -> lockvault.cell.Entry
-	6,  // 4: lockvault.cell.Envelope.messages:type_name -> lockvault.cell.Message
-	7,  // 5: lockvault.cell.Envelope.proposals:type_name -> lockvault.cell.Proposal
-	2,  // 6: lockvault.cell.Standing.charter:type_name -> lockvault.cell.Charter
-	1,  // 7: lockvault.cell.Standing.pending:type_name -> lockvault.cell.Roster
-	0,  // 8: lockvault.cell.Standing.last:type_name -> lockvault.cell.Position
-	0,  // 9: lockvault.cell.Standing.commit:type_name -> lockvault.cell.Position
-	0,  // 10: lockvault.cell.Piece.at:type_name -> lockvault.cell.Position
-	2,  // 11: lockvault.cell.Piece.charter:type_name -> lockvault.cell.Charter
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: lockvault.cell.Charter.founders:type_name -> lockvault.cell.Roster
+	2,  // 1: lockvault.cell.Charter.roster:type_name -> lockvault.cell.Roster
+	1,  // 2: lockvault.cell.Charter.terms:type_name -> lockvault.cell.Position
+	1,  // 3: lockvault.cell.Charter.unconfirmed_after:type_name -> lockvault.cell.Position
+	1,  // 4: lockvault.cell.Life.floor:type_name -> lockvault.cell.Position
+	5,  // 5: lockvault.cell.Record.entries:type_name -> lockvault.cell.Entry
+	5,  // 6: lockvault.cell.Message.entries:type_name -> lockvault.cell.Entry
+	8,  // 7: lockvault.cell.Envelope.messages:type_name -> lockvault.cell.Message
+	9,  // 8: lockvault.cell.Envelope.proposals:type_name -> lockvault.cell.Proposal
+	3,  // 9: lockvault.cell.Standing.charter:type_name -> lockvault.cell.Charter
+	2,  // 10: lockvault.cell.Standing.pending:type_name -> lockvault.cell.Roster
+	1,  // 11: lockvault.cell.Standing.last:type_name -> lockvault.cell.Position
+	1,  // 12: lockvault.cell.Standing.commit:type_name -> lockvault.cell.Position
+	4,  // 13: lockvault.cell.Standing.life:type_name -> lockvault.cell.Life
+	0,  // 14: lockvault.cell.Standing.farewell:type_name -> lockvault.cell.Farewell
+	1,  // 15: lockvault.cell.Piece.at:type_name -> lockvault.cell.Position
+	3,  // 16: lockvault.cell.Piece.charter:type_name -> lockvault.cell.Charter
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_cell_cell_proto_init() }
@@ -1070,13 +1329,14 @@ func file_internal_log_cell_cell_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_cell_cell_proto_rawDesc), len(file_internal_log_cell_cell_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   12,
+			NumEnums:      1,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_log_cell_cell_proto_goTypes,
 		DependencyIndexes: file_internal_log_cell_cell_proto_depIdxs,
+		EnumInfos:         file_internal_log_cell_cell_proto_enumTypes,
 		MessageInfos:      file_internal_log_cell_cell_proto_msgTypes,
 	}.Build()
 	File_internal_log_cell_cell_proto = out.File

@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -46,6 +47,12 @@ type cluster struct {
 	calls   atomic.Int64
 	acked   sync.Map // command -> result
 	serial  atomic.Int64
+
+	power    pace.Lock
+	alone    atomic.Bool  // no life is confirmed, as when the twin is out of reach
+	late     atomic.Int32 // percent of requests and replies that arrive seconds late, even from a node that has died since
+	muzzled  atomic.Value // the *host whose proposals are lost
+	restarts atomic.Int64 // of nodes whose life was over
 }
 
 type host struct {
@@ -86,30 +93,60 @@ func (c *cluster) setMembers(hosts ...*host) {
 }
 
 func (c *cluster) start(hosts ...*host) {
+	c.power.Lock()
+	defer c.power.Unlock()
 	for _, h := range hosts {
-		if h.process.Load() != nil {
-			continue
+		if h.process.Load() == nil {
+			c.run(h)
 		}
-		p := &process{cluster: c, host: h, routes: map[string]wire.Route{}, ended: make(chan error, 1)}
-		config := Config{
-			Peers: p, Server: p, FS: h.fs, Dir: "/data/cell", Machines: map[rsm.Machine]rsm.Apply{rsm.Catalog: remember},
-			flushBytes: 8 << 10, tailBytes: 2 << 10,
+	}
+}
+
+// run does as a node does: it confirms each life that it leads, and starts again when one is over.
+func (c *cluster) run(h *host) {
+	p := &process{cluster: c, host: h, routes: map[string]wire.Route{}, ended: make(chan error, 1)}
+	config := Config{
+		Peers: p, Server: p, FS: h.fs, Dir: "/data/cell", Machines: map[rsm.Machine]rsm.Apply{rsm.Catalog: remember},
+		flushBytes: 8 << 10, tailBytes: 2 << 10,
+	}
+	if c.tune != nil {
+		c.tune(&config)
+	}
+	var err error
+	p.cell, err = Open(config)
+	require.NoError(c.t, err)
+	p.cell.Lead(func(ctx context.Context, _ uint64) {
+		for (c.alone.Load() || p.cell.Confirm() != nil) && pace.Sleep(ctx, 100*time.Millisecond) {
 		}
-		if c.tune != nil {
-			c.tune(&config)
+	})
+	var ctx context.Context
+	ctx, p.stop = context.WithCancel(context.Background())
+	h.process.Store(p)
+	go func() {
+		err := p.cell.Run(ctx)
+		if !errors.Is(err, ErrLifeOver) {
+			p.ended <- err
 		}
-		var err error
-		p.cell, err = Open(config)
-		require.NoError(c.t, err)
-		var ctx context.Context
-		ctx, p.stop = context.WithCancel(context.Background())
-		h.process.Store(p)
-		go func() { p.ended <- p.cell.Run(ctx); close(p.ended) }()
+		if close(p.ended); errors.Is(err, ErrLifeOver) {
+			c.restart(p)
+		}
+	}()
+}
+
+func (c *cluster) restart(p *process) {
+	c.power.Lock()
+	defer c.power.Unlock()
+	if p.host.process.Load() == p {
+		c.restarts.Add(1)
+		p.close()
+		c.run(p.host)
 	}
 }
 
 // crash cuts the hosts' power at one instant: writes that were not synced are lost.
 func (c *cluster) crash(hosts ...*host) {
+	c.power.Lock()
+	defer c.power.Unlock()
 	var dead []*process
 	for _, h := range hosts {
 		if p := h.process.Swap(nil); p != nil {
@@ -117,11 +154,15 @@ func (c *cluster) crash(hosts ...*host) {
 		}
 	}
 	for _, p := range dead {
-		p.stop()
-		require.NoError(c.t, <-p.ended)
-		p.open.Lock()
-		require.NoError(c.t, p.cell.Close())
+		p.close()
 	}
+}
+
+func (p *process) close() {
+	p.stop()
+	require.NoError(p.cluster.t, <-p.ended)
+	p.open.Lock()
+	require.NoError(p.cluster.t, p.cell.Close())
 }
 
 func (p *process) whileOpen(read func()) {
@@ -171,9 +212,19 @@ func (r route) Call(ctx context.Context, method wire.Spec, request, reply wire.M
 		if err := received.UnmarshalVTUnsafe(marshal(request)); err != nil {
 			return nil, err
 		}
+		if envelope, ok := received.(*Envelope); ok && c.muzzled.Load() == r.from.host {
+			envelope.Proposals = nil
+		}
 		return handler.Serve(ctx, &vault.Identity{Node: r.from.host.node.NodeID()}, received)
 	}
+	late := func() bool { return rand.Int32N(100) < c.late.Load() && pace.Sleep(ctx, rand.N(3*time.Second)) }
 	if !lost() {
+		if rand.Int32N(100) < c.late.Load() {
+			request := marshal(request)
+			time.AfterFunc(rand.N(3*time.Second), func() { r.deliver(method, request) })
+			pace.Await(ctx, nil, time.Second)
+			return vault.Errorf(vault.Unknown, "no answer")
+		}
 		answer, err := serve()
 		if noisy() {
 			time.Sleep(rand.N(20 * time.Millisecond))
@@ -183,11 +234,25 @@ func (r route) Call(ctx context.Context, method wire.Spec, request, reply wire.M
 			return err
 		}
 		if !lost() {
+			if envelope, ok := answer.(*Envelope); ok && c.muzzled.Load() == r.to {
+				envelope.Proposals = nil
+			}
+			late()
 			return reply.UnmarshalVTUnsafe(marshal(answer))
 		}
 	}
 	pace.Await(ctx, nil, time.Second)
 	return vault.Errorf(vault.Unknown, "no answer")
+}
+
+// deliver hands a request to whichever process runs now, and drops the reply.
+func (r route) deliver(method wire.Spec, request []byte) {
+	if target := r.to.process.Load(); target != nil {
+		handler := target.routes[method.Name]
+		if received := handler.NewRequest(); received.UnmarshalVTUnsafe(request) == nil {
+			_, _ = handler.Serve(context.Background(), &vault.Identity{Node: r.from.host.node.NodeID()}, received)
+		}
+	}
 }
 
 func marshal(m wire.Message) []byte {

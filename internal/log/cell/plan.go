@@ -46,12 +46,13 @@ type planner struct {
 	nodes  []*site.Node
 	health map[uint64]health
 	slow   map[uint64]bool
+	unsure map[uint64]bool
 	// latest holds the Raft ID that each node was last heard to use.
 	latest map[vault.NodeID]uint64
 }
 
 // next returns a member and its new seat, or a zero ID. A voter is added before another
-// is dropped, and no change leaves the cell without a live majority.
+// is dropped, and no change leaves the cell without a majority that is live and sure.
 func (p *planner) next(roster *Roster) (uint64, seat) {
 	for _, id := range roster.all() {
 		if latest := p.latest[nodeOf(id)]; latest != 0 && latest != id || p.node(id) == nil && !roster.votes(id) {
@@ -87,7 +88,7 @@ func (p *planner) node(id uint64) *site.Node {
 func (p *planner) viable(roster *Roster) bool {
 	live := 0
 	for _, id := range roster.Voters {
-		if p.health[id] != dead {
+		if p.health[id] != dead && !p.unsure[id] {
 			live++
 		}
 	}

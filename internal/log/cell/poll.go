@@ -21,36 +21,57 @@ const (
 	lastPollPause  = time.Second
 	// forceDelay gives the missing voters a chance before the operator's word is used.
 	forceDelay = 2 * time.Second
+	// restartPatience is how long a new life waits for a node that has said its farewell.
+	restartPatience = 15 * time.Second
 )
+
+// poller is what a node last said in a poll of its own.
+type poller struct {
+	*Standing
+	at time.Time
+}
 
 // join polls until R16 lets the replica start, and runs it.
 func (c *Cell) join() error {
-	began := time.Now()
-	for pause := firstPollPause; c.life.Err() == nil; pause = min(2*pause, lastPollPause) {
-		answers, v := c.poll(c.config.ForceFromSurvivors && time.Since(began) > forceDelay)
-		if c.abandons(answers) {
+	logged := ""
+	for pause := firstPollPause; c.ctx.Err() == nil; pause = min(2*pause, lastPollPause) {
+		began := time.Now()
+		answers, v := c.poll(Farewell_STAYING)
+		if v.action == begin && c.heardOthers(answers, began) {
+			v = verdict{why: "more of the cell's nodes are starting"}
+		} else if c.abandons(answers) {
 			v = verdict{action: forget, why: "the cell is starting again from its twin"}
+		} else if v.costly && !c.config.ForceFromSurvivors && !c.mayAbandon() {
+			v = verdict{why: "it has changes that the cell has lost, and keeps them until the cell has caught up with its twin"}
 		}
 		var err error
-		switch v.action {
-		case proceed:
+		if v.source != nil {
+			v.why, err = c.borrow(v.source)
+		}
+		switch {
+		case err != nil:
+		case v.action == begin:
+			v.life.Term = c.config.leap(v.term)
+			v.term = v.life.Term
+			c.config.Logger.Info("beginning a life of the cell", "life", v.term, "founders", len(v.life.Founders), "forced", answers[0].Forced)
 			return c.start(v)
-		case forget:
+		case v.action == proceed && v.why == "":
+			return c.start(v)
+		case v.action == forget:
 			c.config.Logger.Warn("dropping a history that the cell has left behind; this node will copy the cell's")
-			err = c.disk.forget()
-			if v.why != "" && err == nil {
+			if err = c.disk.forget(); v.why != "" && err == nil {
 				err = c.disk.heal()
 			}
-		case found:
+		case v.action == found:
 			v.why, err = c.found(answers)
-		case wait:
 		}
 		if err != nil {
 			return err
 		}
 		c.mu.Lock()
-		if v.why != c.waiting && pause == lastPollPause {
+		if v.why != "" && v.why != logged && time.Since(c.opened) > lastPollPause {
 			c.config.Logger.Warn("waiting to join the cell", "reason", v.why)
+			logged = v.why
 		}
 		c.standing, c.waiting = c.disk.standing(c.disk.hard.term, c.disk.hard.commit), cmp.Or(v.why, c.waiting)
 		c.mu.Unlock()
@@ -61,9 +82,21 @@ func (c *Cell) join() error {
 	return nil
 }
 
+// heardOthers reports whether a node that the answers lack has polled this one since.
+func (c *Cell) heardOthers(answers []*Standing, since time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.heard {
+		if p.at.After(since) && !slices.ContainsFunc(answers, func(a *Standing) bool { return a.Run == p.Run }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Cell) awaitNews(longest time.Duration) {
-	pace.Sleep(c.life, firstPollPause/2)
-	c.news.WaitFor(c.life, longest)
+	pace.Sleep(c.ctx, firstPollPause/2)
+	c.news.WaitFor(c.ctx, longest)
 }
 
 // found makes the cell's first state, or says why not. Only the lowest node does.
@@ -88,7 +121,7 @@ func (c *Cell) found(answers []*Standing) (why string, err error) {
 	return "", c.disk.begin(&Charter{Lineage: rand.Uint64() | 1, Founders: roster})
 }
 
-// start gives up the vote in every term that the node may have voted in, then runs Raft.
+// start takes the life's term, gives up the vote in it, and runs Raft.
 func (c *Cell) start(v verdict) error {
 	d := c.disk
 	if d.state.Point().Index == 0 {
@@ -96,16 +129,11 @@ func (c *Cell) start(v verdict) error {
 			return err
 		}
 	}
-	if eraOf(v.term) > eraOf(v.floor.GetTerm()) {
-		c.config.Logger.Warn("starting the cell from its survivors, on the operator's word")
+	d.hard.term, d.hard.vote = max(v.term, d.last().Term), d.id
+	if err := d.log.Append(0, d.record()); err != nil {
+		return err
 	}
-	if d.hard.term < v.term || d.hard.vote == 0 {
-		d.hard.term, d.hard.vote = max(d.hard.term, v.term), d.id
-		if err := d.log.Append(0, d.record()); err != nil {
-			return err
-		}
-	}
-	r, err := newReplica(c, v.floor)
+	r, err := newReplica(c, v.life)
 	if err != nil {
 		return err
 	}
@@ -113,55 +141,23 @@ func (c *Cell) start(v verdict) error {
 	close(c.started)
 	c.tasks.Go(r.appendLoop)
 	c.tasks.Go(r.applyLoop)
-	c.tasks.Go(c.catchUp)
-	c.tasks.Go(c.pollWhileLost)
+	c.tasks.Go(r.catchUp)
+	c.tasks.Go(r.watchLife)
+	if v.action == begin {
+		r.lost.Ring()
+	}
 	r.begin(v.leader)
-	<-c.life.Done()
+	<-c.ctx.Done()
 	r.end()
 	return nil
 }
 
-func (c *Cell) catchUp() {
-	for c.Barrier(c.life) != nil {
-		if !pace.Sleep(c.life, firstPollPause) {
-			return
-		}
-	}
-	close(c.caughtUp)
-	if err := c.disk.heal(); err != nil {
-		c.config.Logger.Warn("cannot remove the cell's damaged state", "error", err)
-	}
-}
-
-// pollWhileLost polls when the replica asks for it. That tells a leader of a node that it
-// does not list, and lowers a floor set by a voter that has died since.
-func (c *Cell) pollWhileLost() {
-	for {
-		select {
-		case <-c.life.Done():
-			return
-		case <-c.replica.lost:
-		}
-		answers, v := c.poll(false)
-		if c.abandons(answers) {
-			v.action = forget
-		}
-		switch v.action {
-		case forget:
-			c.stop(vault.Errorf(vault.Failed, "the cell has left this node's history behind: start the node again to rejoin"))
-		case proceed:
-			c.replica.do(func() { c.replica.lowerFloor(v.floor) })
-		case wait, found:
-		}
-		pace.Sleep(c.life, lastPollPause)
-	}
-}
-
 // poll asks every member for its standing.
-func (c *Cell) poll(force bool) ([]*Standing, verdict) {
-	ctx, cancel := context.WithTimeout(c.life, pollTimeout)
+func (c *Cell) poll(farewell Farewell) ([]*Standing, verdict) {
+	ctx, cancel := context.WithTimeout(c.ctx, pollTimeout)
 	defer cancel()
 	self, members := c.ownStanding(), c.config.Peers.Members()
+	self.Farewell = farewell
 	others := slices.DeleteFunc(slices.Clone(members), func(n *site.Node) bool { return n.Id == c.self.Id })
 	replies := make(chan *Standing, len(others))
 	for _, node := range others {
@@ -174,47 +170,63 @@ func (c *Cell) poll(force bool) ([]*Standing, verdict) {
 		}()
 	}
 	answers := []*Standing{self}
-	var enough <-chan time.Time
-	for range others {
+	enough := func() bool { return farewell != Farewell_STAYING || judge(answers, len(members)).enough }
+	var grace <-chan time.Time
+	for missing := len(others); missing > 0; {
 		select {
 		case answer := <-replies:
-			if answer != nil {
+			if missing--; answer != nil {
 				answers = append(answers, answer)
 			}
-		case <-enough:
-			return answers, judge(answers, len(members), force)
-		}
-		if enough == nil && judge(answers, len(members), false).action == proceed {
-			enough = time.After(pollGrace)
+			if grace == nil && enough() {
+				grace = time.After(pollGrace)
+			}
+		case <-grace:
+			if grace = nil; enough() {
+				missing = 0
+			}
 		}
 	}
-	return answers, judge(answers, len(members), force)
+	return answers, judge(answers, len(members))
 }
 
 func (c *Cell) ownStanding() *Standing {
+	var s *Standing
 	if r := c.running(); r != nil {
-		return r.standing()
+		s = r.standing()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.standing
+	if s == nil {
+		s = c.standing.CloneVT()
+		s.Forced = c.config.ForceFromSurvivors && time.Since(c.opened) > forceDelay
+		for _, p := range c.heard {
+			s.Awaits = s.Awaits || p.Farewell != Farewell_STAYING && time.Since(p.at) < restartPatience
+		}
+	}
+	s.Run = c.run
+	return s
 }
 
 func (c *Cell) servePoll(_ context.Context, from *vault.Identity, asker *Standing) (*Standing, error) {
 	if err := c.admit(from, asker.RaftId); err != nil {
 		return nil, err
 	}
-	if c.life.Err() != nil {
+	r := c.running()
+	if r != nil && asker.Farewell == Farewell_ENDING_ALL {
+		c.stop(ErrLifeOver)
+	}
+	if c.ctx.Err() != nil {
 		return nil, errStopped
 	}
 	c.mu.Lock()
 	before := c.heard[from.Node]
-	c.heard[from.Node] = asker
+	c.heard[from.Node] = poller{asker, time.Now()}
 	c.mu.Unlock()
-	if before.GetRaftId() != asker.RaftId || before.GetTerm() != asker.Term {
+	if before.GetRun() != asker.Run || before.GetRaftId() != asker.RaftId || before.GetTerm() != asker.Term || before.GetLast().compare(asker.Last) != 0 {
 		c.news.Ring()
 	}
-	if r := c.running(); r != nil {
+	if r != nil {
 		r.do(func() { r.welcome(asker) })
 	}
 	return c.ownStanding(), nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ type replica struct {
 	*Cell
 	id      uint64
 	lineage uint64
+	life    *Life
 	appends workQueue
 	applies workQueue
 	lost    pace.Bell // asks for a poll
@@ -48,6 +50,7 @@ type replica struct {
 	roster      *Roster
 	rosterIndex uint64
 	floor       *Position // until the log reaches it, no vote goes to a log behind it (R16)
+	sure        bool      // until then it only listens: nothing that it says helps to elect, commit or read (R16)
 	links       map[vault.NodeID]*link
 	staged      *stagedSnapshot
 
@@ -59,7 +62,7 @@ type replica struct {
 	tail     tail
 }
 
-func newReplica(c *Cell, floor *Position) (*replica, error) {
+func newReplica(c *Cell, life *Life) (*replica, error) {
 	d := c.disk
 	applied := d.state.Point()
 	charter := charterOf(applied)
@@ -74,7 +77,8 @@ func newReplica(c *Cell, floor *Position) (*replica, error) {
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
 	r := &replica{
-		Cell: c, id: d.id, lineage: charter.GetLineage(), raft: node, floor: floor,
+		Cell: c, id: d.id, lineage: charter.GetLineage(), raft: node,
+		life: life, floor: life.Floor, sure: slices.Contains(life.Founders, c.run),
 		term: d.hard.term, commit: d.hard.commit, lastIndex: d.lastIndex(), appliedTerm: applied.Term,
 		roster: charter.GetRoster(), rosterIndex: applied.Index, links: map[vault.NodeID]*link{},
 		appends: newWorkQueue(), applies: newWorkQueue(), lost: pace.NewBell(),
@@ -82,7 +86,7 @@ func newReplica(c *Cell, floor *Position) (*replica, error) {
 	}
 	r.tickTimer = time.AfterFunc(idleTick, func() { r.do(r.tick) })
 	r.nextID.Store(rand.Uint64())
-	r.lowerFloor(floor)
+	r.liftFloor()
 	return r, nil
 }
 
@@ -174,20 +178,13 @@ func (r *replica) leaderChanged() {
 
 // receive steps what another replica sent, as far as R16 allows.
 func (r *replica) receive(envelope *Envelope) {
-	if envelope.Lineage != r.lineage {
+	if envelope.Life != r.life.Term || envelope.Lineage != r.lineage {
+		r.lost.Ring()
 		return
 	}
-	l := r.linkTo(nodeOf(envelope.From))
-	l.heardFrom(envelope.From)
+	r.linkTo(nodeOf(envelope.From)).heardFrom(envelope)
 	for _, m := range envelope.Messages {
-		if m.To != r.id || !m.wellFormed() {
-			continue
-		}
-		if eraOf(m.Term) > eraOf(r.term) {
-			r.lost.Ring()
-			continue
-		}
-		if r.screen(envelope.From, m) {
+		if m.To == r.id && m.wellFormed() && r.screen(envelope.From, m) {
 			r.step(m.toRaft(envelope.From))
 		}
 	}
@@ -217,7 +214,7 @@ func (r *replica) screen(from uint64, m *Message) bool {
 		r.heardLeader()
 		return r.screenHeartbeat(from, m)
 	case kind == raftpb.MsgTimeoutNow:
-		return r.floor == nil
+		return r.settled()
 	case kind == raftpb.MsgHeartbeatResp && m.Reject:
 		r.forgetProgress(from, m.Term)
 		return false
@@ -258,21 +255,20 @@ func (r *replica) forgetProgress(follower, term uint64) {
 	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(follower), To: new(r.id), Term: new(term + 1)})
 }
 
-// lowerFloor takes a newer poll's floor, and lifts it once the log has reached it.
-func (r *replica) lowerFloor(floor *Position) {
-	if r.floor != nil && floor.compare(r.floor) < 0 {
-		r.floor = floor
-	}
+func (r *replica) liftFloor() {
 	if r.floor != nil && r.disk.last().compare(r.floor) >= 0 {
 		r.floor = nil
 	}
 }
 
+// settled reports whether this node may stand for election.
+func (r *replica) settled() bool { return r.sure && r.floor == nil }
+
 func (r *replica) standing() *Standing {
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	s := r.disk.standing(r.term, r.commit)
-	s.Settled, s.Leader = r.floor == nil, r.lead
+	s.Life, s.Sure, s.Settled, s.Leader = r.life, r.sure, r.settled(), r.lead
 	return s
 }
 

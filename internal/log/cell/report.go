@@ -44,7 +44,7 @@ func (r *replica) report(report *api.NodeReport) {
 	live := 0
 	for id, p := range r.progress() {
 		switch health := r.healthOf(id, p); {
-		case health != dead && !p.IsLearner:
+		case health != dead && !p.IsLearner && !r.unsure(id):
 			live++
 		case health == lagging:
 			problem("Node %d is behind in the cell's log.", nodeOf(id))

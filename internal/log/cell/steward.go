@@ -63,18 +63,25 @@ func (r *replica) healthOf(id uint64, p tracker.Progress) health {
 	switch {
 	case l.raftID != 0 && l.raftID != id, !l.silentSince.IsZero() && r.lastBeat.Sub(l.silentSince) > deadAfter:
 		return dead
-	case p.State != tracker.StateReplicate || p.Match+maxLagEntries < r.commit:
+	case !l.sure || p.State != tracker.StateReplicate || p.Match+maxLagEntries < r.commit:
 		return lagging
 	}
 	return current
 }
 
+func (r *replica) unsure(id uint64) bool { return id != r.id && !r.linkTo(nodeOf(id)).sure }
+
 // welcome notes the Raft ID of a node that polls, which is how a new one asks for a seat.
 func (r *replica) welcome(asker *Standing) {
+	ours := asker.Life.GetTerm() == r.life.Term
+	if !ours || asker.Farewell != Farewell_STAYING {
+		r.lost.Ring() // it may be waiting for this life to end
+	}
 	if asker.Charter != nil && asker.Charter.Lineage != r.lineage {
 		return
 	}
-	r.linkTo(nodeOf(asker.RaftId)).raftID = asker.RaftId
+	l := r.linkTo(nodeOf(asker.RaftId))
+	l.raftID, l.sure = asker.RaftId, ours && asker.Sure
 	if r.leaderMissed = true; r.leading() { // the asker may be waiting for us to miss a dead leader
 		r.tend()
 	}
@@ -88,10 +95,10 @@ func (r *replica) tend() {
 	}
 	plan := planner{
 		self: r.id, nodes: r.config.Peers.Members(),
-		health: map[uint64]health{}, slow: map[uint64]bool{}, latest: map[vault.NodeID]uint64{},
+		health: map[uint64]health{}, slow: map[uint64]bool{}, unsure: map[uint64]bool{}, latest: map[vault.NodeID]uint64{},
 	}
 	for id, p := range r.progress() {
-		plan.health[id], plan.slow[id] = r.healthOf(id, p), r.slow(id)
+		plan.health[id], plan.slow[id], plan.unsure[id] = r.healthOf(id, p), r.slow(id), r.unsure(id)
 	}
 	for node, l := range r.links {
 		plan.latest[node] = l.raftID

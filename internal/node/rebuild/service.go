@@ -1,8 +1,8 @@
 // Package rebuild keeps a cell that is empty, or has lost the end of its log, from giving
 // wrong answers, and brings it level with its twin (R8, R16).
 //
-// A cell cannot tell from its own disks that they are current. So unless one of its nodes
-// has run all along, it compares itself with its twin before it serves, exchanges nothing
+// A cell cannot tell from its own disks that they are current. So in each of its lives it
+// compares itself with its twin before it serves, exchanges nothing
 // else with the other site until then, and marks only once cleanup is in step again.
 package rebuild
 
@@ -37,7 +37,7 @@ type Config struct {
 	Peers    site.Peers
 	Afresh   func(vault.NodeID) (to wire.Caller, done func()) // reaches a node even if it is known to be down
 	Server   wire.Registrar
-	Log      rsm.Log // with Apply as its rsm.Rebuild machine
+	Log      Log
 	Clock    *clock.Wall
 	Logger   *slog.Logger
 	Mark     *highwater.Mark // may be nil

@@ -140,7 +140,7 @@ func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Readin
 func (s *Service) readThere(ctx context.Context, request *ProbeRequest) (*Reading, error) {
 	reading, err := probeCall.Call(ctx, s.twin(), request)
 	if err == nil {
-		s.fence.Store(reading.Fence)
+		err = s.learnFence(ctx, reading.Fence)
 	}
 	return reading, err
 }

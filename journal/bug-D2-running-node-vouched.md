@@ -1,0 +1,45 @@
+# D2: One node that kept running vouched for a cell that had lost part of its log
+
+Fixed. Only sure voters count in the log, and a cell without a majority of them begins a new life, which compares itself with its twin.
+
+**How it showed.** One voter was paused while the others accepted a lock and an erasure, and then went back to older disks. The cell was healthy at once. It
+restored the erased backup, and let the locked one be erased. One old disk and one empty one were enough, with two more voters down.
+
+**Cause.** The comparison was skipped on the word of any node that had never restarted. That shows that the node has lost nothing, not that it had everything.
+Underneath, the poll allowed for one old disk among five answers, and for no vote or acknowledgement that was in flight across a rollback.
+
+**Fix.** A run of a node takes part in one *life* of its cell, and counts only once it is *sure*.
+
+- The node with the best log begins a life. It draws the token, and names as founders the runs that have just answered its poll. They are older than the
+  life, so they cannot have forgotten anything of it.
+- A later run only listens: it does not vote, confirms no read, and acknowledges only what is committed already. It is sure once an entry that it proposed has been
+  committed by the others.
+- When fewer than a majority are sure and a new life could begin, the running nodes close everything and start again. So no stage, request or cache of
+  one life reaches the next, and `rebuild` needed no new rule: it takes a cellmate's stage only in its own term, and no two lives share a term.
+- A node takes a new fence of the twin's only after a read of its own log has succeeded. Otherwise a node of an ended life could fetch the fence that was moved to shut it out.
+
+**Why a life loses nothing.** Say that node A acknowledged an entry or voted, lost that with its disk, and has become sure again through its entry E. If the same leader
+committed E, it lies after the entry, so A has that again. A candidate that holds A's old vote asked for it before E existed, so its log lacks E. E is on four
+sure voters other than A, the candidate needs three of those six, and so one of them refuses it or had voted before, and then could not have acknowledged E in the
+older term. If that voter had forgotten its vote too, the same argument applies to whichever became sure first.
+
+**Tests.** These fail without the fix:
+
+| Test | Shows |
+| --- | --- |
+| `TestR16_ACellOnOldDisksAsksItsTwinThoughANodeRanAllAlong`, `TestR16_ANodeThatRanAllAlongDoesNotVouchForAnotherHistory` | The erased backup was restored. |
+| `TestR16_AnUnsureVoterHelpsToCommitAndReadNothing` | A restarted voter counted at once. |
+| `TestR16_ANodeOfALifeThatIsOverCannotPassTheTwinsFence` | The command landed. |
+
+`TestR16_NoLifeLosesACommandWhateverHappensToDisks` puts any number of disks back and forward while messages outlive their senders. The
+[wider simulation](wider-simulation.md) does the same to whole nodes.
+
+**Cost.** One entry for each restart of a node, and a token and a bit in each envelope. When four of seven voters restart together, the other nodes restart too, and the cell
+compares itself with its twin: with the twin away it then only reads. A failed attempt to begin a life costs the node that made it a restart.
+
+**What we tried first.** The rule as first reasoned made a node sure once it was OPEN, and had the leader log a new life while the running nodes went on.
+That leaves a vote in flight: a read can make a node sure without touching any log, so the candidate still wins. And nodes that restart because of the new life
+could take away its majority, and so cause the next. Leaving before the new life begins avoids both.
+
+**What remains.** Old disks also hold an old roster. In a cell of more than eight nodes, or by a forced start, its voters could begin a life while four voters of the newest roster go on out of their reach.
+If a poll sees two confirmed lives, both end. If one has died by then, the other learns of its changes only at its next comparison.

@@ -1,0 +1,15 @@
+# D20: A current learner kept a lone site from electing a leader
+
+Fixed. The voters copy the learner's state, and begin a life from that.
+
+**How it showed.** The twin was gone, the seven voters had old disks, and the eighth node had its own. No leader was elected, with or without a forced start.
+
+**Cause.** No vote went to a log behind what the learner had committed. No voter could reach that, and only the twin could let the learner drop it.
+
+**Fix.** If the best log is on a node that cannot lead, the voters copy its state before they start. To ignore the learner would have been simpler, but in a cell
+of sixteen the nine learners can hold whole backups of which only their logs know.
+
+**Test.** `TestR16_VotersOnOldDisksCopyACurrentLearner` never settles without the fix. It has the learner restarted, and running.
+One case of `TestR8_AHistoryIsGivenUpOnlyIfItCanNeverHaveALeader` demanded that this learner drop its history. It now demands that it does not.
+
+**Cost.** One more call between nodes, `cell.Lend`.
