@@ -80,10 +80,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				folder = t.TempDir()
 			}
 			for seed := *first; seed < *first+most; seed++ {
-				if !canShow(name, drawPlan(seed)) {
+				if !canShow(name, drawPlan(seed, "")) {
 					continue
 				}
-				r, err := runChild(t.Context(), seed, name, folder)
+				r, err := runChild(t.Context(), seed, "", name, folder)
 				require.NoError(t, err)
 				for _, v := range r.Violations {
 					if t.Logf("seed %d: %s: %s", seed, v.Promise, v.Why); v.Promise == bugs()[name].breaks {

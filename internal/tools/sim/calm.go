@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/bench/history"
 )
 
@@ -30,12 +32,36 @@ func (w *world) checkCalm(ctx context.Context) {
 		time.Sleep(time.Nanosecond)
 		w.look(func(all states) { err = errors.Join(err, w.untidy(all)) })
 		if err == nil {
+			w.checkReplicas()
 			return
 		} else if time.Now().After(limit) {
 			w.fail(history.WorkResumes, "long after the faults: %v", err)
 			return
 		}
 		time.Sleep(gap)
+	}
+}
+
+// checkReplicas demands that the nodes of a cell which have applied as much have the same state.
+func (w *world) checkReplicas() {
+	for _, c := range slices.Concat(w.cells[:]...) {
+		sums := map[uint64]uint32{}
+		for _, m := range c.machines {
+			p := m.serving()
+			if p == nil {
+				continue
+			}
+			sum, applied := crc32.NewIEEE(), p.log.Applied()
+			p.log.View(func(state rsm.Reader) {
+				for key, value := range state.Scan(nil, nil) {
+					fmt.Fprintf(sum, "%q%q", key, value)
+				}
+			})
+			if other, known := sums[applied]; known && other != sum.Sum32() {
+				w.fail(history.ListingsAgree, "%v has another state than its cellmates at entry %d", m, applied)
+			}
+			sums[applied] = sum.Sum32()
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -36,6 +37,15 @@ func (p *process) OpenCell(config cells.Config) (node.Cell, error) {
 	return p.log, err
 }
 
+// Run implements node.Cell.
+func (l *log) Run(ctx context.Context) error {
+	err := l.Cell.Run(ctx)
+	if errors.Is(err, cells.ErrLifeOver) {
+		l.p.startAgain()
+	}
+	return err
+}
+
 type notingWriter struct {
 	rsm.Writer
 	wrote bool
@@ -47,7 +57,9 @@ func (w *notingWriter) Delete(key []byte)     { w.wrote = true; w.Writer.Delete(
 // observe traces and checks each command at the first node to apply it.
 func (p *process) observe(machine rsm.Machine, apply rsm.Apply) rsm.Apply {
 	return func(store rsm.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
-		if last := p.cell.applied.Load(); at.Index > last && !p.dead.Load() && p.cell.applied.CompareAndSwap(last, at.Index) {
+		// What a node replays, or has held back across old disks, may be of a history that its cell has left.
+		follows := p.current() || p.listening.Load() && p.bornIn == p.cell.era.Load()
+		if last := p.cell.applied.Load(); at.Index > last && follows && !p.dead.Load() && p.cell.applied.CompareAndSwap(last, at.Index) {
 			p.firstAt = at.Index
 		}
 		if p.firstAt != at.Index {

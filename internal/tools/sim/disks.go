@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/bench/history"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+)
+
+// images are copies of disks, all of one instant.
+type images map[*machine]*disktest.Disk
+
+// past is all the images of one site.
+type past struct {
+	began  time.Duration // by the record, when the first was taken
+	images []images
+}
+
+// A fate is what becomes of a node while others of its cell get old or empty disks.
+type fate string
+
+const (
+	oldDisk     fate = "old"
+	emptyDisk   fate = "empty"
+	restarts    fate = "restarts"
+	runsOn      fate = "runs"
+	pausedEarly fate = "paused early" // it misses all that the old disks lack
+	pausedLate  fate = "paused late"
+	downEarly   fate = "down early"
+	downLate    fate = "down late"
+)
+
+func (w *world) copyDisks(machines []*machine) images {
+	time.Sleep(time.Nanosecond) // nothing else runs at this instant
+	copies := images{}
+	for _, m := range machines {
+		copies[m] = m.disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+	w.note("site %d's disks are copied", machines[0].cell.site)
+	return copies
+}
+
+// swapDisk gives a machine that has been killed a copy of an image, or an empty disk. Its state folder is its own, or is lost.
+func (m *machine) swapDisk(image *disktest.Disk, keepsState bool) {
+	<-m.process.Load().ended
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	disk := disktest.New()
+	if image != nil {
+		disk = image.CrashClone(vfs.CrashCloneCfg{})
+		must(0, disk.RemoveAll(stateDir))
+	}
+	if keepsState {
+		must(vfs.Clone(m.disk, disk, stateDir, stateDir, vfs.CloneSync))
+	}
+	root := must(disk.OpenDir("/"))
+	must(0, root.Sync())
+	must(0, root.Close())
+	m.disk = disk
+}
+
+// drawFates strikes from two of each cell's disks to all of them. At most two nodes are away early, so that work goes on.
+func (s *striker) drawFates(at vault.Site) map[*machine]fate {
+	fates := map[*machine]fate{}
+	for _, c := range s.cells[at] {
+		struck, early := pick(s.r, 2, 3, 4, 5, 5, 6, 6, 7, 7, 7, 8), 0
+		bad := pick(s.r, []fate{oldDisk}, []fate{oldDisk}, []fate{oldDisk, oldDisk, oldDisk, emptyDisk}, []fate{oldDisk, emptyDisk}, []fate{emptyDisk})
+		others := []fate{restarts, runsOn, pausedEarly, pausedLate, downEarly, downLate}
+		if s.r.IntN(2) == 0 {
+			others = []fate{pick(s.r, others...)}
+		}
+		for i, m := range s.shuffled(c.machines) {
+			if fates[m] = pick(s.r, others...); i < struck {
+				fates[m] = pick(s.r, bad...)
+			}
+			if fates[m] == pausedEarly || fates[m] == downEarly {
+				if early++; early > vault.ParityShards {
+					fates[m] = runsOn
+				}
+			}
+		}
+	}
+	return fates
+}
+
+// putBack copies a site's disks, and after a while gives some nodes any of their images, or empty disks. The others
+// run on, restart, or are away until later. It returns once all are back. The twin is in reach until then.
+func (s *striker) putBack(at vault.Site, disks *past) {
+	machines, fates := s.site(at), s.drawFates(at)
+	those := func(wanted ...fate) []*machine {
+		return slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !slices.Contains(wanted, fates[m]) })
+	}
+	s.calmTwin(at)
+	if s.start(machines...); disks.images == nil {
+		disks.began = time.Since(s.origin)
+	}
+	disks.images = append(disks.images, s.copyDisks(machines))
+	s.pauseFor(time.Hour, those(pausedEarly))
+	s.switchOff(those(downEarly))
+	time.Sleep(s.within(200*time.Millisecond, 2*time.Second, 4*time.Second))
+
+	lostAt := time.Since(s.origin)
+	s.count("faults: old disks")
+	s.forget(at)
+	future := s.copyDisks(machines)
+	s.pauseFor(time.Hour, those(pausedLate))
+	s.switchOff(those(oldDisk, emptyDisk, restarts, downLate))
+	oneDate, keepsState, date, dealt := s.r.IntN(3) > 0, s.r.IntN(3) > 0, s.r.IntN(len(disks.images)), ""
+	for _, m := range machines {
+		if !oneDate {
+			date = s.r.IntN(len(disks.images))
+		}
+		switch dealt += fmt.Sprintf(", %v %s", m, fates[m]); fates[m] {
+		case oldDisk:
+			dealt += fmt.Sprintf(" (%d of %d)", date+1, len(disks.images))
+			m.swapDisk(disks.images[date][m], keepsState)
+		case emptyDisk:
+			m.swapDisk(nil, keepsState)
+		default:
+		}
+	}
+	disks.images = append(disks.images, future)
+	s.note("site %d is put back%s; state folders kept: %v", at, dealt, keepsState)
+	time.Sleep(s.within(10*time.Millisecond, time.Second))
+	for _, m := range machines {
+		m.cell.applied.Store(0)
+		if p := m.serving(); p != nil {
+			go p.prove()
+		}
+	}
+	s.switchOn(those(oldDisk, emptyDisk, restarts, runsOn)) // one that was to run on may have crashed
+	for _, m := range those(pausedEarly, pausedLate, downEarly, downLate) {
+		late := s.within(200*time.Millisecond, 2*time.Second, 6*time.Second)
+		s.background.Go(func() {
+			time.Sleep(late)
+			s.note("%v is back", m)
+			s.pauseFor(0, []*machine{m})
+			s.switchOn([]*machine{m})
+		})
+	}
+	s.harass(at)
+	s.awaitOpen(at)
+	s.note("site %d serves again", at)
+	s.awaitCurrent(machines)
+	s.keep(history.Loss("old disks", int(at)+1, disks.began, lostAt, time.Since(s.origin)))
+}
+
+func (w *world) switchOff(machines []*machine) {
+	for _, m := range machines {
+		m.off.Store(true)
+	}
+	w.kill(0, machines...)
+}
+
+func (w *world) switchOn(machines []*machine) {
+	for _, m := range machines {
+		m.off.Store(false)
+	}
+	w.start(machines...)
+}
+
+// harass crashes a site's leaders, or all of it, while it catches up.
+func (s *striker) harass(at vault.Site) {
+	for range pick(s.r, 0, 0, 0, 1, 3) {
+		time.Sleep(s.within(300*time.Millisecond, 1500*time.Millisecond))
+		struck := pick(s.r, []*machine{pick(s.r, s.cells[at]...).leader()}, s.site(at))
+		s.note("crash while catching up: %v", struck)
+		s.kill(s.r.IntN(2)*s.r.IntN(100), struck...)
+		time.Sleep(s.within(300 * time.Millisecond))
+		s.start(struck...)
+	}
+}
+
+func (w *world) awaitCurrent(machines []*machine) {
+	behind := func(m *machine) bool { p := m.serving(); return p == nil || !p.current() }
+	for limit := time.Now().Add(patience); !w.failed(); time.Sleep(lookGap) {
+		if at := slices.IndexFunc(machines, behind); at < 0 {
+			return
+		} else if time.Now().After(limit) {
+			w.fail(history.WorkResumes, "%v never rejoins its cell", machines[at])
+		}
+	}
+}
