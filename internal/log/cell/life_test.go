@@ -72,6 +72,7 @@ func TestR16_ANodeThatRanAllAlongCarriesNoLifeOverOldDisks(t *testing.T) {
 			}
 			c.writeThrough(rest[0], 20)
 			all := c.ackedSoFar()
+			c.until("it has what it can", func() bool { return missesTheEnd || before.Applied() >= rest[0].cell().Applied() })
 			putBack()
 			stale.side.Store(0)
 			c.start(rest...)
