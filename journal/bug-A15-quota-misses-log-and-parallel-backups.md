@@ -1,6 +1,6 @@
 # A15: Quotas missed what a source put in the log, and backups that ran side by side
 
-Partly fixed. Log entries are counted, and a site's log holds parallel commits to the quota; two that commit at different sites at the same moment can still pass it.
+Fixed. Log entries and records are counted, and the logs hold parallel commits to the quota, at one site or both.
 
 ## How it showed
 
@@ -17,17 +17,15 @@ A Begin logged the client's spans whole. A record cost 4 KiB whatever it held, a
 - Each node counts the Begins, checkpoints and withdrawals of uploads that are not committed, and refuses more past four quotas or 20,000 uploads in an hour.
 - A charge names the newest backup that it saw, and the room that was left. The log adds up those committed since, and if they took more than that room has the commit judged again.
   Entries of earlier releases have no such field, and replay as they did.
-
-## What is left
-
-The twin may not refuse a commit (R5), and each home sees the other's only once it is decided. To close that, every commit of a source with a quota would need one site's leave first.
-The overrun is at most what the other site commits during one trip across the link, and the next backup is refused. `TestAQuotaHoldsAcrossBothSites` shows it, and is expected to fail.
+- That left two commits at different sites, which is what the twelve backups were: a client takes either site, and a twin refuses no commit (R5). So a site may now fill only half of a quota by itself.
+  A commit that goes further first reserves the source in the twin's log, and waits for the twin's own commits to be decided. The twin refuses new ones until that upload has ended. If both reserve, site 0 goes ahead.
 
 ## Tests
 
-`TestAQuotaCoversWhatABeginLogs` in `internal/node`. In `quota`: `TestTheLogHoldsBackupsSideBySideToTheQuota`, `TestALargeManifestIsCharged` and `TestEntriesThatLeadToNoBackupAreLimited`.
+`TestAQuotaCoversWhatABeginLogs` and `TestAQuotaHoldsAcrossBothSites` in `internal/node`. In `quota`: `TestTheLogHoldsBackupsSideBySideToTheQuota`, `TestALargeManifestIsCharged` and `TestEntriesThatLeadToNoBackupAreLimited`.
 `TestBackupsSideBySideCannotHideFromTheSumForLong` now commits as the twin does, since the home refuses what it relied on. Its limits are the same.
 
 ## Cost
 
-A source with a quota pays a scan of its newest records in each commit, and near its quota parallel backups may commit twice over. `Charge` has two more fields.
+A source with a quota pays a scan of its newest records in each commit, and near its quota parallel backups may commit twice over.
+Past half of its quota a commit costs a trip across the link, an entry in the twin's log, and a second measuring. `Charge` has two more fields, and the catalog a command and a table.

@@ -3,21 +3,24 @@
 package node_test
 
 import (
+	"fmt"
+	"io"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
 )
 
-// Expected to fail: neither home sees the other's commit before it logs its own, and a twin refuses none (R5).
+// Neither home sees the other's commit before it logs its own, and a twin refuses none (R5).
 func TestAQuotaHoldsAcrossBothSites(t *testing.T) {
 	withSteered(t, 1, func(t *testing.T, s *steered) {
-		const quota = 400 << 10
+		const quota, each = 400 << 10, 4
 		admin := s.client("")
-		require.NoError(t, admin.SetQuota(t.Context(), client.Quota{Sources: "db", Bytes: quota}))
+		require.NoError(t, admin.SetQuota(t.Context(), client.Quota{Sources: "*", Bytes: quota}))
 		time.Sleep(5 * time.Second)
 		s.steer(func(h *heldCall) error {
 			if h.method == "twin.relay" {
@@ -25,18 +28,37 @@ func TestAQuotaHoldsAcrossBothSites(t *testing.T) {
 			}
 			return h.send()
 		})
-		var both sync.WaitGroup
-		for i, name := range siteNames {
-			both.Go(func() {
-				_, _ = s.client(name).Backup(t.Context(), noise(uint64(i), 300<<10), client.BackupOptions{Source: "db"})
-			})
+		for n, c := range []struct {
+			kib, fit int
+			stream   bool
+		}{{300, 1, true}, {120, 3, true}, {120, 3, false}, {40, 2 * each, true}, {40, 2 * each, false}} {
+			source := fmt.Sprint("db", n)
+			var all sync.WaitGroup
+			for i := range 2 * each {
+				all.Go(func() {
+					seed := uint64(n*100 + i)
+					input := noise(seed, c.kib<<10)
+					if !c.stream {
+						input = client.FromFS(oneFile{archive{1, c.kib << 10}, seed})
+					}
+					if _, err := s.client(siteNames[i%2]).Backup(t.Context(), input, client.BackupOptions{Source: source, Reread: true}); err != nil {
+						assert.ErrorContains(t, err, "quota", "%+v", c)
+					}
+				})
+			}
+			all.Wait()
+			usage, err := admin.Usage(t.Context(), source)
+			require.NoError(t, err)
+			require.LessOrEqual(t, usage.Bytes, uint64(quota), "%+v", c)
+			require.EqualValues(t, c.fit, usage.Backups, "%+v", c)
 		}
-		both.Wait()
-		usage, err := admin.Usage(t.Context(), "db")
-		require.NoError(t, err)
-		if usage.Bytes > quota {
-			t.Skipf("known to fail: %d bytes are charged under a quota of %d", usage.Bytes, quota)
-		}
-		require.NotZero(t, usage.Bytes)
 	})
 }
+
+// oneFile has contents of its own.
+type oneFile struct {
+	archive
+	seed uint64
+}
+
+func (f oneFile) Open(string) (io.ReaderAt, error) { return f.archive.Open(fmt.Sprint(f.seed)) }

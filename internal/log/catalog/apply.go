@@ -122,6 +122,8 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_NextEpoch:
 		m.logEpoch(op.NextEpoch, lingerEpochs)
 		return nil, nil
+	case *Command_Reserve:
+		return nil, m.reserve(c.Id, op.Reserve)
 	case *Command_CutOff:
 		m.cutOff(op.CutOff)
 		return nil, nil

@@ -45,6 +45,7 @@ type Command struct {
 	//	*Command_Finish
 	//	*Command_CommitGroup
 	//	*Command_Join
+	//	*Command_Reserve
 	//	*Command_Decide
 	//	*Command_Stage
 	//	*Command_Checkpoint
@@ -223,6 +224,15 @@ func (x *Command) GetJoin() *Upload {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetReserve() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return ""
 }
 
 func (x *Command) GetDecide() *Decide {
@@ -437,6 +447,11 @@ type Command_Join struct {
 	Join *Upload `protobuf:"bytes,11,opt,name=join,proto3,oneof"`
 }
 
+type Command_Reserve struct {
+	// A source, whose commits here are to wait for this upload.
+	Reserve string `protobuf:"bytes,130,opt,name=reserve,proto3,oneof"`
+}
+
 type Command_Decide struct {
 	Decide *Decide `protobuf:"bytes,12,opt,name=decide,proto3,oneof"`
 }
@@ -535,6 +550,8 @@ func (*Command_Finish) isCommand_Op() {}
 func (*Command_CommitGroup) isCommand_Op() {}
 
 func (*Command_Join) isCommand_Op() {}
+
+func (*Command_Reserve) isCommand_Op() {}
 
 func (*Command_Decide) isCommand_Op() {}
 
@@ -2340,7 +2357,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xe3\f\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x80\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
@@ -2356,7 +2373,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06finish\x18\n" +
 	" \x01(\v2\x19.lockvault.catalog.FinishH\x00R\x06finish\x12C\n" +
 	"\fcommit_group\x18\x16 \x01(\v2\x1e.lockvault.catalog.CommitGroupH\x00R\vcommitGroup\x12/\n" +
-	"\x04join\x18\v \x01(\v2\x19.lockvault.catalog.UploadH\x00R\x04join\x123\n" +
+	"\x04join\x18\v \x01(\v2\x19.lockvault.catalog.UploadH\x00R\x04join\x12\x1b\n" +
+	"\areserve\x18\x82\x01 \x01(\tH\x00R\areserve\x123\n" +
 	"\x06decide\x18\f \x01(\v2\x19.lockvault.catalog.DecideH\x00R\x06decide\x120\n" +
 	"\x05stage\x18\r \x01(\v2\x18.lockvault.catalog.StageH\x00R\x05stage\x12?\n" +
 	"\n" +
@@ -2635,6 +2653,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Finish)(nil),
 		(*Command_CommitGroup)(nil),
 		(*Command_Join)(nil),
+		(*Command_Reserve)(nil),
 		(*Command_Decide)(nil),
 		(*Command_Stage)(nil),
 		(*Command_Checkpoint)(nil),

@@ -157,6 +157,15 @@ func (m *Command_Join) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_Reserve) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_Reserve)(nil)
+	}
+	r := new(Command_Reserve)
+	r.Reserve = m.Reserve
+	return r
+}
+
 func (m *Command_Decide) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Decide)(nil)
@@ -1780,6 +1789,22 @@ func (m *Command_NextEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x5
 	i--
 	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
+func (m *Command_Reserve) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Reserve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Reserve)
+	copy(dAtA[i:], m.Reserve)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reserve)))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0x92
 	return len(dAtA) - i, nil
 }
 func (m *Batch) MarshalVT() (dAtA []byte, err error) {
@@ -3944,6 +3969,16 @@ func (m *Command_NextEpoch) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.NextEpoch))
 	return n
 }
+func (m *Command_Reserve) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Reserve)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Batch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5785,6 +5820,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Op = &Command_NextEpoch{NextEpoch: v}
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reserve", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Op = &Command_Reserve{Reserve: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
@@ -10759,6 +10826,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Op = &Command_NextEpoch{NextEpoch: v}
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reserve", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Op = &Command_Reserve{Reserve: stringValue}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)

@@ -250,7 +250,7 @@ func (m *machine) admit(id vault.BackupID, u *Upload, c *Commit) (parts [][]byte
 	if packdir.ReachesLoss(m, parts...) {
 		return nil, vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", id)
 	}
-	if err := b.Charge.settle(m, u.Source); err != nil {
+	if err := b.Charge.settle(m, m.at.Site, u.Source); err != nil {
 		return nil, err
 	}
 	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)

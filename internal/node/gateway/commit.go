@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -132,7 +133,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err := g.awaitReadable(ctx, u, word, manifest.IsStream()); err != nil {
 		return commit, err
 	}
-	charge, err := g.Quotas.Charge(ctx, u.Upload, summary.Refs, rights.parent, manifest.SizeVT())
+	charge, err := g.Quotas.Charge(ctx, quota.Backup{Upload: u.Upload, Refs: summary.Refs, ParentRefs: rights.parent, ManifestBytes: manifest.SizeVT()})
 	if err != nil {
 		return commit, err
 	}

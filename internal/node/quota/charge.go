@@ -2,6 +2,7 @@ package quota
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -22,17 +23,47 @@ const (
 	trustedPart    = 64
 )
 
+// Backup is what a charge is worked out from.
+type Backup struct {
+	*catalog.Upload
+	// Group is the one that commits it, or the zero ID.
+	Group            vault.BackupID
+	Refs, ParentRefs refset.Set
+	ManifestBytes    int
+}
+
 // Charge returns what to record with a backup, or fails as Full if that is over its quota. It gives nil
 // for a source with none. Sizes come from the packs, since those in a tree are the client's word.
 // The log holds it against any backups that are committed meanwhile.
-func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRefs refset.Set, manifestBytes int) (*catalog.Charge, error) {
-	limit := s.limitOf(u)
+func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error) {
+	limit := s.limitOf(b.Upload)
 	if limit == 0 {
 		return nil, nil
 	}
-	if err := s.checkCell(u); err != nil {
+	if err := s.checkCell(b.Upload); err != nil {
 		return nil, err
 	}
+	charge, err := s.judge(ctx, b, limit)
+	if err != nil {
+		return nil, err
+	}
+	// A site may fill half of the quota by itself.
+	if other := limit - limit/2; charge.Allowance.Bytes >= other {
+		charge.Allowance.Bytes -= other
+		return charge, nil
+	}
+	if err := s.reserve(ctx, cmp.Or(b.Group, b.ID()), b.Source); err != nil {
+		return nil, err
+	}
+	if charge, err = s.judge(ctx, b, limit); err == nil {
+		charge.Allowance.Reserved = true
+	}
+	return charge, err
+}
+
+// judge holds a backup against those that this replica lists, and allows others the rest of the quota.
+func (s *Service) judge(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
+	u, refs, parentRefs := b.Upload, b.Refs, b.ParentRefs
 	var parent, newest *catalog.Backup
 	s.config.Log.View(func(r rsm.Reader) {
 		newest = catalog.Newest(r, u.Source)
@@ -44,7 +75,7 @@ func (s *Service) Charge(ctx context.Context, u *catalog.Upload, refs, parentRef
 	if parent == nil {
 		parentRefs = nil
 	}
-	record := max(recordBytes, uint64(manifestBytes+len(refs.Encode())))
+	record := max(recordBytes, uint64(b.ManifestBytes+len(refs.Encode())))
 	allow := func(charge *catalog.Charge, total uint64) *catalog.Charge {
 		if charge.Allowance = (&catalog.Allowance{Bytes: limit - total}); newest != nil {
 			charge.Allowance.After = newest.Position()

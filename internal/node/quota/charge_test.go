@@ -68,7 +68,7 @@ func (l *laptop) prepare() (commit func(), err error) {
 	}
 	refs := inherited.Clone()
 	refs.Add(vault.Ref{Pack: packID})
-	charge, err := l.Charge(l.t.Context(), u, refs, inherited, l.manifestBytes)
+	charge, err := l.Charge(l.t.Context(), Backup{Upload: u, Refs: refs, ParentRefs: inherited, ManifestBytes: l.manifestBytes})
 	if l.unrecorded {
 		charge = nil
 	} else if l.elsewhere && err == nil {
@@ -143,8 +143,13 @@ func TestBackupsSideBySideCannotHideFromTheSumForLong(t *testing.T) {
 }
 
 func TestTheLogHoldsBackupsSideBySideToTheQuota(t *testing.T) {
-	const fit = 5
-	l := newLaptop(t, fit*perBackup)
+	const before, fit = 3, 2
+	l := newLaptop(t, (before+fit)*perBackup)
+	for range before {
+		commit, err := l.prepare()
+		require.NoError(t, err)
+		commit()
+	}
 	var commits []func()
 	for range 2 * fit {
 		commit, err := l.prepare()
@@ -157,7 +162,7 @@ func TestTheLogHoldsBackupsSideBySideToTheQuota(t *testing.T) {
 		}
 		commit()
 	}
-	require.EqualValues(t, fit*perBackup, l.used())
+	require.EqualValues(t, (before+fit)*perBackup, l.used())
 }
 
 func TestALargeManifestIsCharged(t *testing.T) {

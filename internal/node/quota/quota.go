@@ -63,6 +63,7 @@ func New(config Config) (s *Service, err error) {
 		return nil, err
 	}
 	api.SetQuota.Handle(config.Server, s.set)
+	reserveCall.Handle(config.Server, s.serveReserve)
 	api.GetUsage.Handle(config.Server, s.serveUsage)
 	return s, nil
 }

@@ -20,6 +20,8 @@ import (
 func newService(t *testing.T, quotas ...*site.Quota) *Service {
 	net := testnet.New(context.Background(), 1, 1, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply})
 	net.Map.Quotas = quotas
+	_, err := New(Config{Peers: net.Nodes[1], Server: net.Nodes[1], Log: net.Nodes[1].Log})
+	require.NoError(t, err)
 	s, err := New(Config{Peers: net.Nodes[0], Server: net.Nodes[0], Log: net.Nodes[0].Log})
 	require.NoError(t, err)
 	return s
@@ -77,7 +79,7 @@ func TestASourceAtItsQuotaMaySendOnlyASlightPartAndCommitNothing(t *testing.T) {
 	}
 	require.NoError(t, s.Admit(u, slightBytes))
 	require.ErrorIs(t, s.Admit(u, 1), vault.Full)
-	_, err := s.Charge(t.Context(), u, nil, nil, 0)
+	_, err := s.Charge(t.Context(), Backup{Upload: u})
 	require.ErrorIs(t, err, vault.Full)
 }
 
