@@ -20,7 +20,9 @@ type Listing struct {
 	ID     BackupID
 	Source string
 	// Unconfirmed means that its home site has not yet heard whether the other site committed or removed it.
-	Unconfirmed         bool
+	Unconfirmed bool
+	// Copying means that it is saved, and that the site which answered has yet to copy its key or its data.
+	Copying             bool
 	LogicalBytes, Files uint64
 	// Incomplete means that some files could not be read; Damaged, that stored data was lost.
 	Incomplete, Damaged             bool
@@ -61,7 +63,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 	}
 	l := &Listing{
 		ID: id, Source: b.Source, Unconfirmed: b.Unconfirmed, LogicalBytes: b.LogicalBytes, Files: b.Files,
-		Incomplete: b.Incomplete, Damaged: b.Damaged, ShrunkFrom: b.ShrunkFrom,
+		Incomplete: b.Incomplete, Damaged: b.Damaged, Copying: b.Copying, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 	}
 	for _, h := range b.Holds {
@@ -148,7 +150,7 @@ func askCells(ctx context.Context, m *site.Map, request *api.ListRequest, ask pa
 }
 
 func (c *Client) page(ctx context.Context, cell vault.CellID, request *api.ListRequest) (*cellPage, error) {
-	reply, err := c.anywhere(cell).With(remote.Query).List(ctx, request)
+	reply, err := api.List.Call(ctx, c.anywhere(cell).With(remote.Query), request)
 	if err == nil && len(reply.Positions) != len(reply.Backups) {
 		return nil, vault.Errorf(Failed, "cell %d sent a malformed listing", cell)
 	}

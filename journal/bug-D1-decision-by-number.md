@@ -26,10 +26,12 @@ dropped it, so "no refusal" also meant "not known". Numbers that the home alone 
 - The twin refuses a commit whose ID it has buried, and each absent member of a group that it has aborted. The home withdraws them.
 - Two commits of one upload, in two histories, differ in `order`. The one that the twin decided replaces the other.
 - A twin whose disks return with a change that it had made, and that the home went on to cancel, takes it back.
+- A client hears "no backup was made" of a commit in doubt only once the twin has logged the abort. Without the twin that is now exit 6.
 
 ## Tests
 
 `catalog/history_test.go`. Eight of its tests fail when decisions and adoptions go by number. Those with `named false` use records and decisions as 0.4.0 made them.
+`TestR5_ACommitIsDeniedOnlyOnceTheTwinHasLoggedItsAbort` in `node` covers the last rule.
 
 ## Cost
 
@@ -43,3 +45,4 @@ The old rules stay in `catalog/numbered.go`, so that old log entries replay as t
   In 24 seeds a message from a lost history landed after the receiver had gone back too, with its fence. A cell must move its own fence when it compares.
 - The simulation's planted bug `TwinLetsGo` ends a group at the twin ahead of its commit. The twin now refuses that commit, so 350 seeds found no broken promise.
   The planted bug now also has the commit matched by number, which gives it its old effect.
+- Names alone left `failed-backup-returns-committed` failing, now at both sites. The home told its client of the abort, and was killed before the twin had heard.

@@ -62,6 +62,8 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 	}
 	if l.Unconfirmed {
 		out.State = "unconfirmed"
+	} else if l.Copying {
+		out.State = "copying"
 	}
 	for _, hold := range l.Holds {
 		out.Holds = append(out.Holds, holdJSON(hold))
@@ -138,6 +140,8 @@ func remarks(l *client.Listing) string {
 	var all []string
 	if l.Unconfirmed {
 		all = append(all, "unconfirmed")
+	} else if l.Copying {
+		all = append(all, "copying")
 	}
 	if l.Incomplete {
 		all = append(all, "incomplete")

@@ -34,7 +34,7 @@ func (a *app) run(ctx context.Context, args []string) int {
 		if err == nil || vault.KindOf(err) == vault.Incomplete {
 			a.renewIfDue(ctx)
 		}
-		a.client.Close()
+		defer a.client.Close()
 	}
 	switch {
 	case err == nil:
@@ -45,7 +45,9 @@ func (a *app) run(ctx context.Context, args []string) int {
 		plainly := strings.NewReplacer(ctx.Err().Error(), "interrupted", context.Cause(ctx).Error(), "interrupted")
 		err = errors.New(plainly.Replace(err.Error()))
 	}
-	a.note("%v", err)
+	if a.note("%v", err); a.ifUnavailable != nil && vault.KindOf(err) == vault.Unavailable {
+		a.ifUnavailable(ctx)
+	}
 	return exitCode(err)
 }
 

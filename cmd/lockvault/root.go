@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -19,6 +20,8 @@ type app struct {
 	stdout, stderr io.Writer
 
 	client *client.Client // once connect has made it
+	// ifUnavailable, if set, says what else the user can do after such an error.
+	ifUnavailable func(context.Context)
 
 	// started is set once a command's own code runs. Any error before that is wrong usage.
 	started bool

@@ -224,6 +224,7 @@ func (n *node) openCatalog() (err error) {
 	})
 	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)
+	n.start(n.twin.KeepInTouch)
 	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, status.ServeRehearsals(twinChecked{n}, n.cell, &n.clock))
 	return nil
 }

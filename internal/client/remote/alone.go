@@ -2,66 +2,190 @@ package remote
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// removedPatience is how long a node that answers pings is given to look at its own disk.
-const removedPatience = 10 * time.Second
+// A cell that is out of touch with its twin marks its answers as given alone: it may be on old disks (R16), or have been
+// replaced (R8). The client may still reach both, and checks such an answer even with a site that it may not otherwise talk to.
 
-// Removed returns those of a cell's backups that a site knows to be erased or expired. It checks the other
-// site's answer when that was given alone, perhaps from old disks (R16). So it asks even a site that the
-// client may not otherwise talk to, and asks each node within reach, since one may lag.
-func (c *Cluster) Removed(ctx context.Context, s vault.Site, cell vault.CellID, ids [][]byte) (map[string]bool, error) {
-	asking, cancel := context.WithTimeout(ctx, removedPatience)
+// hearsayPatience is how long a node that answers pings is given to look at its own disk.
+const hearsayPatience = 10 * time.Second
+
+// ErrReplaced says that an answer came from a cell that is no longer the cluster's. The map now has its successor.
+var ErrReplaced = vault.Errorf(vault.Unavailable, "the nodes that answered have been replaced")
+
+// hearsay is the most that any of a cell's nodes within reach knows.
+type hearsay struct {
+	heard, compared, serving bool
+	decided, mapVersion      uint64
+	removed                  map[string]bool
+	newestMap                wire.Caller
+}
+
+// hear asks each node, since one may lag.
+func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids [][]byte) *hearsay {
+	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
 	defer cancel()
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	removed := map[string]bool{}
-	for _, node := range c.Map().Members(s, cell) {
+	h := &hearsay{removed: map[string]bool{}}
+	for _, member := range c.Map().Members(s, cell) {
 		all.Go(func() {
-			reply, _ := api.Removed.Call(asking, c.pool.At(node.Address, node.NodeID()), &api.BackupIDs{Ids: ids})
+			node := c.pool.At(member.Address, member.NodeID())
+			reply, err := api.AskNode.Call(ctx, node, &api.BackupIDs{Ids: ids})
+			if err != nil {
+				return
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, id := range reply.GetIds() {
-				removed[string(id)] = true
+			h.heard, h.compared, h.serving = true, h.compared || reply.Compared, h.serving || reply.Serving
+			h.decided = max(h.decided, reply.Decided)
+			if reply.Serving && reply.MapVersion > h.mapVersion {
+				h.mapVersion, h.newestMap = reply.MapVersion, node
+			}
+			for _, id := range reply.Removed {
+				h.removed[string(id)] = true
 			}
 		})
 	}
 	all.Wait()
-	return removed, context.Cause(ctx)
+	return h
 }
 
-// List returns a page of a cell's backups. From one that was given alone, it takes those that the other site has removed.
-func (r Route) List(ctx context.Context, request *api.ListRequest) (reply *api.ListReply, err error) {
-	var from vault.Site
-	err = r.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
-		from = s
-		reply, err = api.List.Call(ctx, node, request)
+// hearOfTwin asks the twin of a cell that has answered alone, and fails if that knows the cell to be replaced.
+func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, cell vault.CellID, ids [][]byte) (*hearsay, error) {
+	known := c.Map()
+	h := c.hear(ctx, s.Other(), cell, ids)
+	if h.mapVersion > known.Version {
+		_ = c.getMap(ctx, h.newestMap) // what the nodes have said holds without it
+	}
+	now := c.Map()
+	if !slices.ContainsFunc(known.Members(s, cell), func(n *site.Node) bool { return now.Node(n.NodeID()) != nil }) {
+		return h, ErrReplaced
+	}
+	return h, nil
+}
+
+// CheckBackup fails if a site that has offered a backup alone must not be read from.
+func (c *Cluster) CheckBackup(ctx context.Context, s vault.Site, id vault.BackupID, patience time.Duration) error {
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	h, err := c.hearOfTwin(asking, s, id.Cell(), [][]byte{id[:]})
+	switch {
+	case len(h.removed) > 0:
+		return vault.Errorf(vault.NotFound, "no such backup: %s", id)
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// Unheard reports whether the last answer that a restarted cell gave alone could not be checked with the other site.
+func (c *Cluster) Unheard() bool { return c.unheard.Load() }
+
+// answer is a reply that a cell may mark as given alone.
+type answer interface {
+	wire.Message
+	proto.Message
+	GetAlone() bool
+}
+
+// ask is Call for an answer. In place of one that is known to be old it gives the other site's or, if the route may not, fails.
+func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, reply answer) error {
+	var (
+		from  vault.Site
+		own   *api.Hearsay
+		other *hearsay
+	)
+	err := r.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
+		reply.Reset()
+		if err = node.Call(ctx, method, request, reply); err != nil || !reply.GetAlone() {
+			return err
+		}
+		if own, err = api.AskNode.Call(ctx, node, &api.BackupIDs{}); err == nil {
+			from = s
+			other, err = r.cluster.hearOfTwin(ctx, s, r.cell, backupsIn(reply))
+		}
 		return err
 	})
-	if err != nil || !reply.Alone || request.Erased || len(reply.Backups) == 0 || len(reply.Positions) != len(reply.Backups) {
-		return reply, err
+	if err != nil || !reply.GetAlone() || own.Compared {
+		return err
 	}
-	backups, positions, ids := reply.Backups, reply.Positions, make([][]byte, len(reply.Backups))
-	for i, b := range backups {
-		ids[i] = b.Id
+	r.cluster.unheard.Store(!other.heard)
+	mended, whole := dropRemoved(request, reply, other.removed)
+	old := !whole || other.decided > own.Decided+own.Undecided+mended || other.mapVersion > own.MapVersion
+	if other.compared || other.serving && old {
+		theirs := reply.ProtoReflect().New().Interface().(answer)
+		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, theirs) })
+		if err == nil && r.Reaches(from.Other()) {
+			reply.Reset()
+			proto.Merge(reply, theirs)
+			return nil
+		}
+		old = old || err == nil && protectsOtherwise(reply, theirs)
 	}
-	removed, err := r.cluster.Removed(ctx, from.Other(), r.cell, ids)
-	reply.Backups, reply.Positions = nil, nil
-	for i, b := range backups {
-		if !removed[string(b.Id)] {
-			reply.Backups, reply.Positions = append(reply.Backups, b), append(reply.Positions, positions[i])
+	if old {
+		return vault.Errorf(vault.Unavailable, "%s is behind the other site, and cannot reach it to catch up", r.cluster.Map().Sites[from].Name)
+	}
+	return context.Cause(ctx)
+}
+
+func backupsIn(reply answer) (ids [][]byte) {
+	switch reply := reply.(type) {
+	case *api.ListReply:
+		for _, b := range reply.Backups {
+			ids = append(ids, b.Id)
+		}
+	case *api.StreamReply:
+		if reply.Backup != nil {
+			ids = append(ids, reply.Backup.Id)
 		}
 	}
-	if err == nil && len(reply.Backups) == 0 && reply.More { // an empty page would end the listing
-		next := request.CloneVT()
-		next.After = positions[len(positions)-1]
-		return r.List(ctx, next)
+	return ids
+}
+
+// protectsOtherwise reports whether a current site's listing has later locks or other holds, which no count shows.
+func protectsOtherwise(reply, currentReply answer) bool {
+	ours, isListing := reply.(*api.ListReply)
+	if !isListing {
+		return false
 	}
-	return reply, err
+	current := map[string]*api.Backup{}
+	for _, b := range currentReply.(*api.ListReply).Backups {
+		current[string(b.Id)] = b
+	}
+	return slices.ContainsFunc(ours.Backups, func(b *api.Backup) bool {
+		now := current[string(b.Id)]
+		return now != nil && (now.LockedUntil > b.LockedUntil || !slices.EqualFunc(now.Holds, b.Holds, func(x, y *api.Hold) bool { return x.Name == y.Name }))
+	})
+}
+
+// dropRemoved takes backups out of a listing, and counts those whose removal its site knew nothing of.
+// What is left is no whole answer if it was a search for the newest.
+func dropRemoved(request wire.Message, reply answer, removed map[string]bool) (unknown uint64, whole bool) {
+	page, isListing := reply.(*api.ListReply)
+	switch {
+	case len(removed) == 0 || isListing && (request.(*api.ListRequest).Erased || len(page.Positions) != len(page.Backups)):
+		return 0, true
+	case !isListing || request.(*api.ListRequest).Newest:
+		return 0, false
+	}
+	for i, b := range slices.Backward(page.Backups) {
+		if !removed[string(b.Id)] {
+			continue
+		}
+		if page.Backups, page.Positions = slices.Delete(page.Backups, i, i+1), slices.Delete(page.Positions, i, i+1); !b.Unconfirmed {
+			unknown++
+		}
+	}
+	return unknown, len(page.Backups) > 0 || !page.More // an empty page would end the listing
 }

@@ -24,8 +24,9 @@ type Cluster struct {
 	sites   []vault.Site // those that it may talk to
 	spread  int          // so that clients start from different nodes
 
-	health site.Health
-	mu     sync.Mutex // guards changes of current
+	unheard atomic.Bool
+	health  site.Health
+	mu      sync.Mutex // guards changes of current
 }
 
 // New starts from the newer of m and the cached map. With a site's name, it talks only to that site.

@@ -105,22 +105,12 @@ func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) 
 	sent := clock.Boot()
 	reply, err := api.Open.Call(ctx, node, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical})
 	if err == nil && reply.Alone {
-		err = s.checkAt(ctx, site.Other())
+		err = s.cluster.CheckBackup(ctx, site, s.chunks.ID, remote.ElectionPatience)
 	}
 	if err == nil {
 		s.granted(site, sent, &lease{reply.Lease, time.Duration(reply.LeaseFor), node})
 	}
 	return reply, err
-}
-
-// checkAt fails if a site knows that the backup is gone.
-func (s *Snapshot) checkAt(ctx context.Context, site vault.Site) error {
-	id := s.chunks.ID
-	removed, err := s.cluster.Removed(ctx, site, id.Cell(), [][]byte{id[:]})
-	if len(removed) > 0 {
-		return vault.Errorf(vault.NotFound, "no such backup: %s", id)
-	}
-	return err
 }
 
 // granted counts a lease from when it was asked for, so it ends here before it ends at the site.
@@ -192,6 +182,9 @@ func (s *Snapshot) renew() error {
 		}
 		id, sent := s.leases[site].Load().id, clock.Boot()
 		reply, err := api.Lease.Call(s.ctx, node, &api.LeaseRequest{Backup: s.chunks.ID[:], Lease: id})
+		if err == nil && reply.Alone {
+			err = s.cluster.CheckBackup(s.ctx, site, s.chunks.ID, time.Duration(reply.LeaseFor)/renewalsPerLease)
+		}
 		if err != nil {
 			return s.noticeErasure(err)
 		}

@@ -41,7 +41,7 @@ func (s *Service) registerLeaderless() {
 	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
 		return &Standing{Applied: s.Log.Applied()}, nil
 	})
-	api.Removed.Handle(s.Server, fromSnapshot(s, serveRemoved))
+	api.AskNode.Handle(s.Server, fromSnapshot(s, s.serveHearsay))
 	leaderlessCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
 	leaderlessCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
 	leaderlessCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))

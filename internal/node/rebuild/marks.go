@@ -13,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
-	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
@@ -199,19 +198,4 @@ func describeLack(lack highwater.Level) string {
 		return fmt.Sprintf("is on old disks, which lack %d packs", lack.Packs)
 	}
 	return fmt.Sprintf("is on old disks, which lack %d backups and %d erasures or expiries", lack.Committed, lack.Removed)
-}
-
-// serveRemoved answers a client that the other site, which may be on old disks, has answered alone.
-func serveRemoved(_ context.Context, state rsm.Reader, request *api.BackupIDs) (*api.BackupIDs, error) {
-	reply := new(api.BackupIDs)
-	for _, raw := range request.Ids {
-		id, err := vault.ID16[vault.BackupID](raw)
-		if err != nil {
-			return nil, err
-		}
-		if catalog.WasRemoved(state, id) {
-			reply.Ids = append(reply.Ids, id[:])
-		}
-	}
-	return reply, nil
 }

@@ -111,6 +111,8 @@ type Backup struct {
 	Holds       []*Hold `protobuf:"bytes,10,rep,name=holds,proto3" json:"holds,omitempty"`
 	// A check found that some of its data is lost.
 	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// It is saved, and this site has yet to copy its key or its packs.
+	Copying bool `protobuf:"varint,110,opt,name=copying,proto3" json:"copying,omitempty"`
 	// If not 0, it has shrunk: this was the size of the source's last backup that had not (R17).
 	ShrunkFrom    uint64 `protobuf:"varint,40,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -220,6 +222,13 @@ func (x *Backup) GetHolds() []*Hold {
 func (x *Backup) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *Backup) GetCopying() bool {
+	if x != nil {
+		return x.Copying
 	}
 	return false
 }
@@ -564,7 +573,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
-	"monthNanos\"\xef\x02\n" +
+	"monthNanos\"\x89\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -580,7 +589,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"keep_until\x18\t \x01(\x03R\tkeepUntil\x12)\n" +
 	"\x05holds\x18\n" +
 	" \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x18\n" +
-	"\adamaged\x18\v \x01(\bR\adamaged\x12\x1f\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\x12\x18\n" +
+	"\acopying\x18n \x01(\bR\acopying\x12\x1f\n" +
 	"\vshrunk_from\x18( \x01(\x04R\n" +
 	"shrunkFrom\"\x81\x01\n" +
 	"\x04Hold\x12\x12\n" +

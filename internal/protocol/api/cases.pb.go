@@ -422,7 +422,9 @@ type CasesReply struct {
 	Cases []*Case                `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
 	More  bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// The date by the answering node's cell.
-	Today         int64 `protobuf:"varint,3,opt,name=today,proto3" json:"today,omitempty"`
+	Today int64 `protobuf:"varint,3,opt,name=today,proto3" json:"today,omitempty"`
+	// As in OpenReply.
+	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *CasesReply) GetToday() int64 {
 		return x.Today
 	}
 	return 0
+}
+
+func (x *CasesReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // SearchRequest looks for paths in the backups of the answering node's cell.
@@ -842,8 +851,10 @@ func (x *CasesInRequest) GetPaths() [][]byte {
 }
 
 type CasesInReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	References    []string               `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	References []string               `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	// As in OpenReply.
+	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +894,13 @@ func (x *CasesInReply) GetReferences() []string {
 		return x.References
 	}
 	return nil
+}
+
+func (x *CasesInReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // FindRequest asks a backup's cell for a page of its entries that match a pattern.
@@ -1279,8 +1297,10 @@ func (x *SourceHoldChange) GetTicket() *Ticket {
 }
 
 type SourceHoldsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Holds []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// As in OpenReply.
+	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1342,13 @@ func (x *SourceHoldsReply) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *SourceHoldsReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
@@ -1361,12 +1388,13 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"B\n" +
 	"\fCasesRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"a\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"w\n" +
 	"\n" +
 	"CasesReply\x12)\n" +
 	"\x05cases\x18\x01 \x03(\v2\x13.lockvault.api.CaseR\x05cases\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05today\x18\x03 \x01(\x03R\x05today\"\xb6\x01\n" +
+	"\x05today\x18\x03 \x01(\x03R\x05today\x12\x14\n" +
+	"\x05alone\x18n \x01(\bR\x05alone\"\xb6\x01\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x14\n" +
@@ -1394,11 +1422,12 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\">\n" +
 	"\x0eCasesInRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\fR\x05paths\".\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\"D\n" +
 	"\fCasesInReply\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\tR\n" +
-	"references\"\xba\x01\n" +
+	"references\x12\x14\n" +
+	"\x05alone\x18n \x01(\bR\x05alone\"\xba\x01\n" +
 	"\vFindRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
 	"\apattern\x18\x02 \x01(\fR\apattern\x12\x1f\n" +
@@ -1434,9 +1463,10 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"=\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"S\n" +
 	"\x10SourceHoldsReply\x12)\n" +
-	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x14\n" +
+	"\x05alone\x18n \x01(\bR\x05aloneB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_cases_proto_rawDescOnce sync.Once

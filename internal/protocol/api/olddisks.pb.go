@@ -65,6 +65,95 @@ func (x *BackupIDs) GetIds() [][]byte {
 	return nil
 }
 
+// Hearsay is what one node knows of its cell, by its own disk.
+type Hearsay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the backups asked about that were erased or have expired.
+	Removed [][]byte `protobuf:"bytes,1,rep,name=removed,proto3" json:"removed,omitempty"`
+	// Its cell has compared itself with its twin since it started.
+	Compared bool `protobuf:"varint,110,opt,name=compared,proto3" json:"compared,omitempty"`
+	// Its cell answers clients.
+	Serving    bool   `protobuf:"varint,111,opt,name=serving,proto3" json:"serving,omitempty"`
+	MapVersion uint64 `protobuf:"varint,112,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// How many commits and removals it knows to be decided, and how many more await the twin's decision.
+	Decided       uint64 `protobuf:"varint,113,opt,name=decided,proto3" json:"decided,omitempty"`
+	Undecided     uint64 `protobuf:"varint,114,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hearsay) Reset() {
+	*x = Hearsay{}
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hearsay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hearsay) ProtoMessage() {}
+
+func (x *Hearsay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hearsay.ProtoReflect.Descriptor instead.
+func (*Hearsay) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Hearsay) GetRemoved() [][]byte {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *Hearsay) GetCompared() bool {
+	if x != nil {
+		return x.Compared
+	}
+	return false
+}
+
+func (x *Hearsay) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+func (x *Hearsay) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Hearsay) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
+func (x *Hearsay) GetUndecided() uint64 {
+	if x != nil {
+		return x.Undecided
+	}
+	return 0
+}
+
 type AcceptOldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Goes into the audit trail.
@@ -77,7 +166,7 @@ type AcceptOldRequest struct {
 
 func (x *AcceptOldRequest) Reset() {
 	*x = AcceptOldRequest{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +178,7 @@ func (x *AcceptOldRequest) String() string {
 func (*AcceptOldRequest) ProtoMessage() {}
 
 func (x *AcceptOldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +191,7 @@ func (x *AcceptOldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldRequest.ProtoReflect.Descriptor instead.
 func (*AcceptOldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AcceptOldRequest) GetReason() string {
@@ -132,7 +221,7 @@ type AcceptOldReply struct {
 
 func (x *AcceptOldReply) Reset() {
 	*x = AcceptOldReply{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +233,7 @@ func (x *AcceptOldReply) String() string {
 func (*AcceptOldReply) ProtoMessage() {}
 
 func (x *AcceptOldReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +246,7 @@ func (x *AcceptOldReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldReply.ProtoReflect.Descriptor instead.
 func (*AcceptOldReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AcceptOldReply) GetForgotten() uint64 {
@@ -180,7 +269,15 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
 	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\"\x1d\n" +
 	"\tBackupIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"B\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xb2\x01\n" +
+	"\aHearsay\x12\x18\n" +
+	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
+	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
+	"\aserving\x18o \x01(\bR\aserving\x12\x1f\n" +
+	"\vmap_version\x18p \x01(\x04R\n" +
+	"mapVersion\x12\x18\n" +
+	"\adecided\x18q \x01(\x04R\adecided\x12\x1c\n" +
+	"\tundecided\x18r \x01(\x04R\tundecided\"B\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\"F\n" +
@@ -200,11 +297,12 @@ func file_internal_protocol_api_olddisks_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_olddisks_proto_rawDescData
 }
 
-var file_internal_protocol_api_olddisks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_protocol_api_olddisks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_api_olddisks_proto_goTypes = []any{
 	(*BackupIDs)(nil),        // 0: lockvault.api.BackupIDs
-	(*AcceptOldRequest)(nil), // 1: lockvault.api.AcceptOldRequest
-	(*AcceptOldReply)(nil),   // 2: lockvault.api.AcceptOldReply
+	(*Hearsay)(nil),          // 1: lockvault.api.Hearsay
+	(*AcceptOldRequest)(nil), // 2: lockvault.api.AcceptOldRequest
+	(*AcceptOldReply)(nil),   // 3: lockvault.api.AcceptOldReply
 }
 var file_internal_protocol_api_olddisks_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -225,7 +323,7 @@ func file_internal_protocol_api_olddisks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_olddisks_proto_rawDesc), len(file_internal_protocol_api_olddisks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,9 +130,11 @@ func (x *UsageRequest) GetSource() string {
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for no quota.
-	Limit         uint64 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
-	Bytes         uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Backups       uint64 `protobuf:"varint,3,opt,name=backups,proto3" json:"backups,omitempty"`
+	Limit   uint64 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Bytes   uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Backups uint64 `protobuf:"varint,3,opt,name=backups,proto3" json:"backups,omitempty"`
+	// As in OpenReply.
+	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Usage) GetBackups() uint64 {
 	return 0
 }
 
+func (x *Usage) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 var File_internal_protocol_api_quota_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_quota_proto_rawDesc = "" +
@@ -198,11 +207,12 @@ const file_internal_protocol_api_quota_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"&\n" +
 	"\fUsageRequest\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\"M\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\"c\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
-	"\abackups\x18\x03 \x01(\x04R\abackupsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\abackups\x18\x03 \x01(\x04R\abackups\x12\x14\n" +
+	"\x05alone\x18n \x01(\bR\x05aloneB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_quota_proto_rawDescOnce sync.Once

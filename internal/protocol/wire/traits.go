@@ -29,7 +29,7 @@ const (
 	Recovery
 	// NeedsLeader is refused at once by a node that cannot come to have a leader, so that the client has time left for others.
 	NeedsLeader
-	// NeedsTwin begins a change, or a change is decided on it. A cell that serves without its twin refuses it.
+	// NeedsTwin begins a change, or a change is decided on it, and so cannot succeed without the twin.
 	NeedsTwin
 	// Leased goes on with a restore that was opened, so the cell need not ask its twin again whether it is current.
 	Leased

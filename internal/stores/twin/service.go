@@ -80,7 +80,8 @@ type Service struct {
 	behind      *batch.Batcher[[]byte, bool]
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
-	fence       atomic.Uint64 // the twin's, as of the last probe
+	fence       atomic.Uint64             // the twin's, as of the last probe
+	touched     atomic.Pointer[time.Time] // when the last call that the twin answered was sent
 	rolling     singleflight.Group
 	calendar    calendar
 	denials     denials
@@ -114,6 +115,7 @@ func New(config Config) (*Service, error) {
 	changeCall.Handle(on, s.serveChange)
 	precedentCall.Handle(on, s.servePrecedent)
 	s.registerTickets()
+	touchCall.Handle(on, s.serveTouch)
 	erasingCall.Handle(on, s.serveErasingHere)
 	api.Erasing.Handle(on, s.serveErasing)
 	reinstateCall.Handle(on, s.reinstate)

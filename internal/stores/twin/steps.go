@@ -185,6 +185,11 @@ func (s *Service) Outcome(ctx context.Context, id vault.BackupID) (*api.Backup, 
 			return nil, vault.Errorf(vault.Busy, "upload %s has only now been committed", id)
 		case catalog.Removed:
 			return &api.Backup{Id: id[:]}, nil
+		default:
+			// Only the twin can make an abort final: this home may have logged the commit on disks that will return (R16).
+			if err := s.RollForward(ctx, id); err != nil {
+				return nil, unknownCommit(id, err)
+			}
 		}
 	}
 	return backup, err

@@ -1,0 +1,29 @@
+package rebuild
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// serveHearsay answers a client that is checking an answer which one of the two sites gave alone (R16).
+func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api.BackupIDs) (*api.Hearsay, error) {
+	level, open := levelOf(state), catalog.CountUndecided(state)
+	reply := &api.Hearsay{
+		Compared: s.Compared(), Serving: s.Stage() > Stage_CLOSED, MapVersion: s.Peers.Map().Version,
+		Decided: level.Committed + level.Removed - open.Commits, Undecided: open.Commits + open.Removals + open.Copies,
+	}
+	for _, raw := range request.Ids {
+		id, err := vault.ID16[vault.BackupID](raw)
+		if err != nil {
+			return nil, err
+		}
+		if catalog.WasRemoved(state, id) {
+			reply.Removed = append(reply.Removed, id[:])
+		}
+	}
+	return reply, nil
+}

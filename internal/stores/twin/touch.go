@@ -1,0 +1,58 @@
+package twin
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A cell that is cut off cannot tell whether it has been replaced, and its successor may have erased backups since (R8).
+// So a node's word needs no checking only for a while after the twin, which refuses a replaced node, last answered it.
+
+const (
+	touchGap   = time.Second
+	inTouchFor = 4 * time.Second
+)
+
+var touchCall = wire.NewMethod[api.Empty, api.Empty]("twin.touch", vault.RoleNode, wire.Ordinary)
+
+// KeepInTouch calls the twin until ctx ends.
+func (s *Service) KeepInTouch(ctx context.Context) {
+	ticker := time.NewTicker(touchGap)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		asking, cancel := context.WithTimeout(ctx, inTouchFor)
+		sent := time.Now()
+		if _, err := touchCall.Call(asking, s.twin(), &api.Empty{}); err == nil {
+			s.touched.Store(&sent)
+		}
+		cancel()
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// serveTouch answers only with the cell's quorum, since a node that is cut off may not know of a replacement.
+func (s *Service) serveTouch(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.Empty, error) {
+	return &api.Empty{}, vault.NoEffect(s.config.Log.Barrier(ctx))
+}
+
+// InTouch reports whether the twin has lately taken this node for a member of the cluster.
+func (s *Service) InTouch() bool {
+	last := s.touched.Load()
+	return last != nil && time.Since(*last) < inTouchFor
+}
+
+// earlierLeasesHeld is how long after this node's start a restore may still rely on a lease that it knows nothing of:
+// one of its own cell, or one that a replaced cell gave before it noticed that it was out of touch.
+func (s *Service) earlierLeasesHeld() time.Duration {
+	if m := s.config.Peers.Map(); int(m.NextNode()) > len(m.Nodes)+1 {
+		return touchGap + inTouchFor + leaseHeld
+	}
+	return leaseHeld
+}
