@@ -138,17 +138,19 @@ func changesOf(r rsm.Reader, b *Backup) *Backup {
 	}
 }
 
-// level gives a live backup the changes of the other site's record, and drops its intent. If each has some that the other
-// lacks, as after both sites went back at once, it keeps the holds of both, in a record that descends from the other's.
+// level gives a live backup the changes of the other site's record, and drops its intent. It keeps its own lock if that
+// is later, and its own holds too if each record has changes that the other lacks, as after both sites went back at once.
+// The result then descends from the other's record, so that the other site takes it up in turn.
 func (m *machine) level(b, theirs *Backup) {
-	if b.History != nil && b.Reinstated == theirs.Reinstated && !theirs.History.includes(standingOf(b, false)) {
+	forked := b.History != nil && b.Reinstated == theirs.Reinstated && !theirs.History.includes(standingOf(b, false))
+	if forked || theirs.History != nil && b.Lock.GetUntil() > theirs.Lock.GetUntil() {
 		theirs = theirs.CloneVT()
 		for _, hold := range b.Holds {
-			if theirs.holdNamed(hold.Name) < 0 {
+			if forked && theirs.holdNamed(hold.Name) < 0 {
 				theirs.Holds = append(theirs.Holds, hold)
 			}
 		}
-		theirs.History = theirs.History.with(theirs.History.Count+1, (b.History.last()+theirs.History.last())|1)
+		theirs.History = theirs.History.with(theirs.History.Count+1, (b.History.last()+theirs.History.last()+2)|1)
 	}
 	if in := GetIntent(m, b.ID()); in != nil {
 		m.dropCopy(in)

@@ -176,6 +176,18 @@ func TestR5_AChangeThatTheHomeCancelledIsUndoneWhenTheTwinsDisksReturn(t *testin
 	}
 }
 
+func TestR13_ALockThatReturnsWithTheTwinsDisksReachesTheHome(t *testing.T) {
+	w := newWorld(t)
+	id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+	w.intend(id, w.lockFor(year))
+	w.askTwin(id, false) // and the answer is lost
+	real := w.mount(west, new(rsm.Mem))
+	w.do(east, w.askTwin(id, true))
+	w.mount(west, real)
+	require.Equal(t, vault.Locked, w.erase(id))
+	require.Equal(t, GetBackup(w.at(west), id).Lock.Until, GetBackup(w.at(east), id).GetLock().GetUntil())
+}
+
 func TestR16_HoldsOfTwoHistoriesAreBothKept(t *testing.T) {
 	for returns := range vault.Site(vault.Sites) {
 		for extra := range 3 {
