@@ -81,7 +81,7 @@ type OpenReply struct {
 	Lease    uint64                 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The lease lasts this many nanoseconds from when the request was sent.
 	LeaseFor int64 `protobuf:"varint,4,opt,name=lease_for,json=leaseFor,proto3" json:"lease_for,omitempty"`
-	// The cell has not heard from its twin since it started, so the client asks the other site too (R16).
+	// The cell has not heard from its twin lately, or since it started, so the client asks the other site too (R8, R16).
 	Alone         bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -215,8 +215,10 @@ func (x *LeaseRequest) GetRelease() bool {
 }
 
 type LeaseReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LeaseFor      int64                  `protobuf:"varint,1,opt,name=lease_for,json=leaseFor,proto3" json:"lease_for,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LeaseFor int64                  `protobuf:"varint,1,opt,name=lease_for,json=leaseFor,proto3" json:"lease_for,omitempty"`
+	// As in OpenReply.
+	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *LeaseReply) GetLeaseFor() int64 {
 		return x.LeaseFor
 	}
 	return 0
+}
+
+func (x *LeaseReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -734,9 +743,11 @@ func (x *StreamRequest) GetUntil() int64 {
 type StreamReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if there is none.
-	Backup        *Backup `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	Position      []byte  `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	MapVersion    uint64  `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Backup     *Backup `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Position   []byte  `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	MapVersion uint64  `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// As in OpenReply.
+	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +803,13 @@ func (x *StreamReply) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *StreamReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 var File_internal_protocol_api_restore_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_restore_proto_rawDesc = "" +
@@ -809,10 +827,11 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\")\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"?\n" +
 	"\n" +
 	"LeaseReply\x12\x1b\n" +
-	"\tlease_for\x18\x01 \x01(\x03R\bleaseFor\"w\n" +
+	"\tlease_for\x18\x01 \x01(\x03R\bleaseFor\x12\x14\n" +
+	"\x05alone\x18n \x01(\bR\x05alone\"w\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x12\n" +
 	"\x04refs\x18\x02 \x01(\fR\x04refs\x12\x1a\n" +
@@ -846,12 +865,13 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\rStreamRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"y\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\x8f\x01\n" +
 	"\vStreamReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersionB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"mapVersion\x12\x14\n" +
+	"\x05alone\x18n \x01(\bR\x05aloneB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_restore_proto_rawDescOnce sync.Once
