@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,18 +76,35 @@ func (s *Service) catchUp(ctx context.Context, from *vault.Identity, notice *Not
 	return nil
 }
 
-// serveInform runs on a leader. A member that it cannot reach cannot pass a barrier, and so serves nothing.
+// serveInform runs on a leader. A member that it cannot reach serves nothing once its lease has run out, until the others have shown it the map.
 func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice *Notice) (*Noted, error) {
 	if err := s.catchUp(ctx, from, notice); err != nil {
 		return nil, err
 	}
 	peers := s.config.Peers
 	var members errgroup.Group
+	var missed atomic.Bool
+	var informed atomic.Int64 // voters
+	voters := s.config.Log.Voters()
 	for _, member := range peers.Members() {
-		members.Go(func() error { return s.bringUp(ctx, member, notice.Version) })
+		members.Go(func() error {
+			down, err := s.bringUp(ctx, member, notice.Version)
+			if down {
+				missed.Store(true)
+			} else if slices.Contains(voters, member.NodeID()) {
+				informed.Add(1)
+			}
+			return err
+		})
 	}
 	if err := members.Wait(); err != nil {
 		return nil, vault.Rekind(vault.Unavailable, err)
+	}
+	if informed.Load() <= int64(len(voters)/2) {
+		return nil, vault.Errorf(vault.Unavailable, "%s cannot reach most of its cell", peers.Self().Name)
+	}
+	if missed.Load() && !pace.Sleep(ctx, leaseLife) {
+		return nil, vault.Errorf(vault.Unavailable, "a node of %s's cell may still go by its old map", peers.Self().Name)
 	}
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, vault.NoEffect(err)
@@ -97,17 +115,17 @@ func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice 
 	return &Noted{}, nil
 }
 
-// bringUp returns nil once a member has a version of the map, or is down.
-func (s *Service) bringUp(ctx context.Context, member *site.Node, version uint64) error {
+// bringUp succeeds once a member has a version of the map, or is down.
+func (s *Service) bringUp(ctx context.Context, member *site.Node, version uint64) (down bool, _ error) {
 	to := s.config.Peers.Node(member.NodeID())
 	for offered := false; ; offered = true {
 		switch reply, err := fetchMethod.Call(ctx, to, &FetchRequest{Have: math.MaxUint64}); {
 		case err != nil && wire.Down(to), err == nil && reply.Version >= version:
-			return nil
+			return err != nil, nil
 		case err != nil:
-			return err
+			return false, err
 		case offered:
-			return vault.Errorf(vault.Unavailable, "%s has not taken up the map", member.Name)
+			return false, vault.Errorf(vault.Unavailable, "%s has not taken up the map", member.Name)
 		}
 		_, _ = offerMethod.Call(ctx, to, &Offer{Map: s.Map()}) // a node whose disk is full fails, and uses the map all the same
 	}

@@ -46,6 +46,7 @@ type Service struct {
 
 	clientsNeed   atomic.Uint64
 	confirmations *batch.Batcher[struct{}, struct{}]
+	lease         lease
 
 	taking pace.Lock
 	saved  uint64 // the version that a restart would find
@@ -66,6 +67,7 @@ func New(config Config) (*Service, error) {
 		return &api.GetMapReply{Map: s.Map()}, nil
 	})
 	s.confirmations = batch.New(confirmLimits, s.confirmBatch)
+	s.lease.renewals = batch.New(leaseLimits, s.renewLease)
 	api.CurrentMap.Handle(config.Server, s.serveCurrent)
 	confirmMethod.Handle(config.Server, s.serveConfirm)
 	enforceMethod.Handle(config.Server, s.serveEnforce)
