@@ -9,6 +9,7 @@ Every backup since the snapshot was listed, and none opened.
 
 **Fix.** `keys/proof.go` demands a proof, and keeps the shard for want of one. The cell's own records count only once it has compared itself with its twin, since
 an old log goes on: it times out uploads that became backups, and replaces secrets that the right disks name. Shards of packs got the same rule.
+A cell that is made again from its twin takes up the secrets that its nodes still hold, instead of drawing new ones. So disks that were only not mounted still open their keys afterwards.
 
 Every place that destroys something, and what it demands:
 
@@ -28,10 +29,13 @@ Every place that destroys something, and what it demands:
 | A state that fails its checks | `cell/disk.go` | It is set aside, and removed once the node has a sound one. |
 | A high-water mark's level | `rebuild.resetMark` | The cell is current (D9). |
 
-**Tests.** `TestR14_AStartOnOldDataDestroysNoKeyOfALaterBackup`, alone and beside a twin that is as old, and `TestR16_AStartOnOldDisksDropsNoShardOfALaterPack`. They fail without the fix.
+**Tests.** `TestR14_AStartOnOldDataDestroysNoKeyOfALaterBackup`, alone and beside a twin that is as old, `TestR14_ARebuildLeavesTheKeysThatUnmountedDisksName` and `TestR16_AStartOnOldDisksDropsNoShardOfALaterPack`. They fail without the fix.
 
 **Cost.** A shard that no proof ever covers stays, at 64 bytes. A node that finds one reads all records at its start and in the hourly scrub. A cell that serves alone keeps
 shards of packs that it does not know, and closed secrets of live backups, until its twin is back or replaced.
 
-**What failed.** "Destroy what has a tombstone" is too wide: an old log buries uploads that became backups. "Destroy the rest once the cell has compared itself" is too wide as
+A rebuild makes one more call to each node for each batch of keys. If a holder of an earlier secret is down, it waits 20 s; after that the key gets a fresh secret, and the unmounted disks need the twin for it.
+
+**What failed.** Keeping earlier secrets beside the new ones: no repair would move their shards, so four could leave the cell with removed nodes, and outlive an erasure.
+"Destroy what has a tombstone" is too wide: an old log buries uploads that became backups. "Destroy the rest once the cell has compared itself" is too wide as
 well: the twin may be as old.

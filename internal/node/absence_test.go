@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -108,6 +109,35 @@ func TestR14_AStartOnOldDataDestroysNoKeyOfALaterBackup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The cell is made again from its twin, which is then lost. The disks that were not mounted must still do.
+func TestR14_ARebuildLeavesTheKeysThatUnmountedDisksName(t *testing.T) {
+	t.Parallel()
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		east := s.site(0)
+		s.keepKeysApart(east)
+		ids := []client.BackupID{s.save("east", "here"), s.save("west", "there")}
+		s.halt(east)
+		disks := s.swapData(east, nil)
+		s.boot(east)
+		s.healthy()
+		time.Sleep(settleTime)
+		status, err := s.client("").Status(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, len(ids)*vault.TotalShards, status.Sites[0].KeySlots)
+		s.halt(s.site(1))
+		for _, data := range [][]*disktest.Disk{nil, disks} {
+			if data != nil {
+				s.halt(east)
+				s.swapData(east, data)
+				s.bootAndSettle(east)
+			}
+			for _, id := range ids {
+				require.NoError(t, s.readAt("east", id))
+			}
+		}
+	})
 }
 
 // Only the logs go back, so every disk has shards that its log does not know.

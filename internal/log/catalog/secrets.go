@@ -81,7 +81,7 @@ func (m *machine) revise(id vault.BackupID, c *Revise) error {
 		if b.Wraps[m.at.Site].GetSecret() == secret {
 			return nil
 		}
-		// A secret that has closed never opens again, so being the fresh one is proof enough.
+		// A secret that this log has closed never opens again, so being the fresh one is proof enough.
 		current = secret != 0 && secret == b.FreshSecret
 		b.Wraps[m.at.Site], b.FreshSecret = change.SwitchSecret, 0
 	default:

@@ -36,6 +36,7 @@ const (
 func (s *Service) register() {
 	storeCall.Handle(s.Server, s.serveStore)
 	fetchCall.Handle(s.Server, s.serveFetch)
+	foundCall.Handle(s.Server, s.serveFound)
 	destroyCall.Handle(s.Server, s.serveDestroy)
 	wrapCall.Handle(s.Server, s.serveWrap)
 	lacksCall.Handle(s.Server, s.serveLacks)

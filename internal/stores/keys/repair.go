@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -187,13 +188,18 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	if _, err := Unseal(&key, b.ID(), b.SealedManifest); err != nil {
 		return err
 	}
-	secret := newSecretName()
+	wrap, err := s.foundWrap(ctx, b, &key)
+	if err != nil {
+		return err
+	}
+	secret := cmp.Or(wrap.GetSecret(), newSecretName())
 	if _, err := s.Log.Propose(ctx, rsm.Catalog, catalog.OpenSecretCommand(b, secret)); err != nil {
 		return err
 	}
-	wrap, err := s.rewrites.Do(ctx, namedKey{b.ID(), key, secret}, 1)
-	if err != nil {
-		return err
+	if wrap == nil {
+		if wrap, err = s.rewrites.Do(ctx, namedKey{b.ID(), key, secret}, 1); err != nil {
+			return err
+		}
 	}
 	// An erasure that came before these shards has not destroyed them. They are useless unless the wrap is logged.
 	if err := s.Log.Barrier(ctx); err != nil {
