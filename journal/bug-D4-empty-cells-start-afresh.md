@@ -9,9 +9,10 @@ cell was empty, cleanup took the other cells' packs. If only a cell of packs was
 
 **Fix.** The mark says that its cell has served. Without marks, key shards in use say the same, and so do other cells of the site that have seen a cleanup cycle. Two
 empty cells with any such sign stay closed, so they mark nothing and lower nothing. `site accept-old --afresh` is the way on. It needs both halves to answer, is audited as
-`start-afresh`, and still spares the keys (D5). An empty cell with a whole twin rebuilds as before.
+`start-afresh`, and still spares the keys (D5). The cell then logs as lost what other cells' backups need of it, so `status` says `data-lost`. An empty cell with a whole twin rebuilds as before.
 
-**Tests.** `TestR16_CellsThatHaveServedDoNotStartEmptyByThemselves`, `TestR9_AnEmptyCatalogCellHasNoOtherCellSwept` and
+**Tests.** `TestR16_ACellOfPacksThatIsOldOrEmptyAtBothSitesWaitsAndThenShowsItsLoss`,
+`TestR16_CellsThatHaveServedDoNotStartEmptyByThemselves`, `TestR9_AnEmptyCatalogCellHasNoOtherCellSwept` and
 `TestR16_TheOperatorsWordStartsEmptyCellsAfreshAndSparesTheirKeys`. They fail without the fix.
 
 **Cost.** The mark's format is version 2. A mark of version 1 counts as "has served", so a cell that was added under 0.4.0 and never started needs `--afresh` once.

@@ -12,7 +12,7 @@ hear decided, since the twin counts them first. The operator's word covers both 
 The marks now count commits and packs too, so that a site alone on old disks gives no old `latest` (D11), and a cell of packs can tell that it is old. They leave out commits that await the twin's
 decision: an emptied cell could never reach a mark that counted those. Packs are counted by each log for itself, so the twin hears only by how many a cell is short.
 
-**Tests.** `TestR16_ATwinWithoutMarksDoesNotOpenASiteThatIsBehindItsOwn`, `TestR16_ACellThatHasForgottenABackupDoesNotServeAlone`, `TestR16_ACellOfPacksThatIsOldAtBothSitesDoesNotServe` and
+**Tests.** `TestR16_ATwinWithoutMarksDoesNotOpenASiteThatIsBehindItsOwn`, `TestR16_ACellThatHasForgottenABackupDoesNotServeAlone`, `TestR16_ACellOfPacksThatIsOldOrEmptyAtBothSitesWaitsAndThenShowsItsLoss` and
 `TestR16_TheOperatorsWordCoversOneLoss` fail without the fix. `TestR8_AnEmptiedCellIsRebuiltThoughItsTwinNeverHeardOfItsLastCommit` guards against closing too much.
 
 **Cost.** A site alone on old disks that has forgotten only backups used to serve, and now needs `accept-old`. A busy node writes 30 bytes to its state folder up to 200 times a second, and syncs them once a second.

@@ -303,29 +303,53 @@ func TestR16_ACellThatHasForgottenABackupDoesNotServeAlone(t *testing.T) {
 	})
 }
 
-func TestR16_ACellOfPacksThatIsOldAtBothSitesDoesNotServe(t *testing.T) {
+// losePacks gives the second cell old or empty data folders at both sites, which lack a pack of the first cell's backup.
+func (s *steered) losePacks(emptied bool) {
+	second := slices.Concat(s.site(0)[config.MinCellNodes:], s.site(1)[config.MinCellNodes:])
+	packs := func() (count uint64) {
+		time.Sleep(time.Second)
+		s.view(second[0], func(r rsm.Reader) { count = packdir.Sum(r).Packs })
+		return count
+	}
+	source := "a"
+	for s.save("", source).Cell() != 0 { // so that no mark of the second cell counts a commit
+		source += "a"
+	}
+	old := s.copyDisks(second)
+	for i, before := uint64(0), packs(); packs() == before; i++ {
+		_, err := s.client("").Backup(s.t.Context(), noise(i, 2<<20), client.BackupOptions{Source: source})
+		require.NoError(s.t, err)
+	}
+	if s.halt(second); emptied {
+		old = nil
+	}
+	s.swapData(second, old)
+	s.bootAndSettle(second)
+}
+
+func TestR16_ACellOfPacksThatIsOldOrEmptyAtBothSitesWaitsAndThenShowsItsLoss(t *testing.T) {
 	t.Parallel()
-	withSteered(t, 2, func(t *testing.T, s *steered) {
-		second := slices.Concat(s.site(0)[config.MinCellNodes:], s.site(1)[config.MinCellNodes:])
-		packs := func() (count uint64) {
-			time.Sleep(time.Second)
-			s.view(second[0], func(r rsm.Reader) { count = packdir.Sum(r).Packs })
-			return count
-		}
-		source := "a"
-		for s.save("", source).Cell() != 0 { // so that no mark of the second cell counts a commit
-			source += "a"
-		}
-		old := s.copyDisks(second)
-		for i, before := uint64(0), packs(); packs() == before; i++ {
-			_, err := s.client("").Backup(t.Context(), noise(i, 2<<20), client.BackupOptions{Source: source})
-			require.NoError(t, err)
-		}
-		s.halt(second)
-		s.swapData(second, old)
-		s.bootAndSettle(second)
-		s.requireProblem("", "packs. Bring")
-	})
+	for problem, emptied := range map[string]bool{"packs. Bring": false, "empty at both sites": true} {
+		t.Run(problem, func(t *testing.T) {
+			withSteered(t, 2, func(t *testing.T, s *steered) {
+				s.losePacks(emptied)
+				s.requireProblem("", problem)
+				var err error
+				if emptied {
+					_, err = s.client("").StartAfresh(t.Context(), "east", "the disks are gone")
+				} else {
+					_, err = s.client("").AcceptOld(t.Context(), "east", "the disks are gone")
+				}
+				require.NoError(t, err)
+				time.Sleep(settleTime)
+				status, err := s.client("").Status(t.Context())
+				require.NoError(t, err)
+				for _, at := range status.Sites {
+					require.Positive(t, at.LostPacks, at.Name)
+				}
+			})
+		})
+	}
 }
 
 // A word that stayed in the log would excuse the next loss too.
