@@ -37,7 +37,7 @@ type search struct {
 // the backup's top or, with a first slash, from its source's root. Otherwise it must match the name.
 //
 // The servers search, so the compliance role is enough, and entries come without content, inode numbers or
-// extended attributes. Backups that go meanwhile are passed over. The audit trail gets one entry.
+// extended attributes. Backups that go meanwhile are passed over, and one that is redacted has its copy searched. The audit trail gets one entry.
 func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, found func(*Listing, *Entry) error) error {
 	if _, err := api.ParsePattern(pattern, options.IgnoreCase); err != nil {
 		return err
@@ -91,6 +91,12 @@ func (c *Client) nextPage(ctx context.Context, s *search) {
 
 func (c *Client) report(ctx context.Context, s *search, found func(*Listing, *Entry) error) error {
 	for <-s.asked; s.err == nil; c.nextPage(ctx, s) {
+		if copied, none := vault.ID16[BackupID](s.page.ReplacedBy); none == nil {
+			listing := *s.backup // the copy has its source and its date
+			listing.ID = copied
+			s.backup, s.request.Backup, s.request.From = &listing, copied[:], nil
+			continue
+		}
 		for _, match := range s.page.Matches {
 			if err := found(s.backup, match.Entry()); err != nil {
 				return err

@@ -1004,8 +1004,10 @@ type FindReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Matches []*Match               `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"`
 	// Empty on the last page.
-	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	Ticket        []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Next   []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Ticket []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// In place of a page: the backup has been redacted, and this copy stands for it.
+	ReplacedBy    []byte `protobuf:"bytes,110,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1059,13 @@ func (x *FindReply) GetNext() []byte {
 func (x *FindReply) GetTicket() []byte {
 	if x != nil {
 		return x.Ticket
+	}
+	return nil
+}
+
+func (x *FindReply) GetReplacedBy() []byte {
+	if x != nil {
+		return x.ReplacedBy
 	}
 	return nil
 }
@@ -1436,11 +1445,13 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x16\n" +
-	"\x06ticket\x18\a \x01(\fR\x06ticket\"g\n" +
+	"\x06ticket\x18\a \x01(\fR\x06ticket\"\x88\x01\n" +
 	"\tFindReply\x12.\n" +
 	"\amatches\x18\x01 \x03(\v2\x14.lockvault.api.MatchR\amatches\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\xe9\x02\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12\x1f\n" +
+	"\vreplaced_by\x18n \x01(\fR\n" +
+	"replacedBy\"\xe9\x02\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +

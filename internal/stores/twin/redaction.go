@@ -4,16 +4,25 @@ import (
 	"context"
 	"errors"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // Protection returns a function that says why this site would refuse to erase a backup now,
 // or nil. It also makes this node's next read linearizable.
 func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalog.Refusal, error) {
-	here, err := s.probe(ctx, &ProbeRequest{Tick: true})
+	var here *Reading
+	err := pace.Retry(ctx, site.ElectionPatience, func() (err error) {
+		wanted := s.config.Peers.Map().HoldsRevision
+		if here, err = s.probe(ctx, &ProbeRequest{Tick: true}); err == nil && here.HoldsRevision < wanted {
+			return vault.Errorf(vault.Unavailable, "the cell has yet to learn of a change to the holds on sources") // it may be a release
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
