@@ -69,7 +69,8 @@ type shape struct {
 	clientBytes     int64
 	uploadTimeout   time.Duration
 	cleanupInterval time.Duration
-	capacity        uint64 // of each node
+	deadline        time.Duration // of compaction
+	capacity        uint64        // of each node
 	mount           func(vfs.FS) vfs.FS
 }
 
@@ -79,7 +80,7 @@ func newClusterOf(t *testing.T, shape shape) *cluster {
 	if shape.mount == nil {
 		shape.mount = func(disk vfs.FS) vfs.FS { return disk }
 	}
-	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: cmp.Or(shape.uploadTimeout, 10*time.Second), CleanupInterval: shape.cleanupInterval}
+	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: cmp.Or(shape.uploadTimeout, 10*time.Second), CleanupInterval: shape.cleanupInterval, CompactionDeadline: shape.deadline}
 	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
 	for s, name := range siteNames {
 		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})

@@ -311,6 +311,7 @@ type MarksReply struct {
 	Live    [][]byte `protobuf:"bytes,1,rep,name=live,proto3" json:"live,omitempty"`
 	Erased  [][]byte `protobuf:"bytes,4,rep,name=erased,proto3" json:"erased,omitempty"`
 	Expired [][]byte `protobuf:"bytes,5,rep,name=expired,proto3" json:"expired,omitempty"`
+	Spared  [][]byte `protobuf:"bytes,140,rep,name=spared,proto3" json:"spared,omitempty"`
 	// Names the snapshot, so that pages of two are never mixed.
 	Marking uint64 `protobuf:"varint,2,opt,name=marking,proto3" json:"marking,omitempty"`
 	// Zero on the last page.
@@ -369,6 +370,13 @@ func (x *MarksReply) GetErased() [][]byte {
 func (x *MarksReply) GetExpired() [][]byte {
 	if x != nil {
 		return x.Expired
+	}
+	return nil
+}
+
+func (x *MarksReply) GetSpared() [][]byte {
+	if x != nil {
+		return x.Spared
 	}
 	return nil
 }
@@ -595,12 +603,13 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\amarking\x18\x03 \x01(\x04R\amarking\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\rR\x04next\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x06 \x01(\fR\x02to\"\xb3\x01\n" +
+	"\x02to\x18\x06 \x01(\fR\x02to\"\xcc\x01\n" +
 	"\n" +
 	"MarksReply\x12\x12\n" +
 	"\x04live\x18\x01 \x03(\fR\x04live\x12\x16\n" +
 	"\x06erased\x18\x04 \x03(\fR\x06erased\x12\x18\n" +
-	"\aexpired\x18\x05 \x03(\fR\aexpired\x12\x18\n" +
+	"\aexpired\x18\x05 \x03(\fR\aexpired\x12\x17\n" +
+	"\x06spared\x18\x8c\x01 \x03(\fR\x06spared\x12\x18\n" +
 	"\amarking\x18\x02 \x01(\x04R\amarking\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12\x12\n" +
 	"\x04none\x18\x06 \x01(\bR\x04none\x12\x1d\n" +

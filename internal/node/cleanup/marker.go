@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -15,6 +16,7 @@ import (
 type marker struct {
 	*Service
 	catalogChanged *pace.Broadcast
+	awaited        atomic.Pointer[awaited] // set while an upload holds the marking up
 
 	mu      sync.Mutex
 	current *marking

@@ -48,7 +48,8 @@ func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
 	state, release := m.Log.Snapshot()
 	old := catalog.UploadsBefore(state, epoch)
 	release()
-	for len(old) > 0 {
+	defer m.awaited.Store(nil)
+	for began := time.Now(); len(old) > 0; {
 		changed := m.catalogChanged.Next()
 		var u *catalog.Upload
 		m.Log.View(func(r rsm.Reader) { u = catalog.GetUpload(r, old[0]) })
@@ -56,6 +57,7 @@ func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
 			old = old[1:]
 			continue
 		}
+		m.awaited.Store(&awaited{u.ID(), u.Source, began})
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -63,6 +65,22 @@ func (m *marker) drain(ctx context.Context, epoch vault.Cycle) error {
 		}
 	}
 	return nil
+}
+
+// awaited is an upload whose checkpoint a marking waits for.
+type awaited struct {
+	upload vault.BackupID
+	source string
+	since  time.Time
+}
+
+// warning names the upload that has held the marking up for longer than one that is silent could, or is empty.
+func (m *marker) warning() string {
+	a := m.awaited.Load()
+	if a == nil || a.source == "" || time.Since(a.since) < 2*time.Duration(m.Peers.Map().Settings.UploadTimeout) {
+		return ""
+	}
+	return fmt.Sprintf("Cleanup has waited %s for upload %s, of source %q, so erased bytes stay on disk.", time.Since(a.since).Round(time.Second), a.upload, a.source)
 }
 
 // Marked returns how many (backup, pack) pairs this node has read while marking.

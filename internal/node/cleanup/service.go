@@ -125,7 +125,14 @@ func (s *Service) Report(report *api.NodeReport) {
 		report.Cell.ReclaimedChunks, report.Cell.RescuedChunks = totals.ReclaimedChunks, totals.RescuedChunks
 	})
 	report.Cell.CycleAge = int64(time.Since(*s.appliedAt.Load()))
-	if t := s.tenure.Load(); t != nil && t.coordinator != nil {
+	t := s.tenure.Load()
+	if t == nil {
+		return
+	}
+	if warning := t.marker.warning(); warning != "" {
+		report.Warnings = append(report.Warnings, warning)
+	}
+	if t.coordinator != nil {
 		if problem := t.coordinator.problem(); problem != "" {
 			report.Problems, report.Cell.CycleHeldUp = append(report.Problems, problem), true
 		}

@@ -10,7 +10,7 @@ import (
 
 // The stored format, which docs/formats/index.md describes.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	entryPrefix   = 'e'
 	summaryKey    = "s"
 	summaryBytes  = 25
@@ -30,6 +30,8 @@ var format = lsm.Format{
 			return 0, lsm.Point{}, errNewerFormat
 		} else if len(raw) != summaryBytes {
 			return 0, lsm.Point{}, errors.New("its summary is damaged")
+		} else if raw[0] < formatVersion {
+			return 0, lsm.Point{}, errors.New("an earlier release wrote it, with the chunks' own IDs")
 		}
 		return entryPrefix, lsm.Point{Note: raw}, nil
 	},

@@ -20,9 +20,10 @@ type leader struct {
 	leases leases
 	ticker ticker
 
-	firstSeen map[pending]time.Time // the intents task's
-	orphans   Orphans               // the groups task's
-	mirrored  *uint64               // the audit task's: how many entries the twin holds, if known
+	firstSeen map[pending]time.Time      // the intents task's
+	awaited   map[checkpointOf]time.Time // the overstays task's
+	orphans   Orphans                    // the groups task's
+	mirrored  *uint64                    // the audit task's: how many entries the twin holds, if known
 }
 
 func (s *Service) lead(ctx context.Context, term uint64) {
@@ -34,6 +35,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	s.tasks.Run(ctx,
 		rsm.Task{Name: "advance the run time", WakesOn: catalog.StartsTimer, Gap: rsm.Every(tickGap), Run: l.startCountdowns},
 		rsm.Task{Name: "time uploads out", WakesOn: catalog.WakesLeader, Gap: l.timeoutGap, Run: l.timeOutUploads},
+		rsm.Task{Name: "end uploads that overstay", WakesOn: catalog.WakesLeader, Gap: l.overstayGap, Run: l.endOverstays},
 		rsm.Task{Name: "finish changes", WakesOn: catalog.WakesLeader, Gap: rsm.Every(pursuitGap), Run: l.pursueIntents},
 		rsm.Task{Name: "end orphaned groups", WakesOn: catalog.WakesLeader, Gap: rsm.Every(pursuitGap), Run: l.endOrphans},
 		rsm.Task{Name: "copy the audit trail", WakesOn: catalog.WakesLeader, Gap: rsm.Every(mirrorGap), Run: l.mirrorTrail},
