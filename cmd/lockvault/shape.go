@@ -13,6 +13,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
+const acceptLossHelp = "go on although some data may have no other copy, and record that in the audit trail"
+
 const hardwareExample = " --hardware new.yaml --secrets secrets.json --out new"
 
 func (a *app) siteCommand() *cobra.Command {
@@ -67,7 +69,7 @@ its data. If both have lost data for good, --accept-loss gives up what only the 
 
 // replacing completes a command that shuts lost cells out.
 func (a *app) replacing(command *cobra.Command, intend func(m *site.Map, args []string) (*intention, error)) *cobra.Command {
-	acceptLoss := command.Flags().Bool("accept-loss", false, "go on although some data may have no other copy, and record that in the audit trail")
+	acceptLoss := command.Flags().Bool("accept-loss", false, acceptLossHelp)
 	return a.reshaping(command, true, func(m *site.Map, args []string) (*intention, error) {
 		want, err := intend(m, args)
 		if want.change.AcceptLoss = *acceptLoss; *acceptLoss {
@@ -118,13 +120,19 @@ A new disk in the same host needs no command: start the node with an empty folde
 }
 
 func (a *app) nodeRemoveCommand() *cobra.Command {
-	return a.reshaping(&cobra.Command{
+	var acceptLoss bool
+	command := a.reshaping(&cobra.Command{
 		Use: "remove NODE...", Short: "Move nodes' shards elsewhere, and then remove them", Args: cobra.MinimumNArgs(1),
 		Long: `Moves the nodes' shards to the rest of their cells, and only then removes them. A removed
-node stops, and never serves again. It is refused if a cell would have fewer than 8 nodes.`,
+node stops, and never serves again. It is refused if a cell would have fewer than 8 nodes.
+If nodes that are already leaving are gone for good, and their shards cannot be rebuilt,
+--accept-loss removes them at once and gives up what only they had.`,
 		Example: "  lockvault node remove east-3 --wait",
 	}, false, func(m *site.Map, args []string) (*intention, error) {
-		want := &intention{change: new(client.Reshaping)}
+		want := &intention{change: &client.Reshaping{AcceptLoss: acceptLoss}}
+		if acceptLoss {
+			want.question = "Shut these nodes out for good, and give up the data that only they have"
+		}
 		for _, name := range args {
 			old, err := m.NodeNamed(name)
 			if err != nil {
@@ -134,4 +142,6 @@ node stops, and never serves again. It is refused if a cell would have fewer tha
 		}
 		return want, nil
 	})
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, acceptLossHelp)
+	return command
 }

@@ -17,7 +17,8 @@ func invalid(format string, args ...any) error { return vault.Errorf(vault.Inval
 
 // checkRequest refuses what apply and the guards could not work with.
 func checkRequest(m *site.Map, request *api.ReshapeRequest) error {
-	if len(request.Add)+len(request.Drain) == 0 || request.Lost && (len(request.Add) == 0 || len(request.Drain) > 0) || (request.WholeSite || request.AcceptLoss) && !request.Lost {
+	if len(request.Add)+len(request.Drain) == 0 || request.Lost && (len(request.Add) == 0 || len(request.Drain) > 0) ||
+		(request.WholeSite || request.AcceptLoss && len(request.Add) > 0) && !request.Lost {
 		return invalid("the change names no nodes, or mixes kinds of change")
 	}
 	for _, n := range request.Add {
@@ -39,7 +40,7 @@ func made(m *site.Map, request *api.ReshapeRequest) bool {
 	return !slices.ContainsFunc(request.Add, func(n *site.Node) bool { return m.Node(n.NodeID()).GetAddress() != n.Address }) &&
 		!slices.ContainsFunc(request.Drain, func(id uint32) bool {
 			n := m.Node(vault.NodeID(id))
-			return !n.GetLeaving() && (n != nil || vault.NodeID(id) >= m.NextNode())
+			return (!n.GetLeaving() || request.AcceptLoss) && (n != nil || vault.NodeID(id) >= m.NextNode())
 		})
 }
 
@@ -79,7 +80,12 @@ func apply(m *site.Map, request *api.ReshapeRequest) error {
 		if n == nil {
 			return invalid("the cluster has no node %d", id)
 		}
-		n.Leaving = true
+		if request.AcceptLoss && !n.Leaving {
+			return invalid("%s is not leaving: replace or remove it first, since its shards may yet be rebuilt", n.Name)
+		}
+		if n.Leaving = true; request.AcceptLoss {
+			drop(m, func(o *site.Node) bool { return o.Id == id })
+		}
 	}
 	return checkSizes(m)
 }

@@ -91,3 +91,30 @@ func readsEverything(status *api.CellStatus) error {
 	}
 	return doubt
 }
+
+// nodesGivenUp returns the nodes that a request takes out of the map although they still have shards.
+func nodesGivenUp(m *site.Map, request *api.ReshapeRequest) (nodes []*site.Node) {
+	for _, id := range request.Drain {
+		if n := m.Node(vault.NodeID(id)); n != nil && request.AcceptLoss {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// checkGivenUp refuses to give up a node that answers, and says what may be lost. While a node is in the map, nothing that it may hold is called lost.
+func (s *Service) checkGivenUp(ctx context.Context, nodes []*site.Node) (accepted string, _ error) {
+	var names []string
+	for _, n := range nodes {
+		status, err := s.Status(ctx, n.SiteID(), n.CellID())
+		if err != nil {
+			return "", err
+		}
+		if slices.ContainsFunc(status.Nodes, func(o *api.NodeStatus) bool { return o.Name == n.Name && o.Report != nil }) {
+			return "", vault.Errorf(vault.Failed, "nothing was removed: %s is running, and leaves by itself once its shards have moved", n.Name)
+		}
+		names = append(names, n.Name)
+	}
+	loss := "the shards that had yet to move from " + strings.Join(names, ", ")
+	return strings.ToValidUTF8(loss[:min(len(loss), maxLossBytes)], ""), nil
+}

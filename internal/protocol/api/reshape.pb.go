@@ -35,6 +35,7 @@ type ReshapeRequest struct {
 	WholeSite bool    `protobuf:"varint,4,opt,name=whole_site,json=wholeSite,proto3" json:"whole_site,omitempty"`
 	Ticket    *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With lost: go on although the other site cannot read all that it should have. That is audited.
+	// With drain alone: remove at once those nodes, which are leaving and do not answer.
 	AcceptLoss    bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
