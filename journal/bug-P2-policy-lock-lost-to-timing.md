@@ -1,15 +1,15 @@
 # P2: A backup could be erased before its policy's lock was set
 
-Partly fixed. No removal outruns a policy's lock now, but a leader that cannot reach the twin still does not step aside.
+Fixed. No removal outruns a policy's lock, and a leader that cannot reach the twin steps aside.
 
 **How it showed.** The leader alone was cut from the other site. 75 s after its commit, a backup under `--lock-daily 7y` had no lock, and `erase` exited 0. With no fault the same gap lasted up to 30 s.
 
-**Cause.** Only the leader set policy locks, and an erasure looked only at the locks that had been set.
+**Cause.** Only the leader set policy locks, and an erasure looked only at the locks that had been set. Leadership followed Raft alone, and `status` tried one node's links for the whole cell.
 
 **Fix.** The node that drives an erasure or a redaction plans the source by the current policies, and sets the lock that is owed before the erasure is judged. The end of a backup's own `--keep` does the same, and waits for a lock that a waiting change will set.
+A node that finds the twin down asks its cellmates. If any reaches it, the node is stranded (`node/stranded.go`): after 5 s it hands the leadership to one of them, and reports the problem.
 
-**Tests.** `TestR17_AnErasureMeetsThePolicysLockHoweverSoonItComes`, `TestR17_ABackupsOwnRetentionDoesNotOutrunAPolicysLock`, `TestR20_AnErasureIsJudgedByTheCurrentMap`.
+**Tests.** `TestR17_AnErasureMeetsThePolicysLockHoweverSoonItComes`, `TestR17_ABackupsOwnRetentionDoesNotOutrunAPolicysLock`, `TestR20_AnErasureIsJudgedByTheCurrentMap`, `TestALeaderThatCannotReachTheTwinStepsAsideAndStatusSaysSo`, `TestALeaderStaysWhileItsWholeSiteIsCutOff`.
 
 **Cost.** Under a policy that locks, each erasure reads all its source's records.
-
-**Open.** While such a leader stays, listings lack the locks, nothing expires, the trail is copied only with a client's change, and `status` says `healthy`.
+While the twin is down, each node asks its cellmates every 2 s. A follower that has had no reason to call the twin does not know that it is cut off, so `status` does not name it.

@@ -198,9 +198,11 @@ func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		Fetch: n.rebuild.Fetch, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
+		Stranded: func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 	}); err != nil {
 		return err
 	}
+	n.watchTheWayOut()
 	n.server.OnDenied(n.twin.AuditDenial)
 	keeper := retention.New(retention.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.Confirm, UpdateMap: n.settings.Update,

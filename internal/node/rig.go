@@ -43,6 +43,7 @@ type Cell interface {
 	CaughtUp() <-chan struct{}
 	Confirm() error
 	Depose(slow vault.NodeID)
+	HandOver(heirs []vault.NodeID)
 	Report(*api.NodeReport)
 	Close() error
 }

@@ -229,6 +229,8 @@ func (c *Cell) WaitApplied(ctx context.Context, index uint64) error {
 		}
 		select {
 		case <-advanced:
+		case <-time.After(site.CallTimeout):
+			return vault.Errorf(vault.Unavailable, "%s has had nothing from its cell's leader for %s", c.self.Name, site.CallTimeout)
 		case <-c.ctx.Done():
 			return errStopped
 		case <-ctx.Done():

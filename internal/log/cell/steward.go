@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,14 +38,28 @@ func (r *replica) watchDisk() {
 	}
 	usual := time.Duration(max(r.commitTicks-1, 0)) * busyTick // the first tick only saw the entry
 	if time.Duration(r.unwrittenTicks-giveUpTicks)*busyTick > site.Allowance(usual, 0) || r.slow(r.id) {
-		r.abdicate()
+		r.abdicate(nil)
 	}
 }
 
-// abdicate passes the leadership to the voter with the longest log.
-func (r *replica) abdicate() {
+// HandOver passes the leadership, if this node has it, to one of some others.
+func (c *Cell) HandOver(heirs []vault.NodeID) {
+	if r := c.running(); r != nil && len(heirs) > 0 {
+		r.do(func() {
+			if r.leading() {
+				r.abdicate(heirs)
+			}
+		})
+	}
+}
+
+// abdicate passes the leadership to the voter with the longest log, among some nodes or with nil among all.
+func (r *replica) abdicate(among []vault.NodeID) {
 	var heir, longest uint64
 	for id, p := range r.progress() {
+		if among != nil && !slices.Contains(among, nodeOf(id)) {
+			continue
+		}
 		if id != r.id && !p.IsLearner && p.Match > longest && r.healthOf(id, p) == current && r.member(nodeOf(id)) != nil && !r.slow(id) {
 			heir, longest = id, p.Match
 		}
@@ -107,7 +122,7 @@ func (r *replica) tend() {
 	switch id {
 	case 0:
 	case r.id:
-		r.abdicate()
+		r.abdicate(nil)
 	default:
 		kinds := [...]raftpb.ConfChangeType{
 			outside: raftpb.ConfChangeRemoveNode, learner: raftpb.ConfChangeAddLearnerNode, voter: raftpb.ConfChangeAddNode,

@@ -34,7 +34,7 @@ const (
 const callPatience = 30 * time.Second
 
 var (
-	logRecords  = wire.NewMethod[Command, api.Empty]("enrol.log", vault.RoleNode, wire.Ordinary)
+	logRecords  = wire.NewMethod[Command, api.Empty]("enrol.log", vault.RoleNode, wire.NeedsLeader)
 	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList]("enrol.find", vault.RoleNode, wire.ForClient)
 )
 

@@ -27,9 +27,10 @@ const (
 	Restore
 	// Recovery may be called with a recovery credential.
 	Recovery
-	// NeedsLeader is refused at once by a node that cannot come to have a leader, so that the client has time left for others.
+	// NeedsLeader is refused at once by a node that cannot come to have a leader, so that the caller has time left for others.
 	NeedsLeader
 	// NeedsTwin begins a change, or a change is decided on it, and so cannot succeed without the twin.
+	// A node refuses it at once as it does NeedsLeader, and also if it has no way to the twin while a cellmate has.
 	NeedsTwin
 	// Leased goes on with a restore that was opened, so the cell need not ask its twin again whether it is current.
 	Leased

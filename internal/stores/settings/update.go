@@ -20,7 +20,7 @@ const (
 	updatePatience = 5 * time.Second
 )
 
-var proposeMethod = wire.NewMethod[Command, Outcome]("settings.propose", vault.RoleNode, wire.Ordinary)
+var proposeMethod = wire.NewMethod[Command, Outcome]("settings.propose", vault.RoleNode, wire.NeedsLeader)
 
 // Update changes the map at both sites, and returns the new one. change edits a
 // copy of the newest map, and runs again if another update comes first. After

@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.precedent", vault.RoleNode, wire.Ordinary)
+var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.precedent", vault.RoleNode, wire.NeedsLeader)
 
 // Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
 // It calls other cells only for a source's first backup in this one, if the source may have had another cell or the backup is empty.

@@ -122,6 +122,7 @@ func simulate(t *testing.T, test func(*rig)) {
 			s, err := New(Config{
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
 				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: confirmMap,
+				Stranded: func(context.Context) bool { return false },
 			})
 			require.NoError(t, err)
 			r.services = append(r.services, s)

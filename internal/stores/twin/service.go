@@ -36,12 +36,12 @@ var (
 
 // Calls from a cell to its twin, and from any node to a backup's home.
 var (
-	relayCall  = wire.NewMethod[catalog.Command, catalog.Results]("twin.relay", vault.RoleNode, wire.Ordinary)
-	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode, wire.Ordinary)
-	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode, wire.Ordinary)
-	shredCall  = wire.NewMethod[Subject, api.Empty]("twin.shred", vault.RoleNode, wire.Ordinary)
-	signCall   = wire.NewMethod[Subject, api.Signature]("twin.sign", vault.RoleNode, wire.Ordinary)
-	changeCall = wire.NewMethod[Change, api.ChangeReply]("twin.change", vault.RoleNode, wire.Ordinary)
+	relayCall  = wire.NewMethod[catalog.Command, catalog.Results]("twin.relay", vault.RoleNode, wire.NeedsLeader)
+	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode, wire.NeedsLeader)
+	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode, wire.NeedsLeader)
+	shredCall  = wire.NewMethod[Subject, api.Empty]("twin.shred", vault.RoleNode, wire.NeedsLeader)
+	signCall   = wire.NewMethod[Subject, api.Signature]("twin.sign", vault.RoleNode, wire.NeedsLeader)
+	changeCall = wire.NewMethod[Change, api.ChangeReply]("twin.change", vault.RoleNode, wire.NeedsTwin)
 )
 
 // Keys destroys backup keys.
@@ -64,6 +64,8 @@ type Config struct {
 	Fetch func(context.Context, []vault.BackupID) error
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
+	// Stranded reports whether this node has no way to the twin, while a cellmate has.
+	Stranded func(context.Context) bool
 	// Credential is the node's own. It signs erasure receipts.
 	Credential *pki.Credential
 }

@@ -15,8 +15,8 @@ import (
 
 // Calls from any node to the cell that judges a request (R18).
 var (
-	ticketCall   = wire.NewMethod[api.TicketRequest, api.Ticket]("twin.ticket", vault.RoleNode, wire.Ordinary)
-	withdrawCall = wire.NewMethod[api.Ticket, api.Withdrawal]("twin.withdraw", vault.RoleNode, wire.Ordinary)
+	ticketCall   = wire.NewMethod[api.TicketRequest, api.Ticket]("twin.ticket", vault.RoleNode, wire.NeedsLeader)
+	withdrawCall = wire.NewMethod[api.Ticket, api.Withdrawal]("twin.withdraw", vault.RoleNode, wire.NeedsLeader)
 )
 
 func (s *Service) registerTickets() {
