@@ -13,3 +13,6 @@ A node that finds the twin down asks its cellmates. If any reaches it, the node 
 
 **Cost.** Under a policy that locks, each erasure reads all its source's records.
 While the twin is down, each node asks its cellmates every 2 s. A follower that has had no reason to call the twin does not know that it is cut off, so `status` does not name it.
+
+**A run that failed.** With the lock set first, the case still erased its backup, because the policy had never taken effect. The leader woke for the change's entry before it had taken up the new map, slept for 30 s, and was cut off meanwhile.
+It now looks at every tenth of the delay (`TestR17_AChangeTakesEffectSoonAfterAShortDelay`).

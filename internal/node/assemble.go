@@ -123,7 +123,7 @@ func (n *node) openSettings() (err error) {
 	n.settings, err = settings.New(settings.Config{
 		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
 		Trail: trailOf{n},
-		Open:  func() bool { return n.rebuild.Stage() >= rebuild.Stage_OPEN },
+		Open:  func() bool { return n.rebuild.Compared() },
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)

@@ -30,6 +30,15 @@ const (
 // MaxCommandBytes bounds a command.
 const MaxCommandBytes = 1 << 20
 
+// MaxCommand bounds a machine's commands. The cluster's map is logged whole, and must have room
+// for its nodes, policies, quotas, holds and revocations when all are at their limits.
+func (m Machine) MaxCommand() int {
+	if m == Settings {
+		return 6 << 20
+	}
+	return MaxCommandBytes
+}
+
 // Entry tells a machine where it is.
 type Entry struct {
 	Index uint64 // commands proposed together share one

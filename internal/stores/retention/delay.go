@@ -26,8 +26,11 @@ func (s *Service) policyGap() time.Duration {
 // A change whose countdown was in a log that has been lost starts its delay again.
 func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
 	set := s.policies()
-	if !s.timesPolicies() || !set.Waiting() {
+	if !s.timesPolicies() {
 		return restFor, nil
+	}
+	if !set.Waiting() {
+		return 0, nil // no event tells when this node has taken up a new map
 	}
 	date, reached, err := s.config.Catalog.OwnClocks(ctx)
 	if err != nil {

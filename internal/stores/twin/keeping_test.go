@@ -129,3 +129,16 @@ func TestR13_ALockThatIsShorterBySecondsIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestR17_AChangeTakesEffectSoonAfterAShortDelay(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.configure(func(s *site.Settings) { s.PolicyDelay = int64(2 * time.Second) })
+		time.Sleep(time.Minute)
+		for range 5 {
+			r.propose("records", site.Year, 0)
+			time.Sleep(4 * time.Second)
+			require.False(r, r.siteMap.Load().Policies.Waiting())
+			time.Sleep(3 * time.Second)
+		}
+	})
+}

@@ -25,7 +25,7 @@ const (
 	firstPort   = 1024 // that needs no root
 	maxPort     = 65535
 	// maxSiteNodes bounds a plan, in which YAML's aliases can multiply disks.
-	maxSiteNodes = 4096
+	maxSiteNodes = 8192
 	nullTag      = "!!null"
 )
 
