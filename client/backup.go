@@ -127,6 +127,8 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		return nil, err
 	}
 	defer done()
+	ctx, release := c.untilClosed(ctx)
+	defer release()
 	made, err := backup.Run(ctx, job)
 	if vault.KindOf(err) == vault.Stale {
 		err = vault.Rekind(Unavailable, err) // a later backup will succeed

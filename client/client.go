@@ -6,6 +6,8 @@
 package client
 
 import (
+	"context"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/client/remote"
@@ -33,6 +35,9 @@ type Client struct {
 	cluster *remote.Cluster
 	codec   *chunk.Codec
 	cache   Cache
+	// life ends with Close.
+	life context.Context
+	end  context.CancelCauseFunc
 }
 
 // Open makes a client from a config file.
@@ -47,6 +52,7 @@ func Open(configPath string, options Options) (*Client, error) {
 // New makes a client from a config, which many clients may share and none may change.
 func New(cfg *Config, options Options) (*Client, error) {
 	c := &Client{config: cfg, codec: chunk.NewCodec(cfg.DedupSecret), cache: options.Cache}
+	c.life, c.end = context.WithCancelCause(context.Background())
 	if c.cache == nil {
 		c.cache = cache.ForUser()
 	}
@@ -70,4 +76,15 @@ func (c *Client) anywhere(cell vault.CellID) remote.Route {
 }
 
 // Close ends the client's connections, and fails any call that is still running.
-func (c *Client) Close() { c.pool.Close() }
+func (c *Client) Close() {
+	c.end(vault.Errorf(Unavailable, "the client is closed"))
+	c.cluster.Close()
+	c.pool.Close()
+}
+
+// untilClosed is for a call that may wait for something other than the cluster.
+func (c *Client) untilClosed(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.life, func() { cancel(context.Cause(c.life)) })
+	return ctx, func() { stop(); cancel(nil) }
+}

@@ -14,8 +14,10 @@ package backup
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -122,6 +124,9 @@ type run struct {
 	sender     sender
 	last       lastPut
 	telling    sync.Mutex // held during Progress and Note
+	began      time.Time
+	sizes      sizes
+	attributes atomic.Int64 // see holdAttributes
 
 	// These belong to whichever goroutine adds batches to the tree.
 	treeStore treeStore
@@ -130,7 +135,9 @@ type run struct {
 	deferred  deferred
 	counts    Counts
 	firstLoss Note
-	review    *source.Review // of a walk of the disk
+	review    *source.Review           // of a walk of the disk
+	links     map[[2]uint64]linkedFile // by device and inode
+	linkSeed  maphash.Seed
 }
 
 func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
@@ -141,7 +148,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	if size := manifest.SizeVT(); size > maxManifestBytes {
 		return nil, false, vault.Errorf(vault.Invalid, "the paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
 	}
-	r := &run{Job: job, tactics: how}
+	r := &run{Job: job, tactics: how, began: time.Now()}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	average := int(job.Cluster.Map().GetSettings().GetChunkSize())
@@ -160,7 +167,9 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 		defer func() { r.release(r.draft.buffer) }()
 	}
 	r.startReview()
-	r.parent = newParent(r, begun)
+	if r.parent = newParent(r, begun); r.review != nil && !r.AllowEmpty {
+		r.review.Expect(r.parent.coverage.GetMoreMounts())
+	}
 	r.sender.init(r)
 	r.treeStore.run, r.last.run = r, r
 	r.builder, r.content = tree.NewBuilder(&r.treeStore), tree.NewContentWriter(&r.treeStore)

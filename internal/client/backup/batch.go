@@ -69,8 +69,10 @@ func (p *pipeline) read(b *batch) (wants []want) {
 		if p.ctx.Err() == nil {
 			length = s.file.read(p.run, s, b.bytes()[at:at+s.length])
 		}
-		if s.file.release(s.node) && s.last && s.offset == 0 && p.again(s.node, s.file) {
-			length = 0 // it may not even be the file that was listed
+		if s.file.release(s.node) {
+			if p.holdAttributes(s.file); s.last && s.offset == 0 && p.again(s.node, s.file) {
+				length = 0 // it may not even be the file that was listed
+			}
 		}
 		if p.ctx.Err() == nil {
 			p.cut(b, s, at, at+length)
@@ -101,11 +103,12 @@ type file struct {
 	settled  bool
 	readers  atomic.Int32 // steps that have yet to read; the last step counts from the start
 
-	mu       sync.Mutex // guards the rest until readers is 0
-	err      error
-	changed  bool
-	xattrs   []tree.Xattr
-	xattrErr error
+	mu            sync.Mutex // guards the rest until readers is 0
+	err           error
+	changed       bool
+	xattrs        []tree.Xattr
+	xattrErr      error
+	xattrsDropped bool // see holdAttributes
 }
 
 func newFile(old *tree.Entry, handle source.File) *file {

@@ -18,7 +18,7 @@ func (p *pipeline) visit(n *source.Node) error {
 		return turnedEmpty(p.Tree.Locate(n.Path), "is a disk not mounted?")
 	}
 	switch {
-	case n.Kind != tree.File:
+	case n.Kind != tree.File || !p.sizes.admit(n, 0):
 		p.yield(n.ListingBytes)
 		p.add(step{node: n})
 	case !p.Reread && p.parent.unchanged(old, n) && !p.parent.hasDuplicates(p.ctx, old):

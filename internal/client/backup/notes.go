@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -27,6 +28,7 @@ const (
 	// Skipped is not for a backup, such as a socket or another file system.
 	Skipped
 	// Warning is about a pattern to exclude that does not do what it seems meant to. Its Path is the pattern.
+	// Or it is about a top that has too many mounts.
 	Warning
 )
 
@@ -84,6 +86,14 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 
 // record adds a finished node to the tree, if there is anything to save of it.
 func (r *run) record(n *source.Node) error {
+	saved := *n
+	if (n.XattrErr != nil || n.Unstamped) && n.Kind == tree.File {
+		saved.Unstamp()
+	}
+	n.Torn = r.joinLinks(&saved.Entry, n)
+	if n.Kind == tree.File {
+		n.Xattrs = nil // its batch and its page of the walk may last for long
+	}
 	if note := r.counts.Count(r.Tree, n); note.Kind == Vanished && r.review != nil {
 		r.review.Vanished(n.Path)
 	} else if note.Kind != 0 {
@@ -98,10 +108,7 @@ func (r *run) record(n *source.Node) error {
 	if n.Content.Level > 0 && r.draft != nil {
 		return errNotSmall
 	}
-	if (n.XattrErr != nil || n.Unstamped) && n.Kind == tree.File {
-		n.Unstamp()
-	}
-	return r.builder.Add(&n.Entry)
+	return r.builder.Add(&saved.Entry)
 }
 
 func (r *run) tell(note Note) {
@@ -141,7 +148,12 @@ func (r *run) wasEmptied(n *source.Node) bool {
 
 // finishReview counts what the walk has missed, and notes in the manifest all that the backup lacks.
 func (r *run) finishReview(manifest *api.Manifest) {
-	if r.review == nil {
+	if last := r.parent.coverage; r.review == nil {
+		// The next backup of paths learns of the source's mounts only from this one.
+		carried := &api.Coverage{Partial: true, Mounts: last.GetMounts(), MoreMounts: last.GetMoreMounts()}
+		if len(carried.Mounts)+len(carried.MoreMounts) > 0 && manifest.SizeVT()+carried.SizeVT() <= coverageBytes {
+			manifest.Coverage = carried
+		}
 		return
 	}
 	r.review.Slips(func(pattern, advice string) { r.tell(Note{Warning, pattern, advice}) })
@@ -166,4 +178,7 @@ func (r *run) finishReview(manifest *api.Manifest) {
 		missed(path, why)
 	})
 	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), missed)
+	if count := r.review.Unrecorded(); count > 0 {
+		r.tell(Note{Warning, r.Tree.Locate(""), fmt.Sprintf("%d of its mounts are too many to record, so it will not be noticed if they are missing: use several sources", count)})
+	}
 }

@@ -59,7 +59,7 @@ func (p *pipeline) again(n *source.Node, f *file) bool {
 }
 
 func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
-	if p.again(n, f) {
+	if p.claimAttributes(n, f); p.again(n, f) {
 		p.content.Reset()
 		return p.reread(n, f.old)
 	}
@@ -67,6 +67,7 @@ func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
 		n.Torn, n.Xattrs, n.XattrErr = f.changed, f.xattrs, f.xattrErr
 		n.Err = n.CheckMetadata()
 	}
+	f.xattrs = nil
 	switch {
 	case n.Err != nil:
 		n.Kind = 0
@@ -84,9 +85,14 @@ func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
 
 // reread records a file as it is now. The rest of the pipeline waits meanwhile.
 func (p *pipeline) reread(n *source.Node, old *tree.Entry) error {
+	counted := n.Size
 	handle, err := p.Tree.Reopen(n)
 	if err != nil {
 		n.Kind, n.Err = 0, err
+		return p.recordInOrder(n)
+	}
+	if !p.sizes.admit(n, counted) {
+		handle.Close()
 		return p.recordInOrder(n)
 	}
 	inner := p.newPipeline(p.readings + 1)

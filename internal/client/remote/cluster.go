@@ -25,6 +25,7 @@ type Cluster struct {
 	spread  int          // so that clients start from different nodes
 
 	unheard atomic.Bool
+	closed  atomic.Bool
 	health  site.Health
 	mu      sync.Mutex // guards changes of current
 }
@@ -45,6 +46,9 @@ func New(pool *wire.Pool, m *site.Map, kept cache.Cache, siteName string) (*Clus
 	c.sites = []vault.Site{s}
 	return c, err
 }
+
+// Close has each call give up at its next failure.
+func (c *Cluster) Close() { c.closed.Store(true) }
 
 // Map returns the newest map known. See Refresh.
 func (c *Cluster) Map() *site.Map { return c.current.Load() }

@@ -24,9 +24,11 @@ const (
 
 // A batch is one worker's job. It ends at any of these.
 const (
-	batchBytes  = 2 << 20 // plain, holes apart
-	batchParts  = 256
-	batchChunks = api.MaxBatchChunks
+	batchBytes = 2 << 20 // plain, holes apart
+	batchParts = 256
+	// Each recordBytes of extended attributes also count as one record.
+	batchAttributeBytes, recordBytes = 512 << 10, 1 << 10
+	batchChunks                      = api.MaxBatchChunks
 )
 
 // Part is a stretch of one item's content. An item without content is one empty part.
@@ -46,9 +48,10 @@ func (p *Part[T]) IsLocal(i int) bool { return i < len(p.Local) && p.Local[i] }
 
 // Batch is some parts, in order.
 type Batch[T any] struct {
-	Parts []Part[T]
-	Bytes int64 // plain, holes apart
-	group *group[T]
+	Parts      []Part[T]
+	Bytes      int64 // plain, holes apart
+	group      *group[T]
+	attributes int // their bytes, in its items
 }
 
 type group[T any] struct {
@@ -75,10 +78,11 @@ type Batcher[T any] struct {
 	records int // in those
 	handed  int // records before them
 
-	ended  []*Batch[T]
-	parts  []Part[T]
-	bytes  int64
-	chunks int
+	ended      []*Batch[T]
+	parts      []Part[T]
+	bytes      int64
+	chunks     int
+	attributes int
 }
 
 // NewBatcher returns a batcher that gives each batch to handle, which may keep it.
@@ -91,8 +95,11 @@ func (s *Snapshot) Extents(ctx context.Context, content tree.Content) iter.Seq2[
 	return content.All(ctx, s.chunks.Tree)
 }
 
-// Add appends an item.
-func (b *Batcher[T]) Add(ctx context.Context, item T, content tree.Content) error {
+// Add appends an item, which holds on to an entry.
+func (b *Batcher[T]) Add(ctx context.Context, item T, e *tree.Entry, content tree.Content) error {
+	for _, xattr := range e.Xattrs {
+		b.attributes += len(xattr.Name) + len(xattr.Value)
+	}
 	part, end := Part[T]{Item: item}, int64(0)
 	for extent, err := range b.snapshot.Extents(ctx, content) {
 		if vault.KindOf(err) == vault.Damaged {
@@ -122,7 +129,7 @@ func (b *Batcher[T]) Add(ctx context.Context, item T, content tree.Content) erro
 }
 
 func (b *Batcher[T]) full() bool {
-	return b.bytes >= b.limit || len(b.parts) >= batchParts || b.chunks >= batchChunks
+	return b.bytes >= b.limit || len(b.parts) >= batchParts || b.chunks >= batchChunks || b.attributes >= batchAttributeBytes
 }
 
 // Flush hands over all that has been added.
@@ -130,8 +137,8 @@ func (b *Batcher[T]) Flush() error { return b.endBatch(true) }
 
 func (b *Batcher[T]) endBatch(last bool) error {
 	if len(b.parts) > 0 {
-		b.ended = append(b.ended, &Batch[T]{Parts: b.parts, Bytes: b.bytes})
-		b.parts, b.bytes, b.chunks = nil, 0, 0
+		b.ended = append(b.ended, &Batch[T]{Parts: b.parts, Bytes: b.bytes, attributes: b.attributes})
+		b.parts, b.bytes, b.chunks, b.attributes = nil, 0, 0, 0
 	}
 	throttled := b.snapshot.chunks.Throttle != nil // its traffic must be even
 	if len(b.ended) == GroupBatches || len(b.ended) > 0 && (last || throttled) {
@@ -156,7 +163,7 @@ func (b *Batcher[T]) endGroup() {
 	g := &group[T]{batches: b.ended}
 	var wants []fetch.Want
 	for _, batch := range g.batches {
-		batch.group = g
+		batch.group, g.records = g, g.records+batch.attributes/recordBytes
 		for i := range batch.Parts {
 			part := &batch.Parts[i]
 			g.records += 1 + len(part.Extents)

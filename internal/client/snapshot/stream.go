@@ -68,7 +68,7 @@ func (s *Snapshot) enqueue(ctx context.Context, entries iter.Seq2[*tree.Entry, e
 	})
 	for e, err := range entries {
 		if err == nil {
-			err = batcher.Add(ctx, e, e.Content)
+			err = batcher.Add(ctx, e, e, e.Content)
 		}
 		if err != nil {
 			return err

@@ -39,7 +39,7 @@ func (s *Snapshot) Verify(selection Selection, progress func(done, total uint64)
 		for e, err := range s.Entries(selection, false) {
 			if err == nil && e.Kind != tree.Dir {
 				files++
-				err = batcher.Add(ctx, e, e.Content)
+				err = batcher.Add(ctx, e, e, e.Content)
 			}
 			if err != nil {
 				return err

@@ -25,6 +25,10 @@ type walkLog struct {
 	seed     maphash.Seed
 	anyInode bool
 	met      []uint64 // the keys of every file and folder
+	// devices holds those of the folders. bound says that one is mounted in two places, and copies
+	// that folders have changed on two mounts. A move from one to the other makes a new file, with the old time.
+	devices       map[uint64]bool
+	bound, copies bool
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
 	paths   []byte
 	last    string
@@ -36,7 +40,7 @@ type listedFolder struct {
 	// These are hashes.
 	key     uint64
 	changed uint32
-	device  uint16
+	device  uint32
 	lacking bool // something under it vanished
 	recent  bool // a further change may have left its time as it was
 }
@@ -47,7 +51,7 @@ type openFolder struct {
 }
 
 func newWalkLog(anyInode bool) walkLog {
-	return walkLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode}
+	return walkLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode, devices: map[uint64]bool{}}
 }
 
 // keys returns what a node is known by: a folder only in its place, a file anywhere.
@@ -62,9 +66,14 @@ func (l *walkLog) keys(n *Node) (key, other uint64) {
 	case numbered:
 		key = maphash.Comparable(l.seed, [2]uint64{n.Device, n.Inode})
 	default:
-		return path, maphash.Comparable(l.seed, [2]int64{n.Size, n.ModTime.UnixNano()})
+		return path, l.likeness(n)
 	}
 	return key, key
+}
+
+// likeness is what a file shares with its copy on another mount.
+func (l *walkLog) likeness(n *Node) uint64 {
+	return maphash.Comparable(l.seed, [2]int64{n.Size, n.ModTime.UnixNano()})
 }
 
 func (l *walkLog) describe(n *Node) listedFolder {
@@ -72,16 +81,16 @@ func (l *walkLog) describe(n *Node) listedFolder {
 	return listedFolder{
 		key:     key,
 		changed: uint32(maphash.Comparable(l.seed, n.ChangeTime.UnixNano())),
-		device:  uint16(maphash.Comparable(l.seed, n.Device)),
+		device:  uint32(maphash.Comparable(l.seed, n.Device)),
 		recent:  Settled(&n.Entry).After(l.began),
 	}
 }
 
 func (l *walkLog) add(n *Node, vanished bool) {
 	if !vanished {
-		key, other := l.keys(n)
-		if l.met = append(l.met, key); other != key {
-			l.met = append(l.met, other)
+		key, _ := l.keys(n)
+		if l.met = append(l.met, key); n.Kind != tree.Dir {
+			l.met = append(l.met, l.likeness(n))
 		}
 		if n.Kind != tree.Dir || n.waypoint || n.Err != nil || n.Skipped != "" {
 			return
@@ -96,6 +105,7 @@ func (l *walkLog) add(n *Node, vanished bool) {
 		}
 		return
 	}
+	l.bound, l.devices[n.Device] = l.bound || n.crossing && l.devices[n.Device], true
 	dir, _ := tree.Split(n.Path)
 	shared := 0
 	if strings.HasPrefix(l.last, dir) {
@@ -109,6 +119,7 @@ func (l *walkLog) add(n *Node, vanished bool) {
 // recheck looks again at each folder, and searches those that have changed for what was missed.
 func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
 	var changed []string
+	changedOn := map[uint32]bool{}
 	path, rest := "", string(l.paths)
 	for _, was := range l.folders {
 		shared, length := binary.Uvarint([]byte(rest[:min(len(rest), binary.MaxVarintLen32)]))
@@ -123,13 +134,14 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 		case now.device != was.device && was.lacking:
 			missed(path, errCovered)
 		case now.key == was.key && (now.changed != was.changed || was.recent):
-			changed = append(changed, path)
+			changed, changedOn[now.device] = append(changed, path), true
 		}
 	}
 	if len(changed) == 0 {
 		return
 	}
 	slices.Sort(l.met)
+	l.copies = len(changedOn) > 1 || l.bound && len(changed) > 1
 	for _, path := range changed {
 		d.anyChild(ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
 			if d.places[n.Path] == nil && l.wasMissed(ctx, d, in, n) {
@@ -156,6 +168,9 @@ func (l *walkLog) wasMissed(ctx context.Context, d *Disk, in handle, n *Node) bo
 	// A move sets the change time. Where no birth is recorded, a copy that keeps its modification time looks moved too.
 	_, name := tree.Split(n.Path)
 	born := cmp.Or(in.born(name), slices.MinFunc([]time.Time{n.ModTime, n.ChangeTime}, time.Time.Compare))
+	if l.copies && n.ModTime.Before(born) && !l.hasMet(l.likeness(n)) {
+		born = n.ModTime
+	}
 	return Settled(&tree.Entry{ChangeTime: born}).Before(l.began)
 }
 

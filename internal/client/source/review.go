@@ -35,6 +35,11 @@ type Review struct {
 	// mounts holds those that the walk was in, by their real paths.
 	mounts  map[string]*mountTally
 	entered []enteredMount // the innermost last
+
+	// See Expect.
+	sought                 map[uint64]uint64
+	recognized, aboveNamed []*api.Mount
+	unrecorded             int
 }
 
 type mountTally struct {
@@ -68,6 +73,9 @@ func (r *Review) Add(n *Node) {
 		r.entered = r.entered[:len(r.entered)-1]
 	}
 	d := r.disk
+	if len(r.sought) > 0 && n.Kind == tree.Dir {
+		r.recognize(d.realPath(n.Path))
+	}
 	if p := d.places[n.Path]; p != nil && p.named && !errors.Is(n.Err, ErrMountGone) {
 		if point := d.mounts.holding(p.realPath); point != "" {
 			r.enter(n.Path, point, mountIdentity(d.mounts[point]))
@@ -111,10 +119,11 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 			keep[point] = tally.identity
 		}
 	}
-	for _, m := range expected {
+	for _, m := range slices.Concat(expected, r.recognized) {
 		point := string(m.Point)
 		paths, now := d.under(point), r.mounts[point]
 		switch {
+		case len(paths) == 0 && d.isElsewhere(point): // a later backup may have those paths again
 		case len(paths) == 0 || now != nil && (now.files || !now.unread && now.identity == m.Identity):
 			continue
 		case now != nil && now.unread || now == nil && (d.mounts[point] != nil || len(d.mounts) == 0):
@@ -133,7 +142,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 // Finish then tells of it. This may be called during Add.
 func (r *Review) LacksMount(path string, expected []*api.Mount) bool {
 	mounts, realPath := r.disk.mounts, r.disk.realPath(path)
-	return len(mounts) > 0 && slices.ContainsFunc(expected, func(m *api.Mount) bool {
+	return len(mounts) > 0 && slices.ContainsFunc(slices.Concat(expected, r.aboveNamed), func(m *api.Mount) bool {
 		point := string(m.Point)
 		if now := mounts[point]; now != nil {
 			return point == realPath && mountIdentity(now) != m.Identity
@@ -170,8 +179,14 @@ func (r *Review) coverage(mounts map[string]uint32, room int) *api.Coverage {
 	for _, point := range points {
 		if left -= len(point) + mountOverhead; left >= 0 {
 			c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(point), Identity: mounts[point]})
+		} else {
+			c.MoreMounts = append(c.MoreMounts, pointDigest(point)|uint64(mounts[point]&identityBits))
 		}
 	}
+	most := max(0, min(maxDigests, (room-c.SizeVT())/digestBytes/2))
+	r.unrecorded = max(0, len(c.MoreMounts)-most)
+	c.MoreMounts = append(c.MoreMounts, slices.Sorted(maps.Values(r.sought))...) // those of other paths
+	c.MoreMounts = c.MoreMounts[:min(len(c.MoreMounts), most)]
 	before := c.SizeVT()
 	for _, p := range r.disk.patterns.list {
 		c.Exclude = append(c.Exclude, []byte(p.text))

@@ -414,6 +414,8 @@ type Coverage struct {
 	Mounts []*Mount `protobuf:"bytes,5,rep,name=mounts,proto3" json:"mounts,omitempty"`
 	// A folder in left_out does not stand for the manifest's paths under it: what those lack is listed apart.
 	StopsAtNamed bool `protobuf:"varint,180,opt,name=stops_at_named,json=stopsAtNamed,proto3" json:"stops_at_named,omitempty"`
+	// Those for which mounts has no room: 48 bits of the SHA-256 of the point, then the last 16 of the identity.
+	MoreMounts []uint64 `protobuf:"fixed64,181,rep,packed,name=more_mounts,json=moreMounts,proto3" json:"more_mounts,omitempty"`
 	// From 1 on, a file's stamps are saved only where they prove it unchanged. And a pattern takes no byte
 	// that is not UTF-8 for another, nor a file for the folder before a last "/**".
 	Rules uint32 `protobuf:"varint,190,opt,name=rules,proto3" json:"rules,omitempty"`
@@ -493,6 +495,13 @@ func (x *Coverage) GetStopsAtNamed() bool {
 		return x.StopsAtNamed
 	}
 	return false
+}
+
+func (x *Coverage) GetMoreMounts() []uint64 {
+	if x != nil {
+		return x.MoreMounts
+	}
+	return nil
 }
 
 func (x *Coverage) GetRules() uint32 {
@@ -608,14 +617,16 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
 	"\bleft_out\x18\x03 \x03(\fR\aleftOut\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12,\n" +
 	"\x06mounts\x18\x05 \x03(\v2\x14.lockvault.api.MountR\x06mounts\x12%\n" +
-	"\x0estops_at_named\x18\xb4\x01 \x01(\bR\fstopsAtNamed\x12\x15\n" +
+	"\x0estops_at_named\x18\xb4\x01 \x01(\bR\fstopsAtNamed\x12 \n" +
+	"\vmore_mounts\x18\xb5\x01 \x03(\x06R\n" +
+	"moreMounts\x12\x15\n" +
 	"\x05rules\x18\xbe\x01 \x01(\rR\x05rules\x12&\n" +
 	"\x0eignored_inodes\x18\xbf\x01 \x01(\bR\rignoredInodes\"9\n" +
 	"\x05Mount\x12\x14\n" +

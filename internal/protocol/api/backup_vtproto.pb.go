@@ -175,6 +175,11 @@ func (m *Coverage) CloneVT() *Coverage {
 		}
 		r.Mounts = tmpContainer
 	}
+	if rhs := m.MoreMounts; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MoreMounts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -596,6 +601,17 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.MoreMounts) > 0 {
+		for iNdEx := len(m.MoreMounts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MoreMounts[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MoreMounts)*8))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.StopsAtNamed {
 		i--
 		if m.StopsAtNamed {
@@ -874,6 +890,9 @@ func (m *Coverage) SizeVT() (n int) {
 	}
 	if m.StopsAtNamed {
 		n += 3
+	}
+	if len(m.MoreMounts) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MoreMounts)*8)) + len(m.MoreMounts)*8
 	}
 	if m.Rules != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rules))
@@ -2057,6 +2076,58 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StopsAtNamed = bool(v != 0)
+		case 181:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MoreMounts = append(m.MoreMounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MoreMounts) == 0 {
+					m.MoreMounts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MoreMounts = append(m.MoreMounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreMounts", wireType)
+			}
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
@@ -3387,6 +3458,58 @@ func (m *Coverage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StopsAtNamed = bool(v != 0)
+		case 181:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MoreMounts = append(m.MoreMounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MoreMounts) == 0 {
+					m.MoreMounts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MoreMounts = append(m.MoreMounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreMounts", wireType)
+			}
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)

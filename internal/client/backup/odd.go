@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"errors"
+	"hash/maphash"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// One odd file costs that file only.
+
+// hugeFile is the size past which files count apart. Each kind may add up to just under
+// tree.MaxFileSize, so a few sparse files cannot leave the ordinary ones no room in the total.
+const hugeFile = 1 << 40
+
+var errTooLarge = errors.New("it is too large: the files of over 1 TiB in a backup may have under 4 EiB together, and so may the rest")
+
+// sizes adds up the ordinary files and the huge ones.
+type sizes [2]atomic.Int64
+
+// admit turns a file for whose size there is no room into an error. counted is the size that it was admitted with before.
+func (s *sizes) admit(n *source.Node, counted int64) bool {
+	sum := func(size int64) *atomic.Int64 {
+		if size > hugeFile {
+			return &s[1]
+		}
+		return &s[0]
+	}
+	sum(counted).Add(-counted)
+	for to := sum(n.Size); ; {
+		before := to.Load()
+		if n.Size >= tree.MaxFileSize-before {
+			n.Kind, n.Size, n.Err = 0, 0, errTooLarge
+			return false
+		}
+		if to.CompareAndSwap(before, before+n.Size) {
+			return true
+		}
+	}
+}
+
+// attributeBudget bounds the extended attributes that were read with their files, and wait for their turn in the tree.
+const attributeBudget = 8 << 20
+
+func attributeBytes(xattrs []tree.Xattr) (size int) {
+	for _, x := range xattrs {
+		size += len(x.Name) + len(x.Value)
+	}
+	return size
+}
+
+// holdAttributes drops those of a file that has been read, if too many wait. Their size is not known before.
+func (r *run) holdAttributes(f *file) {
+	size := int64(attributeBytes(f.xattrs))
+	if size > 0 && r.attributes.Add(size) > attributeBudget {
+		r.attributes.Add(-size)
+		f.xattrs, f.xattrsDropped = nil, true
+	}
+}
+
+// claimAttributes reads them again if they were dropped.
+func (r *run) claimAttributes(n *source.Node, f *file) {
+	r.attributes.Add(-int64(attributeBytes(f.xattrs)))
+	if !f.xattrsDropped || f.err != nil || f.changed {
+		return
+	}
+	listed := *n
+	if f.handle, f.err = r.Tree.Open(&listed); f.err == nil {
+		f.compare(n)
+		f.handle.Close()
+	}
+}
+
+// linkedFile is what was saved under the first name of a file that has several.
+type linkedFile struct {
+	changed int64
+	version uint64 // a hash
+}
+
+// joinLinks keeps a file's names together. A restore knows them by their change time too, which even a further link moves.
+// A name that shows other bytes than the first, because of a change during the backup, is torn.
+func (r *run) joinLinks(saved *tree.Entry, n *source.Node) (torn bool) {
+	if n.Kind == 0 || !n.Linked {
+		return n.Torn
+	}
+	if r.links == nil {
+		r.links, r.linkSeed = map[[2]uint64]linkedFile{}, maphash.MakeSeed()
+	}
+	var hash maphash.Hash
+	hash.SetSeed(r.linkSeed)
+	maphash.WriteComparable(&hash, [...]int64{int64(n.Kind), n.Size, n.ModTime.UnixNano(), int64(n.Major), int64(n.Minor)})
+	maphash.WriteComparable(&hash, n.Target)
+	for i := range n.Content.Extents {
+		maphash.WriteComparable(&hash, n.Content.Extents[i].Key)
+		maphash.WriteComparable(&hash, n.Content.Extents[i].Length)
+	}
+	key := [2]uint64{n.Device, n.Inode}
+	switch first, seen := r.links[key]; {
+	case !seen:
+		r.links[key] = linkedFile{saved.ChangeTime.UnixNano(), hash.Sum64()}
+	case first.version == hash.Sum64():
+		saved.ChangeTime = time.Unix(0, first.changed)
+	case n.ChangeTime.After(r.began):
+		saved.Torn = true
+	}
+	return saved.Torn
+}

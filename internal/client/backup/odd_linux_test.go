@@ -1,0 +1,190 @@
+package backup
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// during runs a script in dir just before the folder "m" is listed.
+func during(t *testing.T, dir, script string) func(*Job, *source.Disk) {
+	run := sync.OnceFunc(func() {
+		settle()
+		require.NoError(t, exec.CommandContext(t.Context(), "/bin/sh", "-c", "cd "+dir+" && "+script).Run())
+	})
+	return func(job *Job, disk *source.Disk) {
+		job.Tree = listMeddler{disk, func(path string) {
+			if path == "m" {
+				run()
+			}
+		}}
+	}
+}
+
+func TestR17_AMissingMountIsNoticedAmongManyAndAfterOtherBackups(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir, other := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	var unmounts []func()
+	home := func(i int) string { return fmt.Sprintf("%s/%0200d", dir, i) }
+	for i := range 50 {
+		require.NoError(t, os.Mkdir(home(i), 0o755))
+		unmounts = append(unmounts, mountMemory(t, home(i)))
+		writeFiles(t, home(i), map[string]string{"f": "1"})
+	}
+	writeFiles(t, other, map[string]string{"f": "1"})
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+	job := g.job()
+	job.Stream, job.StreamName = func() (io.Reader, error) { return strings.NewReader("dump"), nil }, "dump"
+	_, err := Run(t.Context(), job)
+	require.NoError(t, err)
+	require.Empty(t, g.paths(source.Filter{}, nil, other))
+	unmounts[0]()
+	unmounts[49]()
+	for range 2 {
+		require.ElementsMatch(t, []string{"unreadable " + home(0), "unreadable " + home(49)}, g.paths(source.Filter{}, nil, dir))
+	}
+	require.Empty(t, g.paths(source.Filter{}, accept, dir))
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+}
+
+func TestR17_AFileMovedFromAnotherMountIsSavedOrNamed(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for script, want := range map[string][]string{"mv z/scan a": {"a/scan"}, "cp -a z/scan a; touch z/new": nil, "echo new >a/new; touch z/new": nil} {
+		g, dir := newGateway(t, 1024), t.TempDir()
+		require.NoError(t, os.Mkdir(dir+"/z", 0o755))
+		unmount := mountMemory(t, dir+"/z")
+		writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/f": "333", "z/scan": "4444"})
+		settle()
+		var missed []string
+		for _, note := range g.paths(source.Filter{}, during(t, dir, script), dir) {
+			missed = append(missed, strings.TrimPrefix(note, "unreadable "+dir+"/"))
+		}
+		require.Equal(t, want, missed, script)
+		unmount()
+	}
+}
+
+func TestHardLinksStayOneFileOrAreNamed(t *testing.T) {
+	for script, whole := range map[string]bool{"ln a/f third": true, "echo more >>a/f": false} {
+		g, dir := newGateway(t, 1024), t.TempDir()
+		writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "2", "z/g": "3"})
+		require.NoError(t, os.Link(dir+"/a/f", dir+"/z/f"))
+		settle()
+		g.paths(source.Filter{}, nil, dir) // so that the first name is not read again
+		notes := g.paths(source.Filter{}, during(t, dir, script), dir)
+		first, _ := g.entries()["a/f"].LinkKey()
+		second, _ := g.entries()["z/f"].LinkKey()
+		require.True(t, first == second && len(notes) == 0 || !whole && len(notes) == 1 && notes[0] == "torn "+dir+"/z/f", "%s: %v", script, notes)
+	}
+}
+
+// marked takes a file for a secret if its first bytes that are not zero say so.
+type marked struct{}
+
+func (marked) MayBe(start []byte, _ int64) bool {
+	return strings.HasPrefix(strings.TrimLeft(string(start), "\x00"), "secret")
+}
+func (marked) Is(io.Reader) bool    { return true }
+func (marked) TagName() string      { return "no tag" }
+func (marked) IsTag(io.Reader) bool { return false }
+
+func TestASecretIsSkippedBehindZerosAndAfterItWasNamed(t *testing.T) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	slots := "secret" + strings.Repeat(".", 32<<10-6)
+	writeFiles(t, dir, map[string]string{"credential": "secret", "free": strings.Repeat("\x00", 4<<20) + slots, "hole": "", "plain": strings.Repeat("\x00", 128<<10)})
+	file, err := os.OpenFile(dir+"/hole", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte(slots), 1<<20)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	settle()
+	guard := func(_ *Job, disk *source.Disk) { disk.Secrets = marked{} }
+	require.Empty(t, g.paths(source.Filter{}, guard, dir+"/credential", dir+"/plain"))
+	require.Equal(t, []string{"skipped " + dir + "/credential", "skipped " + dir + "/free", "skipped " + dir + "/hole"}, g.paths(source.Filter{}, guard, dir))
+}
+
+func TestHugeSparseFilesCostOnlyThemselves(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	mountMemory(t, dir)
+	writeFiles(t, dir, map[string]string{"a": "", "b": "", "c": "", "d": "", "records": "1"})
+	for name, size := range map[string]int64{"a": 5 << 60, "b": 3 << 60, "c": 3 << 60, "d": 3 << 60} {
+		require.NoError(t, os.Truncate(dir+"/"+name, size))
+	}
+	require.Equal(t, []string{"unreadable " + dir + "/a", "unreadable " + dir + "/c", "unreadable " + dir + "/d"}, g.paths(source.Filter{}, nil, dir))
+	require.Contains(t, g.entries(), "records")
+}
+
+// forked gives each file a large attribute, and notes the most memory that was in use as it did.
+type forked struct {
+	source.Tree
+	mu          *sync.Mutex
+	stats, most *int
+}
+
+type forkedFile struct {
+	source.File
+	of forked
+}
+
+func (f forked) Open(n *source.Node) (source.File, error) {
+	file, err := f.Tree.Open(n)
+	return forkedFile{file, f}, err
+}
+
+func (f forkedFile) Stat(n *source.Node) error {
+	err := f.File.Stat(n)
+	n.Xattrs = []tree.Xattr{{Name: "user.fork", Value: strings.Repeat("r", 60<<10)}}
+	f.of.mu.Lock()
+	defer f.of.mu.Unlock()
+	if *f.of.stats++; *f.of.stats%100 == 0 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		*f.of.most = max(*f.of.most, int(stats.HeapAlloc))
+	}
+	return err
+}
+
+func TestAttributesThatWaitForTheTreeAreBounded(t *testing.T) {
+	g, dir, files := newGateway(t, 1024), t.TempDir(), map[string]string{}
+	for i := range 500 { // one batch, so all are read before any is recorded
+		files[fmt.Sprint(i)] = ""
+	}
+	writeFiles(t, dir, files)
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	opened, most := 0, 0
+	g.paths(source.Filter{}, func(job *Job, disk *source.Disk) { job.Tree = forked{disk, new(sync.Mutex), &opened, &most} }, dir)
+	require.Less(t, most-int(stats.HeapAlloc), 20<<20)
+	entries := g.entries()
+	for name := range files {
+		require.Len(t, entries[name].Xattrs, 1)
+	}
+}
+
+func TestAPathNamedInACacheBringsNothingElseOfIt(t *testing.T) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"cache/CACHEDIR.TAG": "Signature: 8a477f597d28d172789f06886806bc55", "cache/app/settings": "1", "cache/app/thumbnails": "2"})
+	g.paths(source.Filter{ExcludeCaches: true}, nil, dir, dir+"/cache/app/settings")
+	require.Contains(t, g.files(), "cache/app/settings")
+	require.NotContains(t, g.files(), "cache/app/thumbnails")
+}

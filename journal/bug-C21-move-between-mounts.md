@@ -1,0 +1,13 @@
+# C21: A file that moved between mounts was missed
+
+Fixed. Such a file is named, with exit 7.
+
+**How it showed.** `mv` from a mount ahead of the walk to a folder behind it lost the file, with exit 0.
+
+**Cause.** The move makes a new file, which was taken for one made after the backup began.
+
+**Fix.** If folders have changed on two mounts, a new file counts as old by its modification time, unless the walk has met one of that size and time.
+
+**Test.** `TestR17_AFileMovedFromAnotherMountIsSavedOrNamed`, and the script `move-between-mounts-unnoticed`.
+
+**Cost.** 8 bytes of memory a file. While two mounts change, a file that is copied in with its old time gives exit 7 too.

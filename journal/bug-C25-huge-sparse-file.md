@@ -1,0 +1,13 @@
+# C25: One sparse file stopped all backups
+
+Fixed. A file for whose size there is no room is named, with exit 7.
+
+**How it showed.** After `truncate -s 5E`, or three files of 3 EiB, no backup was made of anything.
+
+**Cause.** The tree and the gateway refused the size, and that failed the whole backup.
+
+**Fix.** Files of over 1 TiB and the rest each have just under 4 EiB. One limit for all was not taken: a file that only just fits would leave no room for any that follow.
+
+**Test.** `TestHugeSparseFilesCostOnlyThemselves`, and the script `huge-sparse-file-stops-backup`.
+
+**Cost.** None. A file that fits still counts in full, so the backup after its removal is marked as shrunk.
