@@ -70,7 +70,7 @@ func (c *Client) Rehearse(ctx context.Context, plan *RecoveryPlan, options Recov
 	}
 	out := &Rehearsed{Recovery: state, Result: health.RehearsalOf(result)}
 	if out.Unrecorded = vault.Errorf(Invalid, "it covers only a part of the plan"); r.Only == nil {
-		out.Unrecorded = c.record(ctx, result)
+		out.Unrecorded = alone.record(ctx, site, result)
 	}
 	if err == nil && !result.Passed() {
 		err = vault.Errorf(Failed, "the deadline would be missed")
@@ -110,15 +110,8 @@ func summarize(state *Recovery) *api.Rehearsal {
 }
 
 // record tells each site that it can. One is enough, since a status takes the newer of the two.
-func (c *Client) record(ctx context.Context, result *api.Rehearsal) (err error) {
-	told := false
-	for _, site := range c.cluster.Sites() {
-		_, err = api.RecordRehearsal.Call(ctx, c.cluster.Cell(site, 0).With(remote.Brief), result)
-		told = told || err == nil
-	}
-	if told {
-		return nil
-	}
+func (c *Client) record(ctx context.Context, site vault.Site, result *api.Rehearsal) error {
+	_, err := api.RecordRehearsal.Call(ctx, c.cluster.Cell(site, 0).With(remote.Brief), result)
 	return err
 }
 

@@ -19,6 +19,21 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.node }} is behind or has a problem. Run lockvault status.'}
+      - alert: LockvaultNoNodeAnswers
+        expr: max(up{job="lockvault"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'No node answers, so backups and restores are refused.'}
+      - alert: LockvaultCellSilent
+        expr: count by (site) (count by (site, cell) (lockvault_node_caught_up)) < max by (site) (lockvault_node_cells)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'No node answers in some cell of {{ $labels.site }}, so backups are refused. Run lockvault status.'}
+      - alert: LockvaultTooFewNodes
+        expr: sum by (site, cell) (lockvault_node_caught_up) < 6
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has fewer than six working nodes, so backups are refused.'}
       - alert: LockvaultCellWithoutLeader
         expr: max by (site, cell) (lockvault_node_leader) == 0
         for: 2m

@@ -2,11 +2,17 @@
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
-  - name: a healthy, idle node raises nothing
+  - name: six healthy, idle nodes raise nothing
     interval: 1m
     input_series:
       - {series: 'up{job="lockvault"}', values: 1+0x70}
-      - {series: lockvault_node_caught_up, values: 1+0x70}
+      - {series: 'lockvault_node_caught_up{node="a"}', values: 1+0x70}
+      - {series: 'lockvault_node_caught_up{node="b"}', values: 1+0x70}
+      - {series: 'lockvault_node_caught_up{node="c"}', values: 1+0x70}
+      - {series: 'lockvault_node_caught_up{node="d"}', values: 1+0x70}
+      - {series: 'lockvault_node_caught_up{node="e"}', values: 1+0x70}
+      - {series: 'lockvault_node_caught_up{node="f"}', values: 1+0x70}
+      - {series: lockvault_node_cells, values: 1+0x70}
       - {series: lockvault_node_problems, values: 0+0x70}
       - {series: lockvault_node_leader, values: 1+0x70}
       - {series: lockvault_node_clock_seconds, values: 5+60x70}
@@ -71,6 +77,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="LockvaultNodeDown"}', value: 1}
           - {labels: '{alertname="LockvaultNodeUnwell"}', value: 1}
+          - {labels: '{alertname="LockvaultNoNodeAnswers"}', value: 1}
+          - {labels: '{alertname="LockvaultTooFewNodes"}', value: 1}
           - {labels: '{alertname="LockvaultCellWithoutLeader"}', value: 1}
           - {labels: '{alertname="LockvaultOtherSiteUnreachable"}', value: 1}
           - {labels: '{alertname="LockvaultDataDegraded"}', value: 1}
@@ -96,3 +104,21 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="LockvaultNotScraped"}', value: 1}]
+  - name: a cell with five working nodes, and one whose nodes have all gone, are critical
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lockvault"}', values: 1+0x10}
+      - {series: 'lockvault_node_cells{site="east"}', values: 2+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="0",node="0"}', values: 1+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="0",node="1"}', values: 1+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="0",node="2"}', values: 1+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="0",node="3"}', values: 1+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="0",node="4"}', values: 1+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="0",node="5"}', values: 1+0x2 stale}
+      - {series: 'lockvault_node_caught_up{site="east",cell="1",node="8"}', values: 1+0x2 stale}
+    promql_expr_test:
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="LockvaultTooFewNodes", cell="0"}', value: 1}
+          - {labels: '{alertname="LockvaultCellSilent"}', value: 1}

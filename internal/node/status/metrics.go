@@ -62,6 +62,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	c.measure.Do(func() { request.Quick = false })
 	report, s := c.node.Node(ctx, request), scrape{out, c.labels}
 	s.node(report)
+	s.gauge("node_cells", "How many cells the node's site should have.", float64(len(c.peers.Map().Cells)))
 	if report.Cell != nil {
 		s.cell(report.Cell, c.peers.Map().Settings)
 		s.gauge("cell_twin_reachable", "Whether the cell's twin at the other site answers.", truth(c.node.TwinAnswers(ctx)))

@@ -10,7 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// The result of the last rehearsal of a recovery is kept in cell 0 of each site that was told of it.
+// The result of the last rehearsal of a recovery is kept in cell 0 of the site that it read.
 // The log's order decides which is last, so a wrong clock cannot pin one.
 
 const (

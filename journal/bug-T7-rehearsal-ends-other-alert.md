@@ -1,0 +1,13 @@
+# T7: A rehearsal at one site ended the other's alert
+
+Fixed. A result is kept only by the site that was read.
+
+**How it showed.** East had failed a rehearsal. One without `--site` read west, passed, and set east's `lockvault_rehearsal_met` to 1.
+
+**Cause.** Without `--site` the result was sent to both sites.
+
+**Fix.** It goes to the one that was read.
+
+**Test.** `TestARehearsalCountsOnlyForTheSiteThatItRead` (`e2e/backups`), which fails without the fix.
+
+**Cost.** While a site is down, `status` shows the other's last rehearsal.
