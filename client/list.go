@@ -19,8 +19,10 @@ import (
 type Listing struct {
 	ID     BackupID
 	Source string
-	// Unconfirmed means that its home site has not yet heard whether the other site committed or removed it.
+	// Unconfirmed means that the site which answered has yet to hear that the other has committed or removed it too.
 	Unconfirmed bool
+	// Alone means that the site which answered was out of touch with the other.
+	Alone bool
 	// Copying means that it is saved, and that the site which answered has yet to copy its key or its data.
 	Copying             bool
 	LogicalBytes, Files uint64
@@ -104,7 +106,7 @@ func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager)
 			if listing, err = listingOf(oldest.Backups[0]); err != nil {
 				break
 			}
-			if len(oldest.details) > 0 {
+			if listing.Alone = oldest.Alone; len(oldest.details) > 0 {
 				listing.Details, oldest.details = oldest.details[0], oldest.details[1:]
 			}
 			if !yield(listing, nil) {

@@ -197,7 +197,7 @@ func (n *node) openStorage() (err error) {
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
-		Fetch: n.rebuild.Fetch, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
+		Fetch: n.rebuild.Fetch, Compared: n.rebuild.Compared, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		Stranded: func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 	}); err != nil {
 		return err
@@ -281,7 +281,9 @@ func (n *node) openGateway() error {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
 	})
-	details.Register(details.Config{Server: twinChecked{n}, Log: n.cell, Keys: n.keys, MapVersion: func() uint64 { return n.peers.Map().Version }})
+	details.Register(details.Config{
+		Server: twinChecked{n}, Log: n.cell, Keys: n.keys, Lister: n.twin.Lister, MapVersion: func() uint64 { return n.peers.Map().Version },
+	})
 	check.Register(check.Config{
 		Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background),

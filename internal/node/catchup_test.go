@@ -46,7 +46,7 @@ func (c *cluster) listedAt(site int) (all []*client.Listing) {
 	return all
 }
 
-// inDoubt starts a commit or an erasure at east, and returns once east has logged its intent and awaits the decision.
+// inDoubt starts an erasure at east, and returns once east has logged its intent and awaits the decision.
 func (c *cluster) inDoubt(ctx context.Context, change func(context.Context, *client.Client)) {
 	east := c.client(siteNames[0])
 	go change(ctx, east)
@@ -75,10 +75,9 @@ func slowShards(slow *atomic.Bool) func(vfs.FS) vfs.FS {
 func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) {
 	for name, size := range map[string]int{"small": 9 << 10, "large": 2 << 20} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			withSteered(t, 1, func(t *testing.T, c *steered) {
 				var slow atomic.Bool
-				c := newClusterOf(t, shape{mount: slowShards(&slow)})
-				defer c.close()
+				c.mount = slowShards(&slow)
 				admin, east, west := c.client(""), c.site(0), c.site(1)
 				require.NoError(t, admin.WaitHealthy(t.Context(), patience))
 				images := c.images(west)
@@ -86,14 +85,16 @@ func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) 
 				for _, m := range west {
 					m.process.ailing.Store(&ailment{delay: 20 * time.Millisecond})
 				}
-				c.inDoubt(t.Context(), func(ctx context.Context, home *client.Client) {
-					_, _ = home.Backup(ctx, noise(1, size), client.BackupOptions{Source: "laptop"})
-				})
+				saver := c.client(siteNames[0])
+				go func() { _, _ = saver.Backup(t.Context(), noise(1, size), client.BackupOptions{Source: "laptop"}) }()
+				for !c.hasLogged(east[0]) {
+					time.Sleep(time.Millisecond)
+				}
 				c.putBack(west, images)
 				slow.Store(true)
 				c.start(west)
 
-				saved, home := c.listedAt(0)[0], c.client(siteNames[0])
+				saved, home := &client.Listing{Unconfirmed: true}, c.client(siteNames[0])
 				for began := time.Now(); saved.Unconfirmed; time.Sleep(5 * time.Millisecond) {
 					require.Less(t, time.Since(began), patience)
 					for b, err := range home.List(t.Context(), "") {

@@ -72,7 +72,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	if err := config.Cluster.KnowCell(ctx, id); err != nil {
 		return nil, err
 	}
-	// Only the home lists a backup that is unconfirmed (R6).
+	// Only the home restores a backup whose removal is unconfirmed (R6).
 	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home())
 	s := &Snapshot{cluster: config.Cluster, chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
 	s.opening, s.renewing = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)

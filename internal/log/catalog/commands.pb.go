@@ -2181,7 +2181,9 @@ type Adopt struct {
 	// With a tombstone: the sender's calendar.
 	Date int64 `protobuf:"varint,113,opt,name=date,proto3" json:"date,omitempty"`
 	// In place of a record: make the backup that this site has held back live again, and audit this.
-	Reinstate     *audit.Event `protobuf:"bytes,114,opt,name=reinstate,proto3" json:"reinstate,omitempty"`
+	Reinstate *audit.Event `protobuf:"bytes,114,opt,name=reinstate,proto3" json:"reinstate,omitempty"`
+	// In place of a record, at the twin.
+	Settled       *Settled `protobuf:"bytes,115,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2300,6 +2302,66 @@ func (x *Adopt) GetReinstate() *audit.Event {
 	return nil
 }
 
+func (x *Adopt) GetSettled() *Settled {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+// Settled is the home's word that it has logged the twin's decisions on some backups. IDs are end to end.
+type Settled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Committed     []byte                 `protobuf:"bytes,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	Removed       []byte                 `protobuf:"bytes,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settled) Reset() {
+	*x = Settled{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settled) ProtoMessage() {}
+
+func (x *Settled) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settled.ProtoReflect.Descriptor instead.
+func (*Settled) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Settled) GetCommitted() []byte {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *Settled) GetRemoved() []byte {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 // Release gives up what interrupted uploads of the matching sources wrote, and forgets what is due by the date.
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2311,7 +2373,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2385,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2398,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Release) GetDate() int64 {
@@ -2500,7 +2562,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xad\x03\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xe3\x03\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
@@ -2513,7 +2575,11 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\apending\x18o \x01(\v2\x19.lockvault.catalog.IntentR\apending\x12\x14\n" +
 	"\x05ahead\x18p \x01(\bR\x05ahead\x12\x12\n" +
 	"\x04date\x18q \x01(\x03R\x04date\x124\n" +
-	"\treinstate\x18r \x01(\v2\x16.lockvault.audit.EventR\treinstate\"7\n" +
+	"\treinstate\x18r \x01(\v2\x16.lockvault.audit.EventR\treinstate\x124\n" +
+	"\asettled\x18s \x01(\v2\x1a.lockvault.catalog.SettledR\asettled\"A\n" +
+	"\aSettled\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\fR\tcommitted\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\fR\aremoved\"7\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asourcesB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
@@ -2530,7 +2596,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -2560,30 +2626,31 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Note)(nil),        // 25: lockvault.catalog.Note
 	(*Mirror)(nil),      // 26: lockvault.catalog.Mirror
 	(*Adopt)(nil),       // 27: lockvault.catalog.Adopt
-	(*Release)(nil),     // 28: lockvault.catalog.Release
-	(*api.Ticket)(nil),  // 29: lockvault.api.Ticket
-	(*Intent)(nil),      // 30: lockvault.catalog.Intent
-	(*Upload)(nil),      // 31: lockvault.catalog.Upload
-	(*SourceHolds)(nil), // 32: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 33: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 34: lockvault.catalog.Refusal
-	(*History)(nil),     // 35: lockvault.catalog.History
-	(*Wrap)(nil),        // 36: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 37: lockvault.audit.Event
+	(*Settled)(nil),     // 28: lockvault.catalog.Settled
+	(*Release)(nil),     // 29: lockvault.catalog.Release
+	(*api.Ticket)(nil),  // 30: lockvault.api.Ticket
+	(*Intent)(nil),      // 31: lockvault.catalog.Intent
+	(*Upload)(nil),      // 32: lockvault.catalog.Upload
+	(*SourceHolds)(nil), // 33: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 34: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 35: lockvault.catalog.Refusal
+	(*History)(nil),     // 36: lockvault.catalog.History
+	(*Wrap)(nil),        // 37: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 38: lockvault.audit.Event
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	29, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	30, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	30, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	31, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
 	17, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
 	20, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
 	22, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
 	14, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	31, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	32, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
 	18, // 12: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 13: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 14: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
@@ -2594,45 +2661,46 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	26, // 19: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
 	11, // 20: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
 	12, // 21: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	32, // 22: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	33, // 22: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
 	27, // 23: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
 	8,  // 24: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
 	26, // 25: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	28, // 26: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	29, // 26: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
 	0,  // 27: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
 	3,  // 28: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	31, // 29: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	32, // 29: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
 	7,  // 30: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	33, // 31: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	34, // 31: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
 	7,  // 32: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	29, // 33: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	30, // 33: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
 	13, // 34: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
 	15, // 35: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
 	10, // 36: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	34, // 37: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	30, // 38: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	34, // 39: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	30, // 40: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	33, // 41: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	35, // 37: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	31, // 38: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	35, // 39: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	31, // 40: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	34, // 41: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
 	7,  // 42: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
 	19, // 43: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	33, // 44: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	33, // 45: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	34, // 46: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	35, // 47: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	33, // 48: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	36, // 49: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	37, // 50: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	33, // 51: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	34, // 44: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	34, // 45: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	35, // 46: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	36, // 47: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	34, // 48: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	37, // 49: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	38, // 50: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	34, // 51: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
 	7,  // 52: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	37, // 53: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	30, // 54: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	37, // 55: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	38, // 53: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	31, // 54: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	38, // 55: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	28, // 56: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -2685,7 +2753,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

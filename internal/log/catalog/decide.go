@@ -12,7 +12,9 @@ func (m *machine) decide(id vault.BackupID, c *Decide) (decision *Decision, err 
 	switch in.GetAction() {
 	case Action_COMMIT:
 		if !Ended(m, id) {
-			err = m.accept(id, c)
+			if err = m.accept(id, c); err == nil {
+				m.doubt(id, commitInDoubt)
+			}
 		} else if FateOf(m, id) == NeverCommitted {
 			decision.Buried, decision.Refusal = id[:], Refused(vault.NotFound, "%v", NoSuchUpload(id))
 		}
@@ -50,7 +52,7 @@ func (m *machine) decideChange(id vault.BackupID, c *Decide, decision *Decision)
 			return notHeld(id)
 		}
 		b.History = b.History.with(max(own.count, standingOf(theirs, false).count)+1, c.Name)
-		m.judge(b, c)
+		m.doubtChange(id, c.Intent, m.judge(b, c))
 	}
 	decision.History, decision.Refusal = b.History, b.LastRefusal
 	return nil

@@ -206,12 +206,14 @@ func (b *Backup) decides(in *Intent) bool {
 func (m *machine) withdraw(b *Backup) {
 	m.unfile(b)
 	m.Delete(intentTable.key().id(b.ID()))
+	m.endDoubt(b.ID())
 	m.bury(b.ID(), nil)
 }
 
 // forgetRemoval clears what a removal has left beside its tombstone, which the caller replaces.
 func (m *machine) forgetRemoval(id vault.BackupID) {
 	m.meta.removed--
+	m.endDoubt(id)
 	deletePrefix(m, retiredTable.key().id(id))
 	m.Delete(lingerTable.key().id(id))
 	m.Delete(intentTable.key().id(id))

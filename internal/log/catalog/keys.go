@@ -20,6 +20,7 @@ const (
 	fenceTable      table = 'e'
 	groupTable      table = 'f'
 	cutOffTable     table = 'z'
+	doubtTable      table = 'D'
 	heldBackTable   table = 'H'
 	lossTable       table = 'g'
 	headTable       table = 'h'

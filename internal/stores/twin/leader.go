@@ -24,6 +24,7 @@ type leader struct {
 	awaited   map[checkpointOf]time.Time // the overstays task's
 	orphans   Orphans                    // the groups task's
 	mirrored  *uint64                    // the audit task's: how many entries the twin holds, if known
+	doubted   map[string]bool            // the doubts task's
 }
 
 func (s *Service) lead(ctx context.Context, term uint64) {
@@ -36,6 +37,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		rsm.Task{Name: "advance the run time", WakesOn: catalog.StartsTimer, Gap: rsm.Every(tickGap), Run: l.startCountdowns},
 		rsm.Task{Name: "time uploads out", WakesOn: catalog.WakesLeader, Gap: l.timeoutGap, Run: l.timeOutUploads},
 		rsm.Task{Name: "end uploads that overstay", WakesOn: catalog.WakesLeader, Gap: l.overstayGap, Run: l.endOverstays},
+		rsm.Task{Name: "hear what the other site has settled", WakesOn: catalog.WakesLeader, Gap: rsm.Every(doubtGap), Run: l.askAboutDoubts},
 		rsm.Task{Name: "finish changes", WakesOn: catalog.WakesLeader, Gap: rsm.Every(pursuitGap), Run: l.pursueIntents},
 		rsm.Task{Name: "end orphaned groups", WakesOn: catalog.WakesLeader, Gap: rsm.Every(pursuitGap), Run: l.endOrphans},
 		rsm.Task{Name: "copy the audit trail", WakesOn: catalog.WakesLeader, Gap: rsm.Every(mirrorGap), Run: l.mirrorTrail},

@@ -24,6 +24,9 @@ const (
 // Open checks that a backup exists at this site now, takes a lease on it, and records the
 // restore in the audit trail. The caller has checked that from may read it.
 func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.BackupID) (b *catalog.Backup, lease uint64, leaseFor time.Duration, err error) {
+	if view(s, func(r rsm.Reader) bool { return s.withheld(r, catalog.GetBackup(r, id)) }) {
+		return nil, 0, 0, vault.Errorf(vault.Unavailable, "this site has yet to hear that the other has backup %s", id)
+	}
 	lease = rand.Uint64()
 	granted, err := askLeader(ctx, s, leaseCall, &api.LeaseRequest{Backup: id[:], Lease: lease})
 	if err == nil {
@@ -38,6 +41,7 @@ func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.Backu
 	if err != nil {
 		return nil, 0, 0, vault.NoEffect(err)
 	}
+	b.Unconfirmed = b.Unconfirmed || view(s, func(r rsm.Reader) bool { return catalog.InDoubt(r, id) })
 	return b, lease, LeaseFor, nil
 }
 

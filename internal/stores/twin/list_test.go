@@ -13,6 +13,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
+func anyBackup(*catalog.Backup) bool { return true }
+
 // Else the prefix that named a backup would come to name another.
 func TestAPrefixStaysTakenOnceItsBackupHasGone(t *testing.T) {
 	state, at := new(rsm.Mem), &rsm.Entry{Site: west, Emit: func([]byte) {}}
@@ -22,7 +24,7 @@ func TestAPrefixStaysTakenOnceItsBackupHasGone(t *testing.T) {
 		_, err := catalog.Apply(state, at, (&catalog.Command{Id: id[:], Op: &catalog.Command_Adopt{Adopt: adopt}}).Encode())
 		require.NoError(t, err)
 		for seesAll, shown := range map[bool]vault.BackupID{true: id, false: {}} {
-			found := slices.Collect(matching(state, "laptop", seesAll, &api.ListRequest{IdPrefix: id.String()[:longestShared], Erased: true}))
+			found := slices.Collect(matching(state, "laptop", seesAll, anyBackup, &api.ListRequest{IdPrefix: id.String()[:longestShared], Erased: true}))
 			require.Len(t, found, 1)
 			require.Equal(t, shown, found[0].ID())
 		}
@@ -44,7 +46,7 @@ func BenchmarkListing(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			found := 0
 			for b.Loop() {
-				for range matching(state, request.Source, true, request) {
+				for range matching(state, request.Source, true, anyBackup, request) {
 					found++
 				}
 			}

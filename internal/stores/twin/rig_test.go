@@ -123,6 +123,7 @@ func simulate(t *testing.T, test func(*rig)) {
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
 				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: confirmMap,
 				Stranded: func(context.Context) bool { return false },
+				Compared: func() bool { return true },
 			})
 			require.NoError(t, err)
 			r.services = append(r.services, s)
@@ -237,10 +238,12 @@ func (r *rig) erase(s vault.Site, id vault.BackupID) vault.Kind {
 // states returns how each site lists a backup.
 func (r *rig) states(id vault.BackupID) (states [vault.Sites]string) {
 	for s := range states {
-		switch b := view(r.at(vault.Site(s)), func(state rsm.Reader) *catalog.Backup { return catalog.GetBackup(state, id) }); {
-		case b == nil:
+		reply, err := r.at(vault.Site(s)).serveList(r.Context(), officer, &api.ListRequest{IdPrefix: id.String()})
+		require.NoError(r, err)
+		switch {
+		case len(reply.Backups) == 0:
 			states[s] = "absent"
-		case b.Unconfirmed:
+		case reply.Backups[0].Unconfirmed:
 			states[s] = "unconfirmed"
 		default:
 			states[s] = "committed"

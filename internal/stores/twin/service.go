@@ -66,6 +66,8 @@ type Config struct {
 	ConfirmMap func(context.Context) error
 	// Stranded reports whether this node has no way to the twin, while a cellmate has.
 	Stranded func(context.Context) bool
+	// Compared reports whether the cell has compared itself with its twin since it started.
+	Compared func() bool
 	// Credential is the node's own. It signs erasure receipts.
 	Credential *pki.Credential
 }
@@ -117,6 +119,7 @@ func New(config Config) (*Service, error) {
 	changeCall.Handle(on, s.serveChange)
 	precedentCall.Handle(on, s.servePrecedent)
 	s.registerTickets()
+	settledCall.Handle(on, s.serveSettled)
 	touchCall.Handle(on, s.serveTouch)
 	erasingCall.Handle(on, s.serveErasingHere)
 	api.Erasing.Handle(on, s.serveErasing)

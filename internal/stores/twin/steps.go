@@ -169,6 +169,9 @@ func (s *Service) Committed(ctx context.Context, id vault.BackupID) (*api.Backup
 	if view(s, func(r rsm.Reader) catalog.Fate { return catalog.FateOf(r, id) }) == catalog.NeverCommitted {
 		return nil, catalog.NoSuchUpload(id) // the twin had logged its abort
 	}
+	if err := s.Confirm(ctx, id); err != nil {
+		return nil, unknownCommit(id, err)
+	}
 	b.Unconfirmed = false
 	return b.Listing(), nil
 }

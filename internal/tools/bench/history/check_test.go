@@ -59,7 +59,7 @@ func script(t *testing.T, text string) (events []*Event) {
 			case "others":
 				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 3), Bytes: 3}, Listed{ID: vault.NewBackupID(0, 0, 1, 4), Bytes: 4})
 			case "first-try":
-				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 9), Bytes: 1, Unconfirmed: value == ""})
+				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 9), Bytes: 1, Unconfirmed: value == "", Alone: true})
 			case "held":
 				e.Held = true
 			case "policy":
@@ -72,14 +72,14 @@ func script(t *testing.T, text string) (events []*Event) {
 				e.ID, e.Digest = copyID, "redacted"
 			case "unredacted":
 				e.Digest = "d"
-			case "copy":
-				e.Listed = append(e.Listed, Listed{ID: copyID, Bytes: 2})
+			case "copy", "doubted-copy":
+				e.Listed = append(e.Listed, Listed{ID: copyID, Bytes: 2, Unconfirmed: name != "copy"})
 			case "second-copy":
 				e.Listed = append(e.Listed, Listed{ID: vault.NewBackupID(0, 0, 1, 3), Bytes: 3})
 			case "wrong":
 				e.Digest = "other"
-			case "committed", "unconfirmed":
-				e.Listed = []Listed{{ID: id, Bytes: 1, Unconfirmed: name == "unconfirmed", LockedUntil: span.Milliseconds()}}
+			case "committed", "unconfirmed", "alone":
+				e.Listed = []Listed{{ID: id, Bytes: 1, Unconfirmed: name != "committed", Alone: name == "alone", LockedUntil: span.Milliseconds()}}
 			default:
 				require.Fail(t, "unknown word", word)
 			}
@@ -92,23 +92,24 @@ func script(t *testing.T, text string) (events []*Event) {
 func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 	for _, text := range []string{
 		"0-1 backup done; 2-3 restore done twin; 4-5 erase done; 6-7 restore not-found; 6-7 erase not-found",
-		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done twin; 6-7 restore done; 8-9 list done twin committed",
-		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe; 6-7 list done",
-		"0-9 backup unavailable; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
-		"0-9 backup failed; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
-		"0-9 backup done; 1-2 list done unconfirmed; 3-20 fault done wipe; 4-5 list done; 10-11 list done committed",
+		"0-1 backup unknown; 2-3 list done alone; 4-5 list done twin; 6-7 restore done; 8-9 list done twin committed",
+		"0-1 backup unknown; 2-3 list done alone; 4-5 fault done wipe; 6-7 list done",
+		"0-9 backup unavailable; 1-2 list done alone; 3-20 fault done wipe; 10-11 list done",
+		"0-9 backup failed; 1-2 list done alone; 3-20 fault done wipe; 10-11 list done",
+		"0-9 backup done; 1-2 list done alone; 3-20 fault done wipe; 4-5 list done; 10-11 list done committed",
 		"0-1 backup unknown; 2-3 list done; 4-5 list done twin",
+		"0-1 backup unknown; 2-3 list done twin unconfirmed; 4-5 list done; 6-7 list done committed; 8-9 list done twin unconfirmed",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done twin; 6-7 list done unconfirmed; 6-7 restore done; 8-9 list done",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done unconfirmed; 6-7 list done committed",
 		"0-1 backup done lock=5; 2-3 erase locked; 50-51 erase locked; 52-53 erase done",
 		"0-1 backup done keep=2; 1-2 hold done; 9-10 release done; 11-12 list done",
 		"0-1 backup done; 2-9 restore done read=3; 4-5 erase done",
 		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe twin; 10-11 list done twin committed",
-		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe site; 6-7 list done",
+		"0-1 backup unknown; 2-3 list done alone; 4-5 fault done wipe site; 6-7 list done",
 		"0-1 backup done; 2-3 redact done named; 4-5 list done copy; 4-5 restore done of-copy; 4-5 restore not-found",
-		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-7 list done unconfirmed; 8-9 list done copy",
+		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin doubted-copy; 6-7 list done unconfirmed; 8-9 list done copy",
 		"0-1 backup done; 2-3 redact unknown; 4-5 list done unconfirmed; 6-7 list done committed",
-		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-9 fault done wipe twin; 10-11 list done twin committed",
+		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin doubted-copy; 6-9 fault done wipe twin; 10-11 list done twin committed",
 		"0-1 backup done keep=5; 2-3 redact done named; 6-7 list done",
 		"0-1 backup done; 2-3 redact done named; 2-3 redact not-found second; 4-5 erase done of-copy; 6-7 list done",
 		"0-1 backup done; 1-2 open-case done; 2-3 close-case failed; 4-5 redact done; 6-7 close-case done; 8-9 list done copy; 8-9 show-case done closed",
@@ -118,10 +119,24 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 		"0-1 backup done policy=4; 2-3 erase locked",
 		"2-3 bad-backup failed; 4-5 bad-backup full; 6-7 ask done",
 		"0-9 backup done; 1-2 list done first-try; 3-20 fault done wipe; 10-11 list done committed",
-		"0-1 backup done; 2-9 redact done; 3-8 fault done wipe twin; 4-5 list done twin copy; 7-10 erase done of-copy; 11-12 list done",
+		"0-1 backup done; 2-9 redact done; 3-8 fault done wipe twin; 4-5 list done twin doubted-copy; 7-10 erase done of-copy; 11-12 list done",
 		"0-1 backup done keep=1 held; 2-3 erase locked; 4-5 erase unknown; 8-9 list done committed",
 	} {
 		require.Empty(t, Check(script(t, text)).Violations, text)
+	}
+}
+
+func TestTheCheckExcusesNoListingOfWhatOneLogLacks(t *testing.T) {
+	for _, text := range []string{
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 list done twin",
+		"0-1 backup unknown; 2-3 list done unconfirmed; 4-5 fault done wipe; 6-7 list done twin",
+		"0-9 backup unavailable; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
+		"0-1 backup unknown; 2-3 list done twin unconfirmed; 4-5 fault done wipe twin; 6-7 list done twin",
+		"0-1 backup done; 2-3 list done twin unconfirmed",
+		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-7 list done unconfirmed",
+		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-9 fault done wipe twin; 10-11 list done twin committed",
+	} {
+		require.NotEmpty(t, Check(script(t, text)).Violations, text)
 	}
 }
 

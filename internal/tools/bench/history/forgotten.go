@@ -3,7 +3,7 @@ package history
 import "slices"
 
 // withoutLostTries leaves out the rows that show a first try at a backup which was then saved under another ID.
-// They must be unconfirmed, from before the answer, and at a home that lost its log during the request.
+// They must be unconfirmed, from before the answer, and at a home that was alone and lost its log during the request.
 func withoutLostTries(events []*Event) []*Event {
 	lost, saved := losses(events), map[attempt]*Event{}
 	for _, e := range events {
@@ -15,7 +15,7 @@ func withoutLostTries(events []*Event) []*Event {
 	for i, e := range events {
 		lostTry := func(row Listed) bool {
 			b, home := saved[attempt{e.Source, row.Bytes}], int(row.ID.Home())+1
-			return row.Unconfirmed && b != nil && b.ID != row.ID && e.Start < b.End && e.Site != otherSite(home) &&
+			return row.Unconfirmed && row.Alone && b != nil && b.ID != row.ID && e.Start < b.End && e.Site != otherSite(home) &&
 				slices.ContainsFunc(lossesOf(lost, row.ID), func(f *Event) bool {
 					return f.Site == home && b.Start < f.End && f.LostAt < b.End && e.Start < f.End
 				})

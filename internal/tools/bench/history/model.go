@@ -9,7 +9,7 @@ import (
 )
 
 // A phase is a stage of a backup's life. The two sites cannot change at one instant, so
-// the home alone knows a backup just before it is live and just after (R6).
+// the twin alone lists a backup just before it is live, and the home alone just after (R6).
 type phase uint8
 
 const (
@@ -40,6 +40,8 @@ type state struct {
 	// lockDate is the latest date that a lock was acknowledged with.
 	lockDate int64
 	holds    [2]uint64
+	// shownAtHome means that the home has listed it while it was offered.
+	shownAtHome bool
 	// undecided means that the twin lost a removal which the home had not heard of.
 	undecided bool
 	// now is a time that has surely passed.
@@ -108,12 +110,6 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 		}
 	}
 	for _, loss := range l.losses {
-		if loss.End > l.backup.Start && l.backup.Answer == unknown && l.original == nil {
-			perhaps(loss.Start, advance(offered, absent))
-			break
-		}
-	}
-	for _, loss := range l.losses {
 		if l.returnsAfter(loss) {
 			add(loss.Start, loss.End, func(s *state) bool {
 				if s.phase == removing {
@@ -122,22 +118,6 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 				return true
 			})
 			perhaps(loss.Start, func(s *state) bool { return s.undecided && remove(s) })
-		}
-	}
-	// A home may list a commit as unconfirmed, and lose its log before the twin hears of it. The commit
-	// then fails or is interrupted, and by the time that the client is told so, nobody lists it.
-	for _, loss := range l.losses {
-		if b := l.backup; l.original == nil && (b.Answer == "unavailable" || b.Answer == failed) && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
-			add(b.Start, b.End, advance(absent, offered))
-			add(max(b.Start, loss.LostAt), b.End, func(s *state) bool { return s.phase == offered && advance(offered, absent)(s) })
-			break
-		}
-	}
-	// Or the client repeats the commit, and it succeeds.
-	for _, loss := range l.losses {
-		if b := l.backup; l.original == nil && b.Answer == done && loss.Site == l.home && b.Start < loss.End && loss.LostAt < b.End {
-			add(max(b.Start, loss.LostAt), b.End, shift(offered, absent), shift(absent, offered))
-			break
 		}
 	}
 	if l.expires != never {
@@ -250,25 +230,38 @@ func (l *life) refusal(e *Event) step {
 }
 
 func (l *life) missing(e *Event, s *state) bool {
-	return s.phase != live && (s.phase != offered || e.Site != l.firstToKnow())
-}
-
-// firstToKnow is the site that has a backup while it is offered. A redaction is decided at the twin.
-func (l *life) firstToKnow() int {
-	if l.original != nil {
-		return otherSite(l.home)
+	if s.phase == offered {
+		return e.Site != otherSite(l.home) && (!s.shownAtHome || len(l.losses) > 0)
 	}
-	return l.home
+	return s.phase != live
 }
 
 func otherSite(site int) int { return 3 - site }
 
-// mayBeOneSided says whether the site that answered may have the backup though the other has not.
+// mayBeOneSided says whether the site that answered may have the backup and not know that the other has.
 func (l *life) mayBeOneSided(e *Event, s *state) bool {
-	if s.phase == offered {
-		return e.Site == 0 || e.Site == l.firstToKnow()
+	atHome, atTwin := e.Site != otherSite(l.home), e.Site != l.home
+	switch s.phase {
+	case absent:
+		return atHome && l.offeredAlone(e)
+	case offered: // a home that has restarted may have found it at the twin
+		return atTwin || l.original == nil
+	case live: // the twin is told before the client is, but may lose that
+		told := l.backup.Answer == done && l.backup.End < e.Start
+		return atHome || !told || slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.Site != l.home && loss.Start < e.End })
+	default:
+		return atHome && s.phase == removing
 	}
-	return (e.Site == 0 || e.Site == l.home) && s.phase > absent && s.phase < gone
+}
+
+// offeredAlone says whether a home may be showing a commit that the twin lacks. One that has restarted without its twin
+// must, since on old disks it may have been acknowledged. It does not once the client has heard of a failure.
+func (l *life) offeredAlone(e *Event) bool {
+	b := l.backup
+	return l.original == nil && b.Start < e.End && (b.Answer == unknown || b.Answer == hung || e.Start < b.End) &&
+		slices.ContainsFunc(l.events, func(list *Event) bool {
+			return list.Start < e.End && slices.ContainsFunc(list.Listed, func(row Listed) bool { return row.Bytes == b.Bytes && row.Unconfirmed && row.Alone })
+		})
 }
 
 func (l *life) restored(e *Event) step {
@@ -284,7 +277,8 @@ func (l *life) listing(e *Event) step {
 	holds := l.bits(row.Holds...)
 	policyLock := l.showsPolicyLock(e, row)
 	return func(s *state) bool {
-		if row.Unconfirmed || s.phase == offered && l.original != nil {
+		if row.Unconfirmed {
+			s.shownAtHome = s.shownAtHome || s.phase == offered && e.Site == l.home && !row.Alone
 			return l.mayBeOneSided(e, s)
 		}
 		if policyLock {

@@ -130,6 +130,7 @@ func (e *Event) removes() bool { return e.Verb == verbErase || e.Verb == verbRed
 type Listed struct {
 	ID          client.BackupID `json:"id"`
 	Bytes       uint64          `json:"bytes"`
+	Alone       bool            `json:"alone,omitzero"`
 	Unconfirmed bool            `json:"unconfirmed,omitzero"`
 	Damaged     bool            `json:"damaged,omitzero"`
 	LockedUntil int64           `json:"locked_until,omitzero"` // Unix milliseconds
@@ -141,7 +142,7 @@ type Listed struct {
 
 func listed(l *client.Listing) Listed {
 	out := Listed{
-		ID: l.ID, Bytes: l.LogicalBytes, Unconfirmed: l.Unconfirmed, Damaged: l.Damaged, Created: l.Created.UnixMilli(),
+		ID: l.ID, Bytes: l.LogicalBytes, Unconfirmed: l.Unconfirmed, Alone: l.Alone, Damaged: l.Damaged, Created: l.Created.UnixMilli(),
 		LockedUntil: max(0, l.LockedUntil.UnixMilli()), KeepUntil: max(0, l.KeepUntil.UnixMilli()),
 	}
 	for _, hold := range l.Holds {

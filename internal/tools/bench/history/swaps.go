@@ -40,11 +40,14 @@ func (l *life) first() *life {
 	return l
 }
 
-// mayBeForgotten says whether an answer can be a twin's word on a copy that it then lost with its log.
+// mayBeForgotten says whether an answer can be a twin's word on an unconfirmed copy that it then lost with its log.
 // The home had not heard, so the redaction is undone or made again with another copy.
 func (c *checker) mayBeForgotten(l *life, e *Event) bool {
 	redaction := c.redactions[l]
 	if redaction == nil || e.Verb != verbList && e.Verb != verbRestore {
+		return false
+	}
+	if slices.ContainsFunc(e.Listed, func(row Listed) bool { return row.Bytes == l.backup.Bytes && !row.Unconfirmed }) {
 		return false
 	}
 	home := int(redaction.ID.Home()) + 1
