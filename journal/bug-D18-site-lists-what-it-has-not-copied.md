@@ -7,8 +7,8 @@ A twin that caught up during a commit listed that as committed too, although it 
 
 **Cause.** A listing went by the record alone, and adoption dropped the home's doubt.
 
-**Fix.** A copied record is `copying` while it has no key here, or while the site lacks packs. One that was copied from an undecided commit is `unconfirmed` until its key
-has come, which the acknowledgement waits for. `latest` chooses such a backup all the same, and a command that then fails as unavailable names the newest that the site has whole.
+**Fix.** A copied record is `copying` while it has no key here, or while the site lacks packs. One that was copied from an undecided commit is `unconfirmed` until the home
+has settled it (see L12). `latest` chooses such a backup all the same, and a command that then fails as unavailable names the newest that the site has whole.
 
 **Tests.** `node/early_listing_test.go`.
 

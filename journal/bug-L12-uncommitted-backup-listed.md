@@ -1,0 +1,22 @@
+# L12: An uncommitted backup was listed, served as `latest`, and then vanished
+
+Fixed. Only the site that logs a commit second lists it in doubt, so all that is listed is in both logs.
+
+**How it showed.** The link failed after the home had logged a commit. The home listed the backup and restored it as `latest`, then lost its disks, and the backup had never been.
+
+**Cause.** The home listed its own undecided commit, so that the twin would never list as committed what the home lacked.
+
+**Fix.** `catalog/doubt.go` and `twin/doubt.go`. The home withholds the commit, and a restore of its ID exits 5 there. The twin lists it as `unconfirmed`.
+The home lists it as `committed`, and tells the twin before it tells the client. If that word is lost, the twin's leader asks.
+
+`latest` must not pass over what may have been acknowledged, and a home on old disks cannot know. So a home that has restarted lists its undecided commits
+as `unconfirmed` until it has compared itself, and afterwards those that it found at the twin. Such a one can still vanish, if the twin never had it
+and the home then loses its disks as well. Exit 5 in its place would keep a site that lost power and its twin from restoring that source.
+
+**Tests.** `node/doubt_test.go` cuts the link at each of the three crossings, and then empties neither site, the home or the twin, for a small backup and a stream.
+
+The history check's three allowances for a commit that vanishes are gone. It lets the twin list `unconfirmed` only until the client is told, or after the twin has lost its log,
+and the home list what the twin lacks only while it is alone. Four tests that waited for the home to list a pending commit now read its log, and one that required that listing requires its absence.
+Two fault scripts waited in the same way, and now ask for the source's usage.
+
+**Cost.** One more crossing and one more entry in the twin's log for each commit or group. A link that fails at that step gives exit 6 for a backup that is saved.
