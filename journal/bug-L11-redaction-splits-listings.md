@@ -10,7 +10,7 @@ If the twin then lost its disks, the copy vanished, and the original was back af
 **Fix.** The twin keeps the copy and the removal in doubt until the home has settled them, as for a commit (L12). Meanwhile it lists the copy as `unconfirmed`,
 and a restore of the original exits 5 there. The same goes for an erasure and an expiry.
 
-**Test.** `TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt` in `node`. One of its nine cases is marked as expected to fail.
+**Test.** `TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt` in `node`. `TestKnownBug_L11_TheTwinThatListedAnUnconfirmedCopyLosesItsDisks` shows what is open.
 
 **What is open.** A twin that has lost its log has also lost the copy's upload and key shards, so it cancels the redaction, which is made again under another ID or not at all.
 Sending the same intent again would be unsafe as things are: the twin would destroy the original's key before it had fetched the copy's, and the loss of the home just then

@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // The points at which the link may fail under a commit or a redaction.
@@ -126,30 +127,41 @@ func TestR6_ABackupThatWasListedSurvivesTheLossOfEitherSite(t *testing.T) {
 	}
 }
 
+// redactAcrossACut returns the backup that west listed while the link was cut, and the one that both sites have in the end.
+func (s *steered) redactAcrossACut(crossing, lost int) (atTwin, kept client.BackupID) {
+	saved, err := s.client("east").Backup(s.t.Context(), rota(), client.BackupOptions{Source: "ward"})
+	require.NoError(s.t, err)
+	listed := s.cutAt(crossing, func(ctx context.Context, c *client.Client) error {
+		_, _, err := c.Redact(ctx, saved.ID, []string{"notes"})
+		return err
+	})
+	require.Len(s.t, listed[0], 1)
+	require.Len(s.t, listed[1], 1)
+	if crossing > beforeTheDecision {
+		require.True(s.t, listed[1][0].Unconfirmed)
+		require.ErrorIs(s.t, s.readAt("west", saved.ID), client.Unavailable)
+	}
+	all := s.mendAfterLosing(lost)
+	require.Len(s.t, all, 1)
+	if all[0] != saved.ID {
+		require.ErrorIs(s.t, s.readAt("west", saved.ID), client.NotFound)
+	}
+	return listed[1][0].ID, all[0]
+}
+
 func TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt(t *testing.T) {
 	atEachCrossing(t, func(s *steered, crossing, lost int) {
-		saved, err := s.client("east").Backup(s.t.Context(), rota(), client.BackupOptions{Source: "ward"})
-		require.NoError(s.t, err)
-		listed := s.cutAt(crossing, func(ctx context.Context, c *client.Client) error {
-			_, _, err := c.Redact(ctx, saved.ID, []string{"notes"})
-			return err
-		})
-		require.Len(s.t, listed[0], 1)
-		require.Len(s.t, listed[1], 1)
-		if crossing > beforeTheDecision {
-			require.True(s.t, listed[1][0].Unconfirmed)
-			require.ErrorIs(s.t, s.readAt("west", saved.ID), client.Unavailable)
+		// The test below has the one case in which an unconfirmed copy goes.
+		if atTwin, kept := s.redactAcrossACut(crossing, lost); crossing > afterTheDecision || crossing == afterTheDecision && lost != 1 {
+			require.Equal(s.t, atTwin, kept)
 		}
-		kept := s.mendAfterLosing(lost)
-		require.Len(s.t, kept, 1)
-		if crossing == afterTheDecision && lost == 1 {
-			require.NotEqual(s.t, listed[1][0].ID, kept[0], "this case is fixed: take it out of the README's known issues, and out of here")
-			s.t.Skip("expected to fail: an unconfirmed copy goes with the disks of the twin that listed it")
-		}
-		if crossing > beforeTheDecision {
-			require.Equal(s.t, listed[1][0].ID, kept[0])
-			require.ErrorIs(s.t, s.readAt("west", saved.ID), client.NotFound)
-		}
+	})
+}
+
+func TestKnownBug_L11_TheTwinThatListedAnUnconfirmedCopyLosesItsDisks(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		atTwin, kept := s.redactAcrossACut(afterTheDecision, 1)
+		knowntest.Expect(t, atTwin == kept, "no backup is listed that is never committed")
 	})
 }
 

@@ -150,16 +150,6 @@ func advance(from, to phase) step {
 	}
 }
 
-// shift is advance, or nothing in any other phase.
-func shift(from, to phase) step {
-	return func(s *state) bool {
-		if s.phase == from {
-			s.phase = to
-		}
-		return true
-	}
-}
-
 // remove is the decision to erase or expire. It needs no hold to stand, and the lock to have ended.
 func remove(s *state) bool {
 	s.now = max(s.now, s.lockEnds)
