@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
@@ -51,6 +54,7 @@ type trailReader struct {
 	page   [][]byte
 	end    *api.TrailReply // the first page: later entries are left out
 	event  *audit.Event
+	fork   *audit.Event // the last record of a rewrite that verify has met
 }
 
 // advance moves to the next event, or at the end to nil.
@@ -122,10 +126,12 @@ func (c *Client) Audit(ctx context.Context) iter.Seq2[*AuditEvent, error] {
 	}
 }
 
-// VerifyAudit checks every link of every trail, and that the sites' copies agree. Only someone
+// VerifyAudit checks every link of every trail, and that the sites' copies agree, on each node that answers. Only someone
 // who rewrote both copies could pass that, so it also checks that each trail continues from
 // where an earlier call found it. It fails as Damaged on an edit or a gap.
-func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (ends []AuditTrail, err error) {
+//
+// A trail that records a rewrite fails too, unless the earlier call saw that. Only then do the ends come with the error.
+func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (ends []AuditTrail, forks error) {
 	trails, err := c.trails(ctx)
 	if err != nil {
 		return nil, err
@@ -137,26 +143,60 @@ func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (ends []
 	}
 	for _, t := range trails {
 		known := slices.DeleteFunc(slices.Clone(earlier), func(k AuditTrail) bool { return !t.is(k) })
+		var seen uint64
+		for _, k := range known {
+			seen = max(seen, k.Entries)
+		}
 		var copied *AuditTrail
 		if t.route.Reaches(t.origin) && t.route.Reaches(t.origin.Other()) {
 			// The copy is read first, since it is never the longer.
 			other := *t
 			other.route, t.route = t.route.At(t.origin.Other()), t.route.At(t.origin)
-			if copied, err = other.verify(ctx, nil); err != nil {
+			if copied, err = other.verify(ctx, nil); err == nil {
+				err = c.compareNodes(ctx, &other, t.origin.Other())
+			}
+			if err != nil {
 				return nil, fmt.Errorf("the other site's copy: %w", err)
 			}
 			known = append(known, *copied)
 		}
 		end, err := t.verify(ctx, known)
+		if err == nil && t.route.Reaches(t.origin) {
+			err = c.compareNodes(ctx, t, t.origin)
+		} else if err == nil {
+			err = c.compareNodes(ctx, t, t.origin.Other())
+		}
 		if err != nil {
 			return nil, err
+		}
+		if t.fork.GetNumber() > seen {
+			forks = errors.Join(forks, vault.Errorf(Damaged, "cell %d of %s: entry %d records that one site's copy of the audit trail was rewritten: %s",
+				t.cell, t.site, t.fork.Number, t.fork.Detail))
 		}
 		if copied != nil {
 			end.Uncopied = end.Entries - copied.Entries
 		}
 		ends = append(ends, *end)
 	}
-	return ends, nil
+	return ends, forks
+}
+
+// compareNodes has each node of a site check its own copy, up to where a reader has ended. One that cannot be asked is passed over.
+func (c *Client) compareNodes(ctx context.Context, t *trailReader, at vault.Site) error {
+	if t.Length == 0 {
+		return nil
+	}
+	var all errgroup.Group
+	for _, node := range c.cluster.Map().Members(at, vault.CellID(t.cell)) {
+		all.Go(func() error {
+			reply, err := api.ReadTrail.Call(ctx, c.pool.At(node.Address, node.NodeID()), &api.TrailRequest{Origin: uint32(t.origin), CheckUpTo: t.Length})
+			if KindOf(err) == Damaged || err == nil && (reply.Length != t.Length || !bytes.Equal(reply.Hash, t.Hash)) {
+				return vault.Errorf(Damaged, "cell %d of %s: the copy of the audit trail on %s differs from another node's", t.cell, t.site, node.Name)
+			}
+			return context.Cause(ctx)
+		})
+	}
+	return all.Wait()
 }
 
 func (t *trailReader) is(known AuditTrail) bool { return known.Site == t.site && known.Cell == t.cell }
@@ -167,6 +207,9 @@ func (t *trailReader) verify(ctx context.Context, known []AuditTrail) (*AuditTra
 		known = slices.DeleteFunc(known, func(k AuditTrail) bool { return k.Entries == t.Length && k.Hash == hex.EncodeToString(t.Hash) })
 		if err := t.advance(ctx); err != nil {
 			return nil, err
+		}
+		if t.event.GetAction() == audit.Forked {
+			t.fork = t.event
 		}
 	}
 	if len(known) > 0 {

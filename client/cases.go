@@ -49,15 +49,7 @@ type Case struct {
 
 // State is "closed", "retained", "overdue" or "open".
 func (c *Case) State() string {
-	switch {
-	case !c.Closed.IsZero():
-		return "closed"
-	case !c.RetainedUntil.IsZero():
-		return "retained"
-	case c.Left < 0:
-		return "overdue"
-	}
-	return "open"
+	return receipt.CaseState(!c.Closed.IsZero(), !c.RetainedUntil.IsZero(), c.Left < 0)
 }
 
 // Finding is a backup that holds some paths, or that could not be searched for them.

@@ -54,7 +54,7 @@ type Credential struct {
 	Source string   `json:"source"`
 	// RecoverySite is the site that issued a recovery credential, and empty for any other.
 	RecoverySite string `json:"recovery_site,omitempty"`
-	// State is "invited", "enrolled" or "revoked", or "expired" for a recovery credential whose time is up.
+	// State is "invited", "enrolled", "expired" or "revoked".
 	State   string    `json:"state"`
 	Created time.Time `json:"created,omitzero"`
 }
@@ -208,7 +208,7 @@ func (c *Client) atEachSite(
 		}
 	}
 	slices.SortFunc(records, func(a, b *api.Credential) int {
-		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(stageOf(b), stageOf(a)))
+		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(lastingStageOf(b), lastingStageOf(a)), cmp.Compare(b.Expires, a.Expires))
 	})
 	return slices.CompactFunc(records, func(a, b *api.Credential) bool { return a.Serial == b.Serial }), failures
 }
@@ -217,6 +217,14 @@ var stages = []string{"invited", "enrolled", "expired", "revoked"}
 
 // stageOf returns an index of stages.
 func stageOf(r *api.Credential) int {
+	if r.Expired && !r.Revoked {
+		return 2
+	}
+	return lastingStageOf(r)
+}
+
+// lastingStageOf leaves out an expiry by date, since only the other site may know of a renewal.
+func lastingStageOf(r *api.Credential) int {
 	switch {
 	case r.Revoked:
 		return 3

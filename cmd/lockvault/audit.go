@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -78,7 +79,8 @@ func (a *app) auditVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Check the audit trail for edits and gaps",
 		Long: `Checks every entry's hash at both sites, and that the two copies agree. Exits 1 on an edit or a gap.
-Keep what --json prints away from the cluster: with --since, a later check also catches a rewrite at both sites.`,
+Keep what --json prints away from the cluster: with --since, a later check also catches a rewrite at both sites.
+A trail that records a rewrite at one site exits 1, until --since names a check from after that.`,
 		Example: `  lockvault audit verify --json > may.json
   lockvault audit verify --since may.json`,
 		Args: cobra.NoArgs,
@@ -97,18 +99,21 @@ Keep what --json prints away from the cluster: with --since, a later check also 
 			if err != nil {
 				return err
 			}
-			trails, err := c.VerifyAudit(command.Context(), earlier)
-			if err != nil {
-				return err
+			trails, failure := c.VerifyAudit(command.Context(), earlier)
+			if trails == nil {
+				return failure
 			}
-			return a.print(trails, func(w io.Writer) {
+			err = a.print(trails, func(w io.Writer) {
 				var rows [][]string
 				for _, t := range trails {
 					rows = append(rows, []string{t.Site, strconv.Itoa(t.Cell), strconv.FormatUint(t.Entries, 10), strconv.FormatUint(t.Uncopied, 10), t.Hash})
 				}
 				human.Table(w, []string{"SITE", "CELL", "ENTRIES", "NOT YET COPIED", "LAST HASH"}, rows)
-				human.Printf(w, "The audit trail is whole.\n")
+				if failure == nil {
+					human.Printf(w, "The audit trail is whole.\n")
+				}
 			})
+			return cmp.Or(failure, err)
 		},
 	}
 	command.Flags().StringVar(&since, "since", "", "also check against the `FILE` that an earlier run printed with --json")

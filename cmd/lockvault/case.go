@@ -215,20 +215,10 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 
 // exportCase leaves the paths out, so that the export can be kept and handed over.
 func (a *app) exportCase(ctx context.Context, c *client.Client, of *client.Case) error {
-	out := struct {
-		*caseJSON
-		Receipts []*client.Receipt `json:"receipts"`
-	}{caseAsJSON(of), []*client.Receipt{}}
-	for _, id := range of.Backups {
-		receipt, err := c.Receipt(ctx, id)
-		if err != nil && !errors.Is(err, client.NotFound) {
-			return err
-		}
-		if err == nil {
-			out.Receipts = append(out.Receipts, receipt)
-		}
+	out, err := c.ExportCase(ctx, of)
+	if err != nil {
+		return err
 	}
-	slices.SortFunc(out.Receipts, func(a, b *client.Receipt) int { return a.RequestedAt.Compare(b.RequestedAt) })
 	a.json = true // an export has no other form
 	return a.print(out, nil)
 }

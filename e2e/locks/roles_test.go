@@ -35,7 +35,7 @@ var whoMayCall = map[string]string{
 	"backup.list": "srcua", "backup.lock": "c", "backup.hold": "c", "backup.release": "c", "backup.erase": "c", "backup.erasing": "c", "backup.reinstate": "c", "backup.redact": "c",
 	"backup.receipt": "cu", "audit.read": "cu",
 	"backup.find": "src", "backup.cases": "sr", "source.hold": "c", "source.holds": "cua",
-	"case.open": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
+	"case.open": "c", "case.export": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
 	"policy.change": "a", "policy.preview": "cua", "quota.set": "a", "quota.usage": "sua",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
 	"credential.register": "srcua",

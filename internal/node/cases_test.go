@@ -221,8 +221,9 @@ func TestOneFindIsOneEntryInTheTrail(t *testing.T) {
 		}
 		o.save(client.Paths(top), client.BackupOptions{Source: "one"})
 		officer := o.as(vault.Identity{Name: "carol", Roles: vault.RoleCompliance})
+		require.Equal(o, map[string]int{"read": 2}, o.actions(), "without a cache, a backup reads its parent")
 		require.Len(o, officer.found("x.txt", ""), 8)
-		require.Equal(o, map[string]int{"search": 1}, o.actions())
+		require.Equal(o, map[string]int{"read": 2, "search": 1}, o.actions())
 		for pattern, want := range map[string][]string{
 			"a/x.txt": {"a/x.txt"}, "/a/*.txt": {"a/x.txt"}, top + "/a/deep": {"a/deep"}, "*/x.txt": {"a/x.txt"}, "a/y/z": nil,
 			"a/**/x.*": {"a/deep/x.txt", "a/x.txt"}, "{a/deep,a}/x.txt": {"a/deep/x.txt", "a/x.txt"}, "b/*": many, "/**/a.txt": {"a.txt"},

@@ -34,6 +34,7 @@ var mayCall = map[string]string{
 	"backup.release":      "compliance",
 	"case.change":         "compliance",
 	"case.list":           "compliance auditor admin",
+	"case.export":         "compliance",
 	"case.open":           "compliance",
 	"case.search":         "compliance",
 	"catalog.details":     "source restore recovery",

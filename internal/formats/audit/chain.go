@@ -5,6 +5,7 @@ package audit
 import (
 	"bytes"
 	"crypto/sha256"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -24,4 +25,24 @@ func (c *Chain) Follow(entry []byte) (*Event, error) {
 	hash := sha256.Sum256(entry)
 	c.Length, c.Hash = event.Number, hash[:]
 	return event, nil
+}
+
+// The actions of the entry that follows those which a site has moved to the end of its trail.
+const (
+	// Moved is for entries that a site recorded on old disks.
+	Moved = "trail-moved"
+	// Forked is for entries that the other site had confirmed: one of the two copies has been rewritten.
+	Forked = "trail-forked"
+)
+
+// MaxTextBytes bounds each text of an event, so that any entry fits in the command that copies it.
+const MaxTextBytes = 64 << 10
+
+// Clip cuts the texts that may hold whatever a client sent.
+func (e *Event) Clip() {
+	for _, text := range []*string{&e.By, &e.Source, &e.Detail, &e.Refused} {
+		if len(*text) > MaxTextBytes {
+			*text = strings.ToValidUTF8((*text)[:MaxTextBytes], "")
+		}
+	}
 }

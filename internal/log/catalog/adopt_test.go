@@ -92,7 +92,7 @@ func TestR16_ASiteThatCatchesUpAgreesWithItsTwinAndShortensNoLock(t *testing.T) 
 		truth := w.state[behind].Clone()
 		w.state[behind] = *image
 		if rapid.Bool().Draw(r, "served alone") {
-			w.doRaw(behind, NoteCommand(1, &Event{Action: "restore"}))
+			w.doRaw(behind, NoteCommand(&Note{Nonce: 1, Event: &Event{Action: "restore"}}))
 			for u := range Uploads(image.Clone()) {
 				if u.ID().Home() == behind {
 					w.do(behind, &Command{Id: u.Id, Op: &Command_Abort{Abort: &Abort{}}})

@@ -138,7 +138,12 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		m.setSourceHolds(op.SourceHolds)
 		return nil, nil
 	case *Command_RecoverTrail:
-		m.recoverTrail(op.RecoverTrail.GetEntries())
+		if moved := m.recoverTrail(op.RecoverTrail.GetEntries()); op.RecoverTrail.GetTells() {
+			m.noteMoved(moved)
+		}
+		return nil, nil
+	case *Command_TrailCopied:
+		m.noteCopied(op.TrailCopied)
 		return nil, nil
 	}
 	id, err := vault.ID16[vault.BackupID](c.Id)

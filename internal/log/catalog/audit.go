@@ -84,7 +84,9 @@ func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
 		Backup: b.Id, Source: b.Source, Refused: refusal.GetReason(),
 	}
 	if in.EventAtTwin && refusal == nil {
-		event.Request = in.Request
+		if event.Request = in.Request; len(in.Request) == 0 { // no client asked for it
+			event.Request = append(number(uint64(in.Date)), number(in.Sequence)...)
+		}
 	}
 	switch {
 	case in.Redacts:
@@ -99,10 +101,14 @@ func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
 	return event
 }
 
-// NoteCommand returns the command that adds an event to this site's trail. nonce must be random.
-func NoteCommand(nonce uint64, event *Event) []byte {
-	return (&Command{Op: &Command_Note{Note: &Note{Nonce: nonce, Event: event}}}).Encode()
+// NoteCommand returns the command that adds an event to this site's trail, unless its nonce has been used.
+func NoteCommand(note *Note) []byte {
+	note.Event.Clip()
+	return (&Command{Op: &Command_Note{Note: note}}).Encode()
 }
+
+// Noted reports whether a nonce has been used.
+func Noted(r rsm.Reader, nonce uint64) bool { return r.Get(nonceTable.key().u64(nonce)) != nil }
 
 func (m *machine) note(c *Note) error {
 	if c.GetEvent().GetAction() == "" {
@@ -111,6 +117,9 @@ func (m *machine) note(c *Note) error {
 	if seen := nonceTable.key().u64(c.Nonce); m.Get(seen) == nil {
 		m.Set(seen, present)
 		m.record(c.Event)
+		if c.Covers != 0 {
+			m.Set(nonceTable.key().u64(c.Covers), present)
+		}
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown(t *testing.T) {
 		}, map[table]int{backupTable: 25}},
 		"restored": {func(w *world) {
 			id := w.newID(east)
-			w.doRaw(east, NoteCommand(w.serial, &Event{Date: w.date, Action: "restore", By: source, Backup: id[:], Source: source}))
+			w.doRaw(east, NoteCommand(&Note{Nonce: w.serial, Event: &Event{Date: w.date, Action: "restore", By: source, Backup: id[:], Source: source}}))
 		}, map[table]int{auditTable: 140, nonceTable: 11}},
 	} {
 		t.Run(name, func(t *testing.T) {

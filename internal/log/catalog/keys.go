@@ -15,6 +15,7 @@ type table byte
 
 const (
 	auditTable      table = 'a'
+	copiedTable     table = 'A'
 	backupTable     table = 'b'
 	dueTable        table = 'd'
 	fenceTable      table = 'e'

@@ -186,7 +186,7 @@ func TestAuditTrailIsChainedAndCopiedToTheTwin(t *testing.T) {
 	w := newWorld(t)
 	id := w.backup(east, lockedFor(time.Second), refsOf(1))
 	require.Equal(t, vault.Locked, w.erase(id))
-	w.doRaw(east, NoteCommand(1, &Event{Action: "restore"}))
+	w.doRaw(east, NoteCommand(&Note{Nonce: 1, Event: &Event{Action: "restore"}}))
 	w.pass(time.Minute)
 	require.Zero(t, w.erase(id))
 	require.Zero(t, Mirrored(w.do(west, ToMirror(w.at(east), east, 2))), "a gap is not taken")

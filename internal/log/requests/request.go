@@ -49,7 +49,7 @@ type Trail interface {
 // It returns when the request's events are at both sites, or the other is found to be away.
 func (q *Request) Propose(ctx context.Context, log rsm.Log, trail Trail, machine rsm.Machine, encode func() ([]byte, error)) ([]byte, error) {
 	for _, event := range q.GetEvents() {
-		if event.Date == 0 {
+		if event.Clip(); event.Date == 0 {
 			event.Date = trail.OwnDate()
 		}
 	}

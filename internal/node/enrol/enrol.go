@@ -158,9 +158,15 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 		_ = s.recordAt(ctx, s.site(), from) // a listing that cannot be had says why
 	}
 	found, err := findRecords.Call(ctx, s.config.Peers.Cell(s.site(), registryCell), request)
-	// The map decides, and a revocation may have been interrupted before it marked the records.
+	state := s.config.Peers.Map().GetCredentials()
 	for _, r := range found.GetCredentials() {
-		r.Revoked = r.Revoked || s.config.Peers.Map().GetCredentials().Revokes(r.Name, r.Serial, r.Made)
+		// The map decides, and a revocation may have been interrupted before it marked the records.
+		r.Revoked = r.Revoked || state.Revokes(r.Name, r.Serial, r.Made)
+		if r.Expires != 0 {
+			r.Expired = r.Expires < state.GetDate()
+		} else if r.TokenExpires != 0 && len(r.PublicKey) == 0 && r.Recovery == nil {
+			r.Expired = r.TokenExpires < s.config.Clock.Now().Unix()
+		}
 	}
 	return found, err
 }

@@ -398,3 +398,27 @@ func TestLookingUpASerialReadsNoOtherRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, found.Credentials)
 }
+
+func TestACredentialIsListedAsExpiredOnceItsLastCertificateOrItsTokenHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		s, idle, renewed, token := f.services[3], f.issue("idle", 0), f.issue("renewed", 0), f.issue("token", day)
+		expired := func(at *Service, id *vault.Identity) bool {
+			list, err := at.list(t.Context(), admin, &api.ListCredentialsRequest{Match: id.Serial})
+			require.NoError(t, err)
+			return list.Credentials[0].Expired
+		}
+		require.False(t, expired(s, token))
+		time.Sleep(300 * day)
+		require.True(t, expired(s, token))
+		require.False(t, expired(s, idle))
+		_, err := s.renew(t.Context(), renewed, newKey())
+		require.NoError(t, err)
+		time.Sleep(300 * day)
+		require.ErrorIs(t, s.Admit(idle, wire.Spec{}), vault.Denied)
+		for _, at := range f.services {
+			require.True(t, expired(at, idle))
+			require.False(t, expired(at, renewed))
+		}
+	})
+}

@@ -41,7 +41,7 @@ func (s *Service) record(ctx context.Context, id *vault.Identity) error {
 }
 
 func (s *Service) recordAt(ctx context.Context, at vault.Site, id *vault.Identity) error {
-	if record, err := s.lookUp(ctx, at, id.Serial); record != nil || err != nil {
+	if record, err := s.lookUp(ctx, at, id.Serial); err != nil || record != nil && record.Expires >= id.Expires {
 		return err
 	}
 	return s.log(ctx, nil, []vault.Site{at}, recordOf(id))

@@ -123,6 +123,7 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 	}
 	record.Revoked = record.Revoked || update.Revoked
 	record.Made = max(record.Made, update.Made) // a repeated request gets a certificate of its own, which a revocation must cover
+	record.Expires = max(record.Expires, update.Expires)
 	if record.Recovery != nil {
 		record.Recovery.Used = max(record.Recovery.Used, update.Recovery.GetUsed())
 	}

@@ -11,6 +11,7 @@ import (
 var (
 	OpenCase   = wire.NewMethod[Case, Case]("case.open", vault.RoleCompliance, wire.NeedsTwin)
 	ChangeCase = wire.NewMethod[CaseChange, Case]("case.change", vault.RoleCompliance, wire.NeedsTwin)
+	ExportCase = wire.NewMethod[ExportRequest, CaseExport]("case.export", vault.RoleCompliance, wire.Ordinary)
 	// ListCases shows a single case only to RoleCompliance.
 	ListCases = wire.NewMethod[CasesRequest, CasesReply]("case.list", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin, wire.Ordinary)
 	Search    = wire.NewMethod[SearchRequest, SearchReply]("case.search", vault.RoleCompliance, wire.NeedsTwin)

@@ -547,7 +547,9 @@ type TrailRequest struct {
 	// The site that wrote it.
 	Origin uint32 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	// How many entries to skip.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, the node checks its own copy up to this entry, and answers only with how far that went, and the hash there.
+	CheckUpTo     uint64 `protobuf:"varint,150,opt,name=check_up_to,json=checkUpTo,proto3" json:"check_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +594,13 @@ func (x *TrailRequest) GetOrigin() uint32 {
 func (x *TrailRequest) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *TrailRequest) GetCheckUpTo() uint64 {
+	if x != nil {
+		return x.CheckUpTo
 	}
 	return 0
 }
@@ -702,10 +711,11 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"signatures\"K\n" +
 	"\tSignature\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"]\n" +
 	"\fTrailRequest\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"R\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1f\n" +
+	"\vcheck_up_to\x18\x96\x01 \x01(\x04R\tcheckUpTo\"R\n" +
 	"\n" +
 	"TrailReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x16\n" +

@@ -214,6 +214,7 @@ func (m *TrailRequest) CloneVT() *TrailRequest {
 	r := new(TrailRequest)
 	r.Origin = m.Origin
 	r.After = m.After
+	r.CheckUpTo = m.CheckUpTo
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -766,6 +767,13 @@ func (m *TrailRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckUpTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckUpTo))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.After != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.After))
 		i--
@@ -1033,6 +1041,9 @@ func (m *TrailRequest) SizeVT() (n int) {
 	}
 	if m.After != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
+	}
+	if m.CheckUpTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckUpTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2366,6 +2377,25 @@ func (m *TrailRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.After |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckUpTo", wireType)
+			}
+			m.CheckUpTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckUpTo |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3842,6 +3872,25 @@ func (m *TrailRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.After |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckUpTo", wireType)
+			}
+			m.CheckUpTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckUpTo |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,7 +40,11 @@ type Credential struct {
 	// As its certificates say: see vault.Identity.
 	Made int64 `protobuf:"varint,9,opt,name=made,proto3" json:"made,omitempty"`
 	// Set for a recovery credential.
-	Recovery      *Recovery `protobuf:"bytes,10,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,10,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// When its newest certificate ends, by the cluster's date; 0 if that is not known.
+	Expires int64 `protobuf:"varint,150,opt,name=expires,proto3" json:"expires,omitempty"`
+	// Only in a listing: that date has passed, or its token's has without an enrolment.
+	Expired       bool `protobuf:"varint,151,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +147,20 @@ func (x *Credential) GetRecovery() *Recovery {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *Credential) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *Credential) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 // Recovery is the life of a credential that one site has issued alone.
@@ -607,7 +625,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xa7\x02\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xdd\x02\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -621,7 +639,9 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\rtoken_expires\x18\b \x01(\x03R\ftokenExpires\x12\x12\n" +
 	"\x04made\x18\t \x01(\x03R\x04made\x123\n" +
 	"\brecovery\x18\n" +
-	" \x01(\v2\x17.lockvault.api.RecoveryR\brecovery\"F\n" +
+	" \x01(\v2\x17.lockvault.api.RecoveryR\brecovery\x12\x19\n" +
+	"\aexpires\x18\x96\x01 \x01(\x03R\aexpires\x12\x19\n" +
+	"\aexpired\x18\x97\x01 \x01(\bR\aexpired\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +

@@ -29,11 +29,7 @@ func ParsePattern(text string, ignoreCase bool) (Pattern, error) {
 	if text == "" || len(text) > maxGlobBytes || !doublestar.ValidatePattern(text) {
 		return Pattern{}, vault.Errorf(vault.Invalid, "%.200q is not a valid pattern of up to %d bytes", text, maxGlobBytes)
 	}
-	choices := 1
-	for _, group := range strings.Split(text, "{")[1:] {
-		choices = min(choices*(1+strings.Count(group, ",")), maxChoices+1)
-	}
-	if choices > maxChoices || strings.Count(text, "**") > maxDoubleStars {
+	if choicesIn(text) > maxChoices || strings.Count(text, "**") > maxDoubleStars {
 		return Pattern{}, vault.Errorf(vault.Invalid, "a pattern may have %d of **, and its {a,b} may stand for %d patterns", maxDoubleStars, maxChoices)
 	}
 	p := Pattern{whole: strings.Contains(text, "/"), absolute: text[0] == '/', ignoreCase: ignoreCase}
@@ -104,4 +100,13 @@ func (m *Match) Entry() *tree.Entry {
 		ModTime: time.Unix(m.ModifiedSeconds, int64(m.ModifiedNanos)), Size: m.Size, Target: string(m.Target),
 		Torn: m.Torn, Implied: m.Implied, Major: m.Major, Minor: m.Minor,
 	}
+}
+
+// choicesIn returns no less than the number of patterns that a glob's {a,b} stand for, or else one past maxChoices.
+func choicesIn(glob string) int {
+	choices := 1
+	for _, group := range strings.Split(glob, "{")[1:] {
+		choices = min(choices*(1+strings.Count(group, ",")), maxChoices+1)
+	}
+	return choices
 }

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +62,36 @@ func TestAReceiptIsValidOnlyAsBothSitesSignedIt(t *testing.T) {
 	require.ErrorContains(t, err, "malformed")
 	_, err = Parse([]byte(`{"version":2}`))
 	require.ErrorContains(t, err, "newer release")
+}
+
+// To most readers of JSON, each of these files would say something that nobody signed.
+func TestAFileThatCanBeReadInTwoWaysIsRefused(t *testing.T) {
+	_, file := signedReceipt(t, 1)
+	with := func(fields string) []byte { return []byte(strings.Replace(string(file), `{`, `{`+fields+`,`, 1)) }
+	for _, raw := range [][]byte{
+		with(`"requested_by":"dave"`),
+		[]byte(strings.Replace(string(file), `"requested_by"`, `"requested_by":"dave","REQUESTED_BY"`, 1)),
+		append(slices.Clone(file), `{"requested_by":"dave"}`...),
+	} {
+		_, err := Parse(raw)
+		require.ErrorContains(t, err, "malformed")
+	}
+	wrapped := with(`"receipts":[` + string(file) + `]`)
+	require.True(t, IsExport(wrapped))
+	_, err := ParseExport(wrapped)
+	require.ErrorContains(t, err, "malformed")
+}
+
+func FuzzParseExport(f *testing.F) {
+	trust, file := signedReceipt(f, 1)
+	f.Add([]byte(`{"version":1,"closed":null,"signatures":[{},null],"receipts":[` + string(file) + `]}`))
+	f.Add([]byte(`{"receipts":[null]}`))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if e, err := ParseExport(raw); err == nil {
+			_, err = e.Verify(trust)
+			require.Error(t, err, "no export was signed")
+		}
+	})
 }
 
 func FuzzParse(f *testing.F) {

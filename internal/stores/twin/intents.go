@@ -52,7 +52,7 @@ func (s *Service) Drive(ctx context.Context, id vault.BackupID, in *catalog.Inte
 			return nil, nil
 		case refusal != nil:
 		case progress.Step == catalog.StepIntend:
-			in.Sequence = progress.Sequence
+			in.Sequence, in.EventAtTwin = progress.Sequence, true
 			_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Intend{Intend: in}})
 		case progress.Step == catalog.StepDecide:
 			refusal, err = s.Decide(ctx, id, progress.Sequence, false)

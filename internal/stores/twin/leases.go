@@ -36,7 +36,9 @@ func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.Backu
 		b, err = s.Backup(ctx, id)
 	}
 	if err == nil {
-		err = s.Note(ctx, rand.Uint64(), &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source})
+		err = s.noteAndCopy(ctx, &catalog.Note{
+			Nonce: rand.Uint64(), Covers: readerNonce(from, id), Event: &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source},
+		})
 	}
 	if err != nil {
 		return nil, 0, 0, vault.NoEffect(err)

@@ -254,7 +254,7 @@ func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
 		{"0-3 backup done; 2-4 restore not-found twin", "", 0},
 		{"0-3 backup done; 2-4 restore not-found", "", 1},
 		{"0-3 backup done; 3-4 restore not-found twin", "", 1},
-		{"0-1 backup done; 2-3 restore not-found; 4-5 fault done wipe", "", 0},
+		{"0-1 backup done; 2-3 restore not-found; 4-5 fault done wipe", "", 1},
 		{"0-1 fault done wipe; 2-3 backup done; 4-5 restore not-found", "", 1},
 		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe", "", 0},
 		{"0-1 backup done; 2-3 restore done; 40-50 fault done wipe", "", 1},

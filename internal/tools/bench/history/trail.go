@@ -43,8 +43,7 @@ func (r *run) audited(ctx context.Context) error {
 }
 
 // unaudited returns the requests that were done and have no entry, and the restores that found a saved
-// backup gone which the trail shows neither erased nor expired. Nobody waits for the copy of an expiry,
-// so that holds only for backups begun since their cell last lost a log. It uses the trail up.
+// backup gone which the trail shows neither erased nor expired. It uses the trail up.
 func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 	lost := losses(events)
 	saved, ended := map[client.BackupID]*Event{}, map[client.BackupID]bool{}
@@ -55,7 +54,7 @@ func unaudited(events []*Event, trail map[entry]int) (missing []*Event) {
 		kind := entry{e.ID, e.Verb}
 		switch {
 		case e.Verb == verbBackup:
-			if e.Answer == done && !slices.ContainsFunc(lossesOf(lost, e.ID), func(f *Event) bool { return e.Start < f.End }) {
+			if e.Answer == done {
 				saved[e.ID] = e
 			}
 		case e.Verb == verbRestore && e.Answer == notFound && saved[e.ID] != nil && !ended[e.ID] && !mayBeEarly(e, saved[e.ID]):

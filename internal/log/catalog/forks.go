@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/audit"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// A site on old disks takes its twin's copy of its trail, and moves what it has recorded meanwhile to the end.
+// An entry that the twin had confirmed cannot differ for that reason, so then one of the two has been rewritten.
+
+var copiedKey = copiedTable.key()
+
+// TrailCopied returns how many entries of this site's trail the twin is logged to have held.
+func TrailCopied(r rsm.Reader) uint64 { return numberIn(r.Get(copiedKey)) }
+
+// ToNoteCopied returns the command that logs that the twin holds this site's trail up to an entry.
+func ToNoteCopied(r rsm.Reader, origin vault.Site, held uint64) *Command {
+	hash := sha256.Sum256(TrailEntry(r, origin, held))
+	return &Command{Op: &Command_TrailCopied{TrailCopied: &Copied{Entries: held, Hash: hash[:]}}}
+}
+
+// noteCopied goes by the hash, since the entry may have been moved while the command was on its way.
+func (m *machine) noteCopied(c *Copied) {
+	if hash := sha256.Sum256(TrailEntry(m, m.at.Site, c.GetEntries())); c.GetEntries() > TrailCopied(m) && slices.Equal(hash[:], c.Hash) {
+		m.Set(copiedKey, number(c.Entries))
+	}
+}
+
+// noteMoved says, after entries that have been moved to the end, where they stood.
+func (m *machine) noteMoved(moved [][]byte) {
+	if len(moved) == 0 {
+		return
+	}
+	first, last := decode[Event](moved[0]), decode[Event](moved[len(moved)-1])
+	event := &Event{Date: max(last.Date, int64(m.meta.date)), Action: audit.Moved}
+	if first.Number <= TrailCopied(m) {
+		event.Action = audit.Forked
+		m.Set(copiedKey, number(first.Number-1))
+	} else if last.Action == audit.Moved || last.Action == audit.Forked {
+		return // the twin's copy comes in pages, and each moves them again
+	}
+	event.Detail = fmt.Sprintf("the %d entries before this one stood from number %d on, where the other site's copy has others. The first had the hash %x, and that copy's has %x",
+		len(moved), first.Number, sha256.Sum256(moved[0]), sha256.Sum256(TrailEntry(m, m.at.Site, first.Number)))
+	m.record(event)
+}

@@ -1,0 +1,28 @@
+# A17: A trail that was rewritten at one site replaced the true one, and verified
+
+Fixed. A site records that it has moved entries, and `audit verify` fails if the twin had confirmed them, or if any node differs.
+
+## How it showed
+
+West's copy of east's trail was edited and its chain mended. At its next start east took that copy and put its own entries after it, and `audit verify` passed. An edit on one node was found in 7 runs of 44.
+
+## Cause
+
+Any difference was taken for old disks, and mended silently. The check read one node of each site.
+
+## Fix
+
+The leader logs how much of its trail the twin has confirmed. Old disks never differ below that. So moved entries are followed by `trail-forked` if they were below it, and by `trail-moved` if not.
+Each node follows its own copy for `audit verify`, and gives the hash.
+
+## Test
+
+`TestARewriteAtOneSiteOutlastsNoRestartUnnoticed` and `TestARewriteOnOneNodeIsFoundEveryTime` in `node`.
+
+## Cost
+
+One more entry of the log for each pass that copies the trail. Each node reads its whole copy in a check.
+
+## What was rejected
+
+Failing on every move: a site that serves restores on old disks moves entries rightly. Keeping the own entries in place: if they are the rewritten ones, the true copy would be the one to give way.
