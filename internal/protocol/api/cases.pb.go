@@ -1358,11 +1358,134 @@ func (x *SourceHoldsReply) GetAlone() bool {
 	return false
 }
 
+type ExportRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The case's backups of which the export holds a receipt, in order.
+	Erased        [][]byte `protobuf:"bytes,2,rep,name=erased,proto3" json:"erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRequest) Reset() {
+	*x = ExportRequest{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRequest) ProtoMessage() {}
+
+func (x *ExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
+func (*ExportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExportRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *ExportRequest) GetErased() [][]byte {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
+// CaseExport is both sites' word on how a case stood at a date.
+type CaseExport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Case   *Case                  `protobuf:"bytes,1,opt,name=case,proto3" json:"case,omitempty"`
+	Date   int64                  `protobuf:"varint,2,opt,name=date,proto3" json:"date,omitempty"`
+	Erased [][]byte               `protobuf:"bytes,3,rep,name=erased,proto3" json:"erased,omitempty"`
+	// Indexed by site.
+	Signatures    []*Signature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaseExport) Reset() {
+	*x = CaseExport{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaseExport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaseExport) ProtoMessage() {}
+
+func (x *CaseExport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaseExport.ProtoReflect.Descriptor instead.
+func (*CaseExport) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CaseExport) GetCase() *Case {
+	if x != nil {
+		return x.Case
+	}
+	return nil
+}
+
+func (x *CaseExport) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *CaseExport) GetErased() [][]byte {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
+func (x *CaseExport) GetSignatures() []*Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x04\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x04\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1477,7 +1600,18 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"S\n" +
 	"\x10SourceHoldsReply\x12)\n" +
 	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x14\n" +
-	"\x05alone\x18n \x01(\bR\x05aloneB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05alone\x18n \x01(\bR\x05alone\"E\n" +
+	"\rExportRequest\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x16\n" +
+	"\x06erased\x18\x02 \x03(\fR\x06erased\"\x9b\x01\n" +
+	"\n" +
+	"CaseExport\x12'\n" +
+	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x12\x12\n" +
+	"\x04date\x18\x02 \x01(\x03R\x04date\x12\x16\n" +
+	"\x06erased\x18\x03 \x03(\fR\x06erased\x128\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\v2\x18.lockvault.api.SignatureR\n" +
+	"signaturesB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_cases_proto_rawDescOnce sync.Once
@@ -1491,7 +1625,7 @@ func file_internal_protocol_api_cases_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_cases_proto_rawDescData
 }
 
-var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*Case)(nil),             // 0: lockvault.api.Case
 	(*Link)(nil),             // 1: lockvault.api.Link
@@ -1509,31 +1643,36 @@ var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*Match)(nil),            // 13: lockvault.api.Match
 	(*SourceHoldChange)(nil), // 14: lockvault.api.SourceHoldChange
 	(*SourceHoldsReply)(nil), // 15: lockvault.api.SourceHoldsReply
-	(*Ticket)(nil),           // 16: lockvault.api.Ticket
-	(*Backup)(nil),           // 17: lockvault.api.Backup
-	(*Caller)(nil),           // 18: lockvault.api.Caller
-	(*Hold)(nil),             // 19: lockvault.api.Hold
+	(*ExportRequest)(nil),    // 16: lockvault.api.ExportRequest
+	(*CaseExport)(nil),       // 17: lockvault.api.CaseExport
+	(*Ticket)(nil),           // 18: lockvault.api.Ticket
+	(*Backup)(nil),           // 19: lockvault.api.Backup
+	(*Caller)(nil),           // 20: lockvault.api.Caller
+	(*Hold)(nil),             // 21: lockvault.api.Hold
+	(*Signature)(nil),        // 22: lockvault.api.Signature
 }
 var file_internal_protocol_api_cases_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
-	16, // 1: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
-	16, // 2: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
+	18, // 1: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
+	18, // 2: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
 	0,  // 3: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
 	1,  // 4: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
 	7,  // 5: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
-	17, // 6: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
+	19, // 6: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
 	1,  // 7: lockvault.api.Finding.links:type_name -> lockvault.api.Link
-	18, // 8: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
+	20, // 8: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
 	1,  // 9: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
-	16, // 10: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
+	18, // 10: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
 	13, // 11: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
-	16, // 12: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
-	19, // 13: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 12: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
+	21, // 13: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	0,  // 14: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
+	22, // 15: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }
@@ -1542,6 +1681,7 @@ func file_internal_protocol_api_cases_proto_init() {
 		return
 	}
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_catalog_proto_init()
 	file_internal_protocol_api_caller_proto_init()
 	file_internal_protocol_api_ticket_proto_init()
 	type x struct{}
@@ -1550,7 +1690,7 @@ func file_internal_protocol_api_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_cases_proto_rawDesc), len(file_internal_protocol_api_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
