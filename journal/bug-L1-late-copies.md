@@ -30,6 +30,9 @@ Package `requests` serves the state machines of the catalog, the map, the cases 
 
 `site accept-old` has no ticket. Only the cell that it is about takes it, and it applies to what that cell has forgotten at that moment.
 
+The first version trusted a node's refusal if the client knew of no unanswered try. Simulation seeds 2264 (`replace`) and 2378 (`turns`) showed that the node itself may repeat its command,
+to a judge that has lost its log and taken the map from its twin. The hold was then refused as one that stood already. So after a conflict, a node gives no final answer.
+
 ## Tests
 
 `TestR18_*` in `node`, `twin` and `requests`. Those in `node` jam the client's connection just after the ticket, and check that the change itself arrives late.

@@ -3,6 +3,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -260,6 +261,32 @@ func TestR18_AClientThatStillWaitsTakesANewTicket(t *testing.T) {
 		})
 		_, err := s.client("west").Erase(t.Context(), id)
 		require.NoError(t, err)
+	})
+}
+
+// The node that was asked repeats its command, and the client knows of no second try.
+func TestR18_AChangeIsNotRefusedForItsOwnEffectThoughItsJudgeForgetsIt(t *testing.T) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		ctx, west := t.Context(), s.client("west")
+		s.save("east", "laptop")
+		rollBack := s.snapshot(s.site(0))
+		var once sync.Once
+		s.steer(func(h *heldCall) (err error) {
+			if command, _ := h.request.(*settings.Command); command.GetRequest() != nil {
+				once.Do(func() {
+					err = h.resend()()
+					s.await("the twin has the map", func() bool { holds, _ := s.client("west").SourceHolds(ctx); return len(holds) == 1 })
+					rollBack()
+					s.boot(s.site(0))
+					s.healthy()
+				})
+			}
+			return cmp.Or(err, h.send())
+		})
+		_, err := west.HoldSources(ctx, "laptop", "matter", "court order")
+		if err != nil {
+			require.Equal(t, client.Unknown, client.KindOf(err), "the hold stands, and the client was told: %v", err)
+		}
 	})
 }
 

@@ -59,6 +59,14 @@ func (s *Service) UpdateAlone(ctx context.Context, request *requests.Request, ch
 func (s *Service) swap(
 	ctx context.Context, sites []vault.Site, step uint64, request *requests.Request, change func(*site.Map) error,
 ) (next *site.Map, err error) {
+	// A conflict may be with this very command, if it was repeated to a log that had forgotten the request but
+	// not the map. What follows from that is no answer: the client asks again, and has the log settle it (R18).
+	conflicted := false
+	defer func() {
+		if err != nil && conflicted && request.GetTicket() != nil {
+			err = vault.Rekind(vault.Unknown, err)
+		}
+	}()
 	for began := time.Now(); time.Since(began) < updatePatience; {
 		base, used, err := s.level(ctx, sites, request)
 		switch {
@@ -82,7 +90,7 @@ func (s *Service) swap(
 		if err != nil {
 			return nil, err
 		}
-		if !outcome.Conflict {
+		if conflicted = outcome.Conflict; !conflicted {
 			s.warn(s.take(next))
 			return next, nil
 		}
