@@ -1,6 +1,6 @@
 # A4: A revoked or expired recovery credential restored again
 
-Fixed. Its end reaches the twin, and a site that has forgotten any change to its recovery credentials ends them.
+Partly fixed. Its end reaches the twin, and a site that has forgotten a change to its recovery credentials ends them, unless its marks went back too and the twin never heard.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Three rules, since the twin may be away throughout:
 | Images of whole machines | The leader copies each change to the twin, and the comparison merges it back. |
 | Nothing | A record of its own that the site learns from anywhere but the request that issues it is stored as expired. |
 
-With images of whole machines, and a twin that never heard, nothing is left that knows. That is the limit which erasures have too.
+With images of whole machines, and a twin that never heard, nothing is left that knows. That is the limit which erasures have too, and `TestKnownBug_A4_*` shows it.
 
 ## Test
 

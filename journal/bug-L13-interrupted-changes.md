@@ -17,7 +17,7 @@ The caller's node wrote the audit entry after both sites had the change, and nob
 - `credential list` goes by the map, so it shows a revocation that was interrupted before it marked the records.
 
 One gap is left. If the second site has fetched a new map but not yet the trail's entry, and the first is destroyed before the link mends, the entry is lost with it.
-Closing that needs the events inside the map, which every client can read.
+Closing that needs the events inside the map, which every client can read, or at the second site ahead of the change. That has not been tried. `TestKnownBug_L13_*` shows it.
 
 ## Test
 
