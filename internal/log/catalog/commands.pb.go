@@ -58,6 +58,7 @@ type Command struct {
 	//	*Command_Mirror
 	//	*Command_OpenGroup
 	//	*Command_CutOff
+	//	*Command_TrailCopied
 	//	*Command_SourceHolds
 	//	*Command_Adopt
 	//	*Command_AdoptPart
@@ -343,6 +344,15 @@ func (x *Command) GetCutOff() *CutOff {
 	return nil
 }
 
+func (x *Command) GetTrailCopied() *Copied {
+	if x != nil {
+		if x, ok := x.Op.(*Command_TrailCopied); ok {
+			return x.TrailCopied
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSourceHolds() *SourceHolds {
 	if x != nil {
 		if x, ok := x.Op.(*Command_SourceHolds); ok {
@@ -502,6 +512,10 @@ type Command_CutOff struct {
 	CutOff *CutOff `protobuf:"bytes,23,opt,name=cut_off,json=cutOff,proto3,oneof"`
 }
 
+type Command_TrailCopied struct {
+	TrailCopied *Copied `protobuf:"bytes,151,opt,name=trail_copied,json=trailCopied,proto3,oneof"`
+}
+
 type Command_SourceHolds struct {
 	SourceHolds *SourceHolds `protobuf:"bytes,60,opt,name=source_holds,json=sourceHolds,proto3,oneof"`
 }
@@ -576,6 +590,8 @@ func (*Command_Mirror) isCommand_Op() {}
 func (*Command_OpenGroup) isCommand_Op() {}
 
 func (*Command_CutOff) isCommand_Op() {}
+
+func (*Command_TrailCopied) isCommand_Op() {}
 
 func (*Command_SourceHolds) isCommand_Op() {}
 
@@ -2061,9 +2077,11 @@ func (x *Tick) GetDate() int64 {
 
 // Note adds an event to the audit trail, once for each nonce.
 type Note struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Event         *audit.Event           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Event *audit.Event           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	// Another nonce that the event uses up.
+	Covers        uint64 `protobuf:"fixed64,150,opt,name=covers,proto3" json:"covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2112,10 +2130,19 @@ func (x *Note) GetEvent() *audit.Event {
 	return nil
 }
 
+func (x *Note) GetCovers() uint64 {
+	if x != nil {
+		return x.Covers
+	}
+	return 0
+}
+
 // Mirror copies stored entries of the twin's audit trail. Its result is how many this site holds.
 type Mirror struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// For recover_trail: an event says so if entries are moved. Earlier releases moved them silently.
+	Tells         bool `protobuf:"varint,150,opt,name=tells,proto3" json:"tells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2157,6 +2184,66 @@ func (x *Mirror) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *Mirror) GetTells() bool {
+	if x != nil {
+		return x.Tells
+	}
+	return false
+}
+
+// Copied says that the twin holds this site's trail up to an entry, which has this hash.
+type Copied struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       uint64                 `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copied) Reset() {
+	*x = Copied{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copied) ProtoMessage() {}
+
+func (x *Copied) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copied.ProtoReflect.Descriptor instead.
+func (*Copied) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Copied) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *Copied) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // Adopt is the twin's record of an ID. Its periods hold what is left of them, and no start.
 type Adopt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2190,7 +2277,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2289,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2302,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -2320,7 +2407,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2419,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2432,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -2373,7 +2460,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2472,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2485,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Release) GetDate() int64 {
@@ -2419,7 +2506,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x80\r\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xc1\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
@@ -2452,7 +2539,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06mirror\x18\x14 \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\x06mirror\x12=\n" +
 	"\n" +
 	"open_group\x18\x15 \x01(\v2\x1c.lockvault.catalog.OpenGroupH\x00R\topenGroup\x124\n" +
-	"\acut_off\x18\x17 \x01(\v2\x19.lockvault.catalog.CutOffH\x00R\x06cutOff\x12C\n" +
+	"\acut_off\x18\x17 \x01(\v2\x19.lockvault.catalog.CutOffH\x00R\x06cutOff\x12?\n" +
+	"\ftrail_copied\x18\x97\x01 \x01(\v2\x19.lockvault.catalog.CopiedH\x00R\vtrailCopied\x12C\n" +
 	"\fsource_holds\x18< \x01(\v2\x1e.lockvault.catalog.SourceHoldsH\x00R\vsourceHolds\x120\n" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
@@ -2557,12 +2645,17 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\x12\x12\n" +
-	"\x04date\x18\x04 \x01(\x03R\x04date\"J\n" +
+	"\x04date\x18\x04 \x01(\x03R\x04date\"c\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
-	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\"\"\n" +
+	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\x12\x17\n" +
+	"\x06covers\x18\x96\x01 \x01(\x06R\x06covers\"9\n" +
 	"\x06Mirror\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xe3\x03\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12\x15\n" +
+	"\x05tells\x18\x96\x01 \x01(\bR\x05tells\"6\n" +
+	"\x06Copied\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe3\x03\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
@@ -2596,7 +2689,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -2625,32 +2718,33 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Tick)(nil),        // 24: lockvault.catalog.Tick
 	(*Note)(nil),        // 25: lockvault.catalog.Note
 	(*Mirror)(nil),      // 26: lockvault.catalog.Mirror
-	(*Adopt)(nil),       // 27: lockvault.catalog.Adopt
-	(*Settled)(nil),     // 28: lockvault.catalog.Settled
-	(*Release)(nil),     // 29: lockvault.catalog.Release
-	(*api.Ticket)(nil),  // 30: lockvault.api.Ticket
-	(*Intent)(nil),      // 31: lockvault.catalog.Intent
-	(*Upload)(nil),      // 32: lockvault.catalog.Upload
-	(*SourceHolds)(nil), // 33: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 34: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 35: lockvault.catalog.Refusal
-	(*History)(nil),     // 36: lockvault.catalog.History
-	(*Wrap)(nil),        // 37: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 38: lockvault.audit.Event
+	(*Copied)(nil),      // 27: lockvault.catalog.Copied
+	(*Adopt)(nil),       // 28: lockvault.catalog.Adopt
+	(*Settled)(nil),     // 29: lockvault.catalog.Settled
+	(*Release)(nil),     // 30: lockvault.catalog.Release
+	(*api.Ticket)(nil),  // 31: lockvault.api.Ticket
+	(*Intent)(nil),      // 32: lockvault.catalog.Intent
+	(*Upload)(nil),      // 33: lockvault.catalog.Upload
+	(*SourceHolds)(nil), // 34: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 35: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 36: lockvault.catalog.Refusal
+	(*History)(nil),     // 37: lockvault.catalog.History
+	(*Wrap)(nil),        // 38: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 39: lockvault.audit.Event
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	30, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	31, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	31, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	32, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
 	17, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
 	20, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
 	22, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
 	14, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	32, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	33, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
 	18, // 12: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 13: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 14: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
@@ -2661,46 +2755,47 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	26, // 19: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
 	11, // 20: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
 	12, // 21: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	33, // 22: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	27, // 23: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 24: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	26, // 25: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	29, // 26: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 27: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 28: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	32, // 29: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 30: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	34, // 31: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 32: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	30, // 33: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	13, // 34: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	15, // 35: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 36: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	35, // 37: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	31, // 38: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	35, // 39: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	31, // 40: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	34, // 41: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 42: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	19, // 43: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	34, // 44: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	34, // 45: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	35, // 46: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	36, // 47: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	34, // 48: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	37, // 49: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	38, // 50: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	34, // 51: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 52: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	38, // 53: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	31, // 54: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	38, // 55: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	28, // 56: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	27, // 22: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	34, // 23: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	28, // 24: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 25: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	26, // 26: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	30, // 27: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 28: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 29: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	33, // 30: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 31: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	35, // 32: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 33: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	31, // 34: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	13, // 35: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	15, // 36: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 37: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	36, // 38: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	32, // 39: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	36, // 40: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	32, // 41: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	35, // 42: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 43: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	19, // 44: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	35, // 45: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	35, // 46: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	36, // 47: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	37, // 48: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	35, // 49: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	38, // 50: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	39, // 51: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	35, // 52: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 53: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	39, // 54: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	32, // 55: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	39, // 56: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	29, // 57: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -2734,6 +2829,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Mirror)(nil),
 		(*Command_OpenGroup)(nil),
 		(*Command_CutOff)(nil),
+		(*Command_TrailCopied)(nil),
 		(*Command_SourceHolds)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
@@ -2753,7 +2849,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
