@@ -25,8 +25,9 @@ func TestLaterBackupsConvergeOnOneCopyOfWhatAFaultStoredTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))) // after the file was written
-				c := newSettledCluster(t)
+				c := newClusterOf(t, shape{mount: withoutStandby})
 				defer c.close()
+				time.Sleep(settleTime)
 				admin := c.client("")
 				save := func(source string) *client.BackupResult {
 					saved, err := admin.Backup(t.Context(), input(), client.BackupOptions{Source: source})

@@ -51,7 +51,8 @@ type owners struct {
 	places [partitions]uint16 // in nodes
 }
 
-func newLayout(m *site.Map, self *site.Node) *layout {
+// newLayout gives each of the standby's partitions to the runner-up at each site.
+func newLayout(m *site.Map, self *site.Node, standby bool) *layout {
 	l := &layout{siteMap: m, self: self, owners: [vault.Sites]*owners{{}, {}}}
 	var members [vault.Sites][][]vault.NodeID // by cell
 	for s := range members {
@@ -68,6 +69,9 @@ func newLayout(m *site.Map, self *site.Node) *layout {
 		cell := highest(uint64(p), cells)
 		for s, o := range l.owners {
 			node := highest(partitions+uint64(p), members[s][cell])
+			if first := node; standby {
+				node = highest(partitions+uint64(p), slices.DeleteFunc(slices.Clone(members[s][cell]), func(n vault.NodeID) bool { return n == first }))
+			}
 			place, known := places[s][node]
 			if !known {
 				place, o.nodes = uint16(len(o.nodes)), append(o.nodes, node)

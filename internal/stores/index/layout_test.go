@@ -20,7 +20,7 @@ func TestNoOwnerAmongAThousandNodesHasTwiceTheMeanShare(t *testing.T) {
 	for i := range uint32(vault.Sites * cells * members) {
 		m.Nodes = append(m.Nodes, &site.Node{Id: i + 1, Site: i / (cells * members), Cell: i / members % cells})
 	}
-	l, owned := newLayout(m, m.Nodes[0]), map[vault.NodeID]int{}
+	l, owned := newLayout(m, m.Nodes[0], false), map[vault.NodeID]int{}
 	for p := range partition(partitions) {
 		owned[l.owner(0, p)]++
 		owned[l.owner(1, p)]++

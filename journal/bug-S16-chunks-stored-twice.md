@@ -1,0 +1,27 @@
+# S16: Chunks were stored twice for as long as a lock lasted
+
+Partly fixed. With up to three nodes of a cell and its twin down, no chunk is stored twice; with two down at each site, a twenty-fifth as many are.
+
+## How it showed
+With one node down at each site, each backup of data that was already stored sent a sixty-fourth of it again. The copies stay while any backup uses them.
+
+## Cause
+Each entry of the index was on one node at each site. With both down, a lookup missed.
+
+## Fix
+A standby index keeps every entry on a second node at each site. It is the same service with another layout, gets every change, and is asked only about rows that
+the first cannot answer. The index is a hint, so neither can lose data.
+
+## Open
+- With two nodes down at each site, one entry in 784 has no owner up, in cells of eight. A fifth copy would mend that, for a quarter more index.
+- A small backup that loses a race on a busy night can still keep its own copy. This could not be reproduced.
+- Copies that exist stay until their backups go. Pointing a second copy's slot at the first was rejected: marks, repair and both sites' directories would have to follow
+  the pointer across cells, and a mistake there frees live data.
+
+## Tests
+`TestChunksAreKeptOnceWithNodesDownAtBothSites` in `internal/node`, which fails without the fix.
+
+`TestLaterBackupsConvergeOnOneCopyOfWhatAFaultStoredTwice` needs its fault to store over twenty chunks twice. Its cluster's standby now cannot open. The fault and the assertions are the same.
+
+## Cost
+The index takes twice the disk, memory and writes, and twice the rows cross the link. A refill reads the packs' tables once for each.
