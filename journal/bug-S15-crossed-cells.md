@@ -13,7 +13,7 @@ If a read from another cell fails, and the gateway's own twin does not answer ei
 tied to a site. With only one cell down the client still changes sites itself, which keeps the chunks off the link.
 
 ## Open
-A cell that has restarted and not reached its twin since exchanges nothing with the other site (R16). The restore then still exits 5, and `status` does not say so.
+A cell that has restarted and not reached its twin since exchanges nothing with the other site (R16). The restore then still exits 5, and `status` says that some backups cannot be restored for now.
 
 ## Test
 `TestABackupRestoresWithDifferentCellsDownAtEachSite` in `internal/node`, which fails without the fix.

@@ -48,6 +48,7 @@ func TestKnownBug_S15_CellsAreDownCrosswiseAndASurvivorRestarts(t *testing.T) {
 		s.halt(s.machines)
 		s.boot(slices.Concat(s.site(1)[own:][:config.MinCellNodes], s.site(0)[other:][:config.MinCellNodes]))
 		time.Sleep(time.Minute)
+		require.Contains(t, s.status().Advice.Works, "Some backups cannot be restored for now.")
 		knowntest.Expect(t, s.readAt("", id) == nil, "restores go on from whichever site has the data")
 	})
 }
