@@ -30,7 +30,8 @@ type Case struct {
 	Reference string
 	// Paths are literal, and relative to each backup's top or, from a first slash, absolute on its source. A closed case has none.
 	Paths []string
-	// OtherNames are the hard links that those files had when the case was opened. Each counts in a backup that has it unchanged.
+	// OtherNames are where else backups have shown those files to be: hard links, which count in a backup that has them unchanged,
+	// and the paths behind symlinks and relative paths, which count in the source that showed them.
 	OtherNames []string
 	// Sources are the names to search. One that ends in * stands for all that start with the rest.
 	Sources            []string
@@ -46,6 +47,9 @@ type Case struct {
 
 	links []*api.Link
 }
+
+// KnowsMoreThan reports whether the case has learnt other names, or versions of them, since an earlier look at it.
+func (c *Case) KnowsMoreThan(earlier *Case) bool { return len(c.links) > len(earlier.links) }
 
 // State is "closed", "retained", "overdue" or "open".
 func (c *Case) State() string {
@@ -112,7 +116,7 @@ func (c *Client) checkSources(ctx context.Context, sources []string) error {
 
 // survey returns the other names of the paths' files. It refuses a path that is most likely a slip:
 // it would match nothing, and the case would close with the files still there.
-func (c *Client) survey(ctx context.Context, paths, sources []string) ([]*api.Link, error) {
+func (c *Client) survey(ctx context.Context, paths, sources []string, absent Absent) ([]*api.Link, error) {
 	for _, path := range paths {
 		if filepath.VolumeName(path) != "" {
 			return nil, vault.Errorf(Invalid, "write %q as %q", path, "/"+filepath.ToSlash(path))
@@ -137,11 +141,11 @@ func (c *Client) survey(ctx context.Context, paths, sources []string) ([]*api.Li
 	}
 	for i, path := range paths {
 		switch {
-		case unreadable || held[string(request.Paths[i])]:
+		case absent == AnyMayBeAbsent || unreadable || held[string(request.Paths[i])]:
 		case strings.Contains(path, "*"):
 			return nil, vault.Errorf(Invalid, "no backup holds %q: paths are literal, and a folder stands for all that is in it", path)
-		case strings.HasPrefix(path, "/"):
-			return nil, vault.Errorf(Invalid, "no backup holds %q: give the path as it was on its source, or as lockvault find prints it", path)
+		case strings.HasPrefix(path, "/") || absent == NoneMayBeAbsent:
+			return nil, vault.Errorf(Invalid, "no backup holds %q: give the path as it was on its source, or as lockvault find prints it; or give --allow-absent", path)
 		}
 	}
 	return slices.SortedFunc(maps.Values(links), func(a, b *api.Link) int { return bytes.Compare(a.Path, b.Path) }), nil
@@ -166,10 +170,25 @@ func yieldsAny[T any](all iter.Seq2[T, error], wanted func(T) bool) (bool, error
 
 // OpenCase records a request at both sites. A zero received means now. Each of the sources but * must have a backup.
 func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (*Case, error) {
+	return c.OpenCaseAllowing(ctx, RelativeMayBeAbsent, reference, paths, sources, received)
+}
+
+// Absent says which of a new case's paths may be in no backup. Such a path is most likely a slip, with which the case would close at once.
+type Absent int
+
+// The choices.
+const (
+	NoneMayBeAbsent Absent = iota
+	RelativeMayBeAbsent
+	AnyMayBeAbsent
+)
+
+// OpenCaseAllowing is OpenCase, which takes RelativeMayBeAbsent, with another choice.
+func (c *Client) OpenCaseAllowing(ctx context.Context, absent Absent, reference string, paths, sources []string, received time.Time) (*Case, error) {
 	if err := c.checkSources(ctx, sources); err != nil {
 		return nil, err
 	}
-	links, err := c.survey(ctx, paths, sources)
+	links, err := c.survey(ctx, paths, sources, absent)
 	if err != nil {
 		return nil, err
 	}

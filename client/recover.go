@@ -62,6 +62,8 @@ type RecoveredSource struct {
 	Restored    Restored
 	// OpenCases are the open erasure requests that cover some of what was restored, if those could be reached.
 	OpenCases []string
+	// CasesUnknown says why they could not be.
+	CasesUnknown error
 }
 
 // Recovery is the state of a recovery or a rehearsal.
@@ -258,8 +260,8 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	}
 	if err == nil {
 		t.noteDone(r.journal)
-		cases, _ := c.OpenCasesIn(ctx, t.Backup.ID, options.Paths...) // the source is back all the same
-		r.locked(func() { t.OpenCases = cases })
+		cases, unknown := c.OpenCasesIn(ctx, t.Backup.ID, options.Paths...) // the source is back all the same
+		r.locked(func() { t.OpenCases, t.CasesUnknown = cases, unknown })
 	}
 	return restored, err
 }

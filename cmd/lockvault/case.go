@@ -86,7 +86,7 @@ func shownPaths(paths []string) []string {
 
 func describeOtherNames(w io.Writer, c *client.Case) {
 	if len(c.OtherNames) > 0 {
-		human.Printf(w, "Hard links to the same files, to remove at the source too: %s\n", strings.Join(shownPaths(c.OtherNames), ", "))
+		human.Printf(w, "Other names of the same files, to remove at the source too: %s\n", strings.Join(shownPaths(c.OtherNames), ", "))
 	}
 }
 
@@ -102,13 +102,18 @@ The reference stays in the audit trail for good, so it should not name the perso
 	paths := pathsToRemove(command)
 	sources := command.Flags().StringArray("sources", []string{"*"}, "a source's `NAME`, or the start of several followed by *; may be repeated")
 	received := command.Flags().Time("received", time.Time{}, []string{time.DateOnly, time.RFC3339}, "the `DATE` on which the request arrived (default: now)")
+	allowAbsent := command.Flags().Bool("allow-absent", false, "open it although no backup holds some of the paths")
 	cobra.CheckErr(command.MarkFlagRequired("path"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, err := a.connect()
 		if err != nil {
 			return err
 		}
-		opened, err := c.OpenCase(command.Context(), args[0], *paths, *sources, *received)
+		absent := client.NoneMayBeAbsent
+		if *allowAbsent {
+			absent = client.AnyMayBeAbsent
+		}
+		opened, err := c.OpenCaseAllowing(command.Context(), absent, args[0], *paths, *sources, *received)
 		if err != nil {
 			return err
 		}

@@ -117,6 +117,9 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 	}
 	for _, s := range result.Sources {
 		a.noteOpenCases(human.Name(s.Source), s.OpenCases)
+		if s.CasesUnknown != nil {
+			a.note("could not check %s against the open erasure requests: %v", human.Name(s.Source), s.CasesUnknown)
+		}
 	}
 	out := recoveryAsJSON(result)
 	a.printDone(out, func(w io.Writer) {

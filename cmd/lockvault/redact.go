@@ -146,7 +146,14 @@ func (r *caseRedaction) all(ctx context.Context, found []*client.Finding) (left 
 		if err := group.Wait(); err != nil {
 			return nil, err
 		}
-		if !r.missed {
+		// The backups may have shown other names of the files.
+		now, err := r.Case(ctx, r.of.Reference)
+		if err != nil {
+			return nil, err
+		}
+		if now.KnowsMoreThan(r.of) {
+			r.of = now
+		} else if !r.missed {
 			return slices.DeleteFunc(found, func(f *client.Finding) bool { return !r.refused[f.Backup.ID] && findingStatus(f) != "unreadable" }), nil
 		}
 		if found, err = findings(ctx, r.Client, r.of); err != nil {

@@ -36,8 +36,9 @@ func (w *ward) Open(path string) (io.ReaderAt, error) {
 	return strings.NewReader("text"), nil
 }
 
+// It could not be told from one whose source still has the chart, as a snapshot does.
 // No log knows of a small backup until it is saved, and a log that is lost takes its cut-offs with it.
-func TestASmallBackupThatOutlastsACaseStartsAgainWhateverItsHomeForgets(t *testing.T) {
+func TestASmallBackupThatOutlastsACaseFailsWhateverItsHomeForgets(t *testing.T) {
 	for _, disks := range []string{"kept", "empty", "old"} {
 		t.Run(disks, func(t *testing.T) {
 			t.Parallel()
@@ -66,7 +67,9 @@ func TestASmallBackupThatOutlastsACaseStartsAgainWhateverItsHomeForgets(t *testi
 				})
 				lengthenLog(30)
 				close(source.resume)
-				require.NoError(o, <-saved)
+				require.ErrorIs(o, <-saved, client.Unavailable)
+				require.Empty(o, o.found("[cr]*", "ward"))
+				o.save(client.FromFS(source), client.BackupOptions{Source: "ward"})
 				require.Equal(o, []string{"rota"}, o.found("[cr]*", "ward"))
 			})
 		})

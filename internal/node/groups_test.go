@@ -107,15 +107,15 @@ func TestAnEntryNodeThatDiesAmidItsGroupsFailsNoBackupAndLeavesNothing(t *testin
 	})
 }
 
-// No log knows of a small backup while it reads, so a case cannot wait for it.
-func TestASmallBackupThatReadBeforeACaseClosedReadsAgain(t *testing.T) {
+// No log knows of a small backup while it reads, so a case cannot wait for it. To read again would not do: its source may be a snapshot.
+func TestASmallBackupThatReadBeforeACaseClosedIsNotMade(t *testing.T) {
 	closeCase := func(o office, open *client.Case) { require.NoError(o, o.CloseCase(o.ctx, open)) }
 	for name, c := range map[string]struct {
 		meanwhile func(office, *client.Case)
 		want      []string
 	}{
 		"the case stays open": {func(office, *client.Case) {}, []string{"chart", "other"}},
-		"it closes":           {closeCase, []string{"other"}},
+		"it closes":           {closeCase, nil},
 		"it closes, and the home is put on old disks": {func(o office, open *client.Case) {
 			var images []*disktest.Disk
 			home := o.cluster.site(0)
@@ -129,7 +129,7 @@ func TestASmallBackupThatReadBeforeACaseClosedReadsAgain(t *testing.T) {
 			}
 			o.cluster.start(home)
 			require.NoError(o, o.WaitHealthy(o.ctx, patience))
-		}, []string{"other"}},
+		}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inOffice(t, func(o office) {
@@ -146,6 +146,11 @@ func TestASmallBackupThatReadBeforeACaseClosedReadsAgain(t *testing.T) {
 						c.meanwhile(o, open)
 					}
 				}})
+				if c.want == nil {
+					require.ErrorIs(o, err, client.Unavailable)
+					require.Empty(o, o.found("*", "records"))
+					return
+				}
 				require.NoError(o, err)
 				require.Equal(o, c.want, o.files("records"))
 			})

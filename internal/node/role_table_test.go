@@ -33,6 +33,7 @@ var mayCall = map[string]string{
 	"backup.redact":       "compliance",
 	"backup.release":      "compliance",
 	"case.change":         "compliance",
+	"case.closings":       "source",
 	"case.list":           "compliance auditor admin",
 	"case.export":         "compliance",
 	"case.open":           "compliance",

@@ -78,20 +78,20 @@ type Result struct {
 // Run makes the backup. If it returns an error, no backup was made, unless the
 // error is of kind vault.Unknown.
 func Run(ctx context.Context, job *Job) (*Result, error) {
-	noted := map[Note]bool{}
+	noted, start := map[Note]bool{}, &outset{began: time.Now()}
 	small := job.Tree != nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
-	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted})
+	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted, outset: start})
 	// A small try may need an upload, and cleanup may take what an upload inherits from a parent that is erased meanwhile.
 	// The last try inherits nothing, and so sends again what one of the sites cannot read.
 	for tries := 0; tries < 2 && job.Tree != nil && vault.KindOf(err) == vault.Stale; tries++ {
 		first := cmp.Or(result, new(Result))
-		if result, hadParent, err = attempt(ctx, job, tactics{noParent: tries == 1, noted: noted}); err == nil {
+		if result, hadParent, err = attempt(ctx, job, tactics{noParent: tries == 1, noted: noted, outset: start}); err == nil {
 			result.SentBytes, result.Retries = result.SentBytes+first.SentBytes, result.Retries+first.Retries
 		}
 	}
 	if vault.KindOf(err) == vault.Damaged && hadParent && job.Tree != nil && (result.Files > 0 || job.AllowEmpty) {
 		// What was inherited is lost, though the cache still had the parent's tree.
-		result, _, err = attempt(ctx, job, tactics{noParent: true, noted: noted})
+		result, _, err = attempt(ctx, job, tactics{noParent: true, noted: noted, outset: start})
 	}
 	if err != nil {
 		return nil, err
@@ -105,7 +105,8 @@ type tactics struct {
 	// small tries to do without an upload. If that ends as vault.Stale, an attempt with one follows.
 	small bool
 	// noted holds the first notes of all attempts, so that none is told twice.
-	noted map[Note]bool
+	noted  map[Note]bool
+	outset *outset
 }
 
 // run is one attempt at a job.
@@ -162,6 +163,10 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 		return nil, false, err
 	}
 	defer r.upload.end()
+	if err := how.outset.check(r.ctx, job, r.upload.id, begun); err != nil {
+		r.upload.abort(ctx)
+		return nil, false, err
+	}
 	if how.small {
 		r.draft = &draft{request: api.SaveRequest{Begin: r.upload.unopened, CutOff: begun.CutOff, Parent: begun.Parent}}
 		defer func() { r.release(r.draft.buffer) }()

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -19,33 +18,17 @@ import (
 type Selection []string
 
 // CleanPath turns a path as a person writes it into an entry's.
-func CleanPath(name string) string {
-	if name = path.Clean(strings.TrimLeft(name, "/")); name == "." {
-		return ""
-	}
-	return name
-}
+func CleanPath(name string) string { return api.CleanPath(name) }
 
-// locate is CleanPath, but takes an absolute path as the source's own if the backup holds that.
 func (s *Snapshot) locate(reader *tree.Reader, name string) (string, error) {
-	onSource, origin := api.Slashed([]byte(name)), s.Manifest.Origin()
-	place, possible := origin.Place(path.Clean(onSource))
-	if !path.IsAbs(onSource) || !possible {
-		return CleanPath(name), nil
+	if !path.IsAbs(api.Slashed([]byte(name))) {
+		return CleanPath(name), nil // without a look at parts of the tree that may be lost
 	}
-	// A backup of one file has that file's folder as its top.
-	if _, file := tree.Split(origin.Top); place == "" && s.Backup.Files == 1 && CleanPath(onSource) == origin.Top {
-		if e, err := reader.Lookup(file); err == nil && e.Kind == tree.File {
-			return file, nil
-		} else if err != nil && vault.KindOf(err) != vault.NotFound {
-			return "", err
-		}
+	l, err := s.Manifest.Layout(reader)
+	if err != nil {
+		return "", err
 	}
-	_, err := reader.Lookup(place)
-	if vault.KindOf(err) == vault.NotFound {
-		return CleanPath(name), nil
-	}
-	return place, err
+	return l.Select(name)
 }
 
 // Select checks that the paths are in the backup. No paths means all of it.

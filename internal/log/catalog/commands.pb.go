@@ -2451,9 +2451,11 @@ func (x *Settled) GetRemoved() []byte {
 
 // Release gives up what interrupted uploads of the matching sources wrote, and forgets what is due by the date.
 type Release struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Date          int64                  `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
-	Sources       []string               `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts as a change that cleanup should look at. Earlier releases did not set this.
+	Counts        bool     `protobuf:"varint,130,opt,name=counts,proto3" json:"counts,omitempty"`
+	Date          int64    `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	Sources       []string `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2486,6 +2488,13 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
 	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Release) GetCounts() bool {
+	if x != nil {
+		return x.Counts
+	}
+	return false
 }
 
 func (x *Release) GetDate() int64 {
@@ -2672,8 +2681,9 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\asettled\x18s \x01(\v2\x1a.lockvault.catalog.SettledR\asettled\"A\n" +
 	"\aSettled\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\fR\tcommitted\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\fR\aremoved\"7\n" +
-	"\aRelease\x12\x12\n" +
+	"\aremoved\x18\x02 \x01(\fR\aremoved\"P\n" +
+	"\aRelease\x12\x17\n" +
+	"\x06counts\x18\x82\x01 \x01(\bR\x06counts\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asourcesB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
 

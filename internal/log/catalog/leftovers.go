@@ -126,7 +126,7 @@ func (l *leftover) releasedLately(now int64) bool {
 // ToRelease returns the command that gives up the leftovers of the sources that match, and
 // forgets those that are due. An open upload's go too, unless it takes another checkpoint.
 func ToRelease(now int64, sources ...string) *Command {
-	return &Command{Op: &Command_Release{Release: &Release{Date: now, Sources: sources}}}
+	return &Command{Op: &Command_Release{Release: &Release{Date: now, Sources: sources, Counts: true}}}
 }
 
 func (m *machine) release(c *Release) {
@@ -147,6 +147,9 @@ func (m *machine) release(c *Release) {
 		case !l.open:
 			changed[string(l.key)] = nil
 		}
+	}
+	if len(changed) > 0 && c.GetCounts() {
+		m.meta.aborted++ // or a quiet site would start no cycle for them
 	}
 	for _, k := range slices.Sorted(maps.Keys(changed)) {
 		if value := changed[k]; value == nil {

@@ -93,8 +93,10 @@ type Review struct {
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Close bool   `protobuf:"varint,2,opt,name=close,proto3" json:"close,omitempty"`
 	// When the last step was taken, in Unix milliseconds.
-	Date          int64    `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
-	Shares        []*Share `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
+	Date   int64    `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
+	Shares []*Share `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
+	// How many other names the case had when the shares began.
+	Names         uint32 `protobuf:"varint,130,opt,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *Review) GetShares() []*Share {
 	return nil
 }
 
+func (x *Review) GetNames() uint32 {
+	if x != nil {
+		return x.Names
+	}
+	return 0
+}
+
 // Share is one cell's part of a review at one site: the backups that began there.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -173,6 +182,8 @@ type Share struct {
 	Held          uint32 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
 	Locked        uint32 `protobuf:"varint,9,opt,name=locked,proto3" json:"locked,omitempty"`
 	FirstLockEnds int64  `protobuf:"varint,10,opt,name=first_lock_ends,json=firstLockEnds,proto3" json:"first_lock_ends,omitempty"`
+	// Only in a reply: names that the request lacked.
+	Links         []*api.Link `protobuf:"bytes,130,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +288,13 @@ func (x *Share) GetFirstLockEnds() int64 {
 	return 0
 }
 
+func (x *Share) GetLinks() []*api.Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 type ShareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Search        *api.SearchRequest     `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
@@ -337,6 +355,59 @@ func (x *ShareRequest) GetShare() *Share {
 	return nil
 }
 
+// NamesRequest asks a backup's home for the other names in it. The reply is a Case with only links.
+type NamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Search        *api.SearchRequest     `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamesRequest) Reset() {
+	*x = NamesRequest{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamesRequest) ProtoMessage() {}
+
+func (x *NamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamesRequest.ProtoReflect.Descriptor instead.
+func (*NamesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NamesRequest) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *NamesRequest) GetSearch() *api.SearchRequest {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
 // HoldList is what the cluster's map holds, sealed, of the holds on whole sources.
 type HoldList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +418,7 @@ type HoldList struct {
 
 func (x *HoldList) Reset() {
 	*x = HoldList{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +430,7 @@ func (x *HoldList) String() string {
 func (*HoldList) ProtoMessage() {}
 
 func (x *HoldList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +443,7 @@ func (x *HoldList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
 func (*HoldList) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HoldList) GetHolds() []*api.Hold {
@@ -393,7 +464,7 @@ type SealedHolds struct {
 
 func (x *SealedHolds) Reset() {
 	*x = SealedHolds{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +476,7 @@ func (x *SealedHolds) String() string {
 func (*SealedHolds) ProtoMessage() {}
 
 func (x *SealedHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +489,7 @@ func (x *SealedHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedHolds.ProtoReflect.Descriptor instead.
 func (*SealedHolds) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SealedHolds) GetRevision() uint64 {
@@ -447,7 +518,7 @@ type SearchTicket struct {
 
 func (x *SearchTicket) Reset() {
 	*x = SearchTicket{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +530,7 @@ func (x *SearchTicket) String() string {
 func (*SearchTicket) ProtoMessage() {}
 
 func (x *SearchTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +543,7 @@ func (x *SearchTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTicket.ProtoReflect.Descriptor instead.
 func (*SearchTicket) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SearchTicket) GetSearch() []byte {
@@ -497,12 +568,13 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\aCommand\x12'\n" +
 	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x1c\n" +
-	"\tforwarded\x18\x03 \x01(\fR\tforwarded\"x\n" +
+	"\tforwarded\x18\x03 \x01(\fR\tforwarded\"\x8f\x01\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12.\n" +
-	"\x06shares\x18\x04 \x03(\v2\x16.lockvault.cases.ShareR\x06shares\"\xf3\x01\n" +
+	"\x06shares\x18\x04 \x03(\v2\x16.lockvault.cases.ShareR\x06shares\x12\x15\n" +
+	"\x05names\x18\x82\x01 \x01(\rR\x05names\"\x9f\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
@@ -514,11 +586,15 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x04held\x18\b \x01(\rR\x04held\x12\x16\n" +
 	"\x06locked\x18\t \x01(\rR\x06locked\x12&\n" +
 	"\x0ffirst_lock_ends\x18\n" +
-	" \x01(\x03R\rfirstLockEnds\"\x88\x01\n" +
+	" \x01(\x03R\rfirstLockEnds\x12*\n" +
+	"\x05links\x18\x82\x01 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\x88\x01\n" +
 	"\fShareRequest\x124\n" +
 	"\x06search\x18\x01 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12,\n" +
-	"\x05share\x18\x03 \x01(\v2\x16.lockvault.cases.ShareR\x05share\";\n" +
+	"\x05share\x18\x03 \x01(\v2\x16.lockvault.cases.ShareR\x05share\"\\\n" +
+	"\fNamesRequest\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x124\n" +
+	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\";\n" +
 	"\bHoldList\x12)\n" +
 	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsJ\x04\b\x02\x10\x03\"A\n" +
 	"\vSealedHolds\x12\x1a\n" +
@@ -540,32 +616,36 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
 	(*Review)(nil),            // 1: lockvault.cases.Review
 	(*Share)(nil),             // 2: lockvault.cases.Share
 	(*ShareRequest)(nil),      // 3: lockvault.cases.ShareRequest
-	(*HoldList)(nil),          // 4: lockvault.cases.HoldList
-	(*SealedHolds)(nil),       // 5: lockvault.cases.SealedHolds
-	(*SearchTicket)(nil),      // 6: lockvault.cases.SearchTicket
-	(*api.Case)(nil),          // 7: lockvault.api.Case
-	(*requests.Request)(nil),  // 8: lockvault.requests.Request
-	(*api.SearchRequest)(nil), // 9: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 10: lockvault.api.Hold
+	(*NamesRequest)(nil),      // 4: lockvault.cases.NamesRequest
+	(*HoldList)(nil),          // 5: lockvault.cases.HoldList
+	(*SealedHolds)(nil),       // 6: lockvault.cases.SealedHolds
+	(*SearchTicket)(nil),      // 7: lockvault.cases.SearchTicket
+	(*api.Case)(nil),          // 8: lockvault.api.Case
+	(*requests.Request)(nil),  // 9: lockvault.requests.Request
+	(*api.Link)(nil),          // 10: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 11: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 12: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	7,  // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	8,  // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	8,  // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	9,  // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
 	2,  // 2: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	9,  // 3: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
-	2,  // 4: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	10, // 5: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 3: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	11, // 4: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	2,  // 5: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
+	11, // 6: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	12, // 7: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -579,7 +659,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,7 +31,8 @@ func linksUnder(reader *tree.Reader, places []string) (links, error) {
 }
 
 // otherNames returns the names, outside the places, of the files that are inside. Only if some have any does it read the whole tree.
-func otherNames(reader *tree.Reader, o api.Origin, places []string) (names []*api.Link, err error) {
+func otherNames(l api.Layout, places []string) (names []*api.Link, err error) {
+	reader := l.Tree
 	linked, err := linksUnder(reader, places)
 	if err != nil || len(linked) == 0 {
 		return nil, err
@@ -43,11 +44,7 @@ func otherNames(reader *tree.Reader, o api.Origin, places []string) (names []*ap
 		if !linked.has(entry) || slices.ContainsFunc(places, func(place string) bool { return tree.Within(entry.Path, place) }) {
 			continue
 		}
-		path := entry.Path
-		if o.Named != nil {
-			path = "/" + tree.Join(o.Top, path)
-		}
-		if names = append(names, &api.Link{Path: []byte(path), Size: entry.Size, Modified: entry.ModTime.UnixNano()}); len(names) > maxPaths {
+		if names = append(names, &api.Link{Path: []byte(l.Name(entry.Path)), Size: entry.Size, Modified: entry.ModTime.UnixNano()}); len(names) > maxLinks {
 			break // more than a case takes
 		}
 	}

@@ -53,7 +53,7 @@ func decodeCommand(raw []byte) (c *Command, err error) {
 }
 
 // Apply merges a case into the one stored under its reference, and returns the result without
-// its backups. The first opening stays, backups are only added, the latest review counts, and a closed
+// its backups. The first opening stays, backups and names are only added, the latest review counts, and a closed
 // case stays closed. So the commands may come in any order, any number of times.
 func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	command, err := decodeCommand(encoded)
@@ -83,17 +83,18 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	if sent.Reviewed > merged.Reviewed {
 		merged.Reviewed, merged.RetainedUntil = sent.Reviewed, sent.RetainedUntil
 	}
-	merged.Paths, merged.Backups = nil, nil
+	merged.Paths, merged.Backups, merged.SealedNames, merged.Closing = nil, nil, nil, max(merged.Closing, sent.Closing)
 	raw, err := encode(merged)
 	if err != nil {
 		return nil, err
 	}
 	store.Set(caseKey(sent.Reference), raw)
+	mergeNames(store, merged, sent.SealedNames)
 	for _, id := range sent.Backups {
 		store.Set(append(backupsPrefix(sent.Reference), id...), []byte{1})
 	}
 	if encoded[0] == commandVersion && at.Site == 0 {
-		keepForTwin(store, at, merged, sent.Backups)
+		keepForTwin(store, at, merged, sent)
 	}
 	return raw, nil
 }

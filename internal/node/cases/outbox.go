@@ -24,9 +24,9 @@ var outboxPrefix = []byte{byte(rsm.Cases), 'o'}
 
 func outboxKey(digest []byte) []byte { return slices.Concat(outboxPrefix, digest) }
 
-// keepForTwin takes a case as it is stored, and the backups that a change has added.
-func keepForTwin(store rsm.Writer, at *rsm.Entry, merged *api.Case, backups [][]byte) {
-	merged.Backups = backups
+// keepForTwin takes a case as it is stored, and the backups and names that a change has added.
+func keepForTwin(store rsm.Writer, at *rsm.Entry, merged, sent *api.Case) {
+	merged.Backups, merged.SealedNames = sent.Backups, sent.SealedNames
 	raw, _ := encode(merged) // no field can fail
 	digest := sha256.Sum256(raw)
 	store.Set(outboxKey(digest[:]), raw)

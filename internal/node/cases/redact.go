@@ -136,14 +136,15 @@ func (s *service) keepOpen(ctx context.Context, upload vault.BackupID) (end func
 }
 
 func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in scope, out *treeWriter) (*api.CommitRequest, error) {
-	manifest, reader, err := s.read(ctx, original)
+	manifest, l, err := s.read(ctx, original)
 	if err != nil {
 		return nil, err
 	}
-	places, err := in.heldIn(reader, manifest.Origin())
+	held, err := in.heldIn(l, original.Source)
 	if err != nil {
 		return nil, err
 	}
+	reader, places, files := l.Tree, held.places, false
 	if len(places) == 0 {
 		return nil, errNoSuchPath
 	}
@@ -160,7 +161,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 		if _, unwanted := slices.BinarySearchFunc(places, entry.Path, tree.Compare); entry.Path != "" && (unwanted || everything) {
 			err = reader.Seek(tree.After(entry.Path))
 		} else if !linked.has(entry) {
-			err = builder.Add(entry)
+			files, err = files || entry.Kind != tree.Dir, builder.Add(entry)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -172,7 +173,14 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	}
 	root := vault.Pointer{Key: s.codec.Key(plain), Size: uint32(len(plain))}
 	manifest.Root = root.Append(nil)
-	forget(manifest, in.paths)
+	gone := slices.Concat(in.paths, held.led)
+	if !files {
+		manifest.Labels = nil // they may name the person, and describe nothing that is left
+		for _, place := range places {
+			gone = append(gone, l.Name(place))
+		}
+	}
+	forget(manifest, slices.DeleteFunc(gone, func(path string) bool { return path == "" || path == "/" }))
 	return &api.CommitRequest{
 		Upload: out.upload, Grants: out.grants, Manifest: manifest, SealedRoot: s.codec.Seal(nil, &root.Key, plain),
 	}, nil

@@ -38,7 +38,12 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 	if c.Closed != 0 {
 		return s.merge(ctx, nil, &api.Case{Reference: c.Reference, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
 	}
-	r := s.resume(c, change, today)
+	r, fresh := s.resume(c, change, today)
+	if fresh && r.Close {
+		if err := s.announceClosing(ctx, c.Reference, today); err != nil {
+			return nil, err
+		}
+	}
 	for began := time.Now(); !r.ended(); {
 		switch spent := time.Since(began); {
 		case change.InSteps && spent >= stepFor:
@@ -47,9 +52,18 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		case spent >= wholeFor:
 			return nil, vault.Errorf(vault.Failed, "case %q stays open: backups are still being made or searched, and this client is too old to wait", c.Reference)
 		}
-		if err := s.step(ctx, c, r); err != nil {
+		if err := s.step(ctx, c, r); vault.KindOf(err) == vault.Invalid {
+			return nil, err
+		} else if err != nil {
 			return nil, vault.Errorf(vault.Unavailable, "search for the paths of case %q: %v", c.Reference, err.Error())
 		}
+		// Another command may have added names, and then taken away the backup that showed them.
+		if c, err = s.withPaths(ctx, c.Reference); err != nil {
+			return nil, err
+		} else if c.Closed != 0 {
+			return s.review(ctx, closing, change, by, today)
+		}
+		r.searchFor(c)
 	}
 	all, outcome := r.total(), &api.Case{Reference: c.Reference, Reviewed: max(today, c.Reviewed+1)}
 	if all.Due+all.Held == 0 {
@@ -77,16 +91,17 @@ func (s *service) withPaths(ctx context.Context, reference string) (c *api.Case,
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if s.Log.View(func(r rsm.Reader) { c, err = get(r, reference) }); err != nil {
+	if s.Log.View(func(r rsm.Reader) { c, err = getWithNames(r, reference) }); err != nil {
 		return nil, err
 	}
 	return c, s.unsealPaths(c)
 }
 
 // resume starts afresh unless the progress is this review's, and recent.
-func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) *Review {
-	r := new(Review)
-	if s.unseal(sealsReview, change.Progress, r) != nil || r.Nonce != c.Nonce || r.Close != change.Close || today-r.Date > progressLife.Milliseconds() {
+func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) (r *Review, fresh bool) {
+	r = new(Review)
+	fresh = s.unseal(sealsReview, change.Progress, r) != nil || r.Nonce != c.Nonce || r.Close != change.Close || today-r.Date > progressLife.Milliseconds()
+	if fresh {
 		r = &Review{Nonce: c.Nonce, Close: change.Close}
 		for _, cell := range s.Peers.Map().OpenCells() {
 			for at := range uint32(vault.Sites) {
@@ -95,7 +110,19 @@ func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) *Revi
 		}
 	}
 	r.Date = today
-	return r
+	r.searchFor(c)
+	return r, fresh
+}
+
+// searchFor starts the passes again if the case has gained names since they began.
+func (r *Review) searchFor(c *api.Case) {
+	if int(r.Names) == len(c.Links) {
+		return
+	}
+	r.Names = uint32(len(c.Links))
+	for i, share := range r.Shares {
+		r.Shares[i] = &Share{Site: share.Site, Cell: share.Cell, Asked: share.Asked}
+	}
 }
 
 func (p *Share) holders() uint32 { return p.Due + p.Held + p.Locked }
@@ -125,19 +152,26 @@ func (r *Review) ended() bool {
 }
 
 func (s *service) step(ctx context.Context, c *api.Case, r *Review) error {
-	search, waits := &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources}, r.total().holders() == 0
-	group, ctx := errgroup.WithContext(ctx)
+	search, waits := &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources, Names: true}, r.total().holders() == 0
+	group, asking := errgroup.WithContext(ctx)
 	for i, share := range r.Shares {
 		if share.Passed && (share.Uploads == 0 || !waits) {
 			continue
 		}
 		group.Go(func() (err error) {
 			home := s.Peers.Cell(vault.Site(share.Site), vault.CellID(share.Cell))
-			r.Shares[i], err = shareCall.Call(ctx, home, &ShareRequest{Search: search, Close: r.Close, Share: share})
+			r.Shares[i], err = shareCall.Call(asking, home, &ShareRequest{Search: search, Close: r.Close, Share: share})
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var links []*api.Link
+	for _, share := range r.Shares {
+		links, share.Links = append(links, share.Links...), nil
+	}
+	return s.learn(ctx, c, links)
 }
 
 // reviewShare searches one more page, or waits a moment for the uploads that were open during the last pass.
@@ -165,6 +199,7 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 		return nil, err
 	}
 	for _, f := range page.Findings {
+		share.Links = append(share.Links, f.Links...)
 		switch {
 		case len(f.Backup.Holds) > 0:
 			share.Held++
@@ -174,6 +209,7 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 			share.Due++
 		}
 	}
+	share.Links = without(share.Links, search.Links)
 	share.After, share.Passed = page.Next, len(page.Next) == 0
 	return share, nil
 }
@@ -181,9 +217,8 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 // reviewRetained is a leader's job. What fails is tried again at the next look.
 func (s *service) reviewRetained(ctx context.Context, _ uint64) {
 	for pace.Sleep(ctx, reviewsPoll) {
-		open, _ := s.stillOpen(ctx, nil, new(api.ListRequest))
-		for _, c := range open.GetCases() {
-			if now := s.Twin.OwnDate(); c.RetainedUntil == 0 || now-c.Reviewed < reviewEvery.Milliseconds() {
+		for c, err := range s.openCases(ctx, "") {
+			if now := s.Twin.OwnDate(); err != nil || c.RetainedUntil == 0 || now-c.Reviewed < reviewEvery.Milliseconds() {
 				continue
 			}
 			for change := (&api.CaseChange{Reference: c.Reference, InSteps: true}); ; {

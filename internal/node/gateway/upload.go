@@ -48,6 +48,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		MapVersion: g.MapVersion(),
 	}
 	g.Log.View(func(state rsm.Reader) { reply.Ticket = g.Twin.TicketFor(state, record.Id) })
+	g.Log.View(func(state rsm.Reader) { reply.CutOff = catalog.LastCutOff(state) })
 	go g.joinSoon(u)
 	if len(record.Parent) > 0 && !bytes.Equal(record.Parent, parent.GetId()) {
 		if parent, _ = g.Twin.Backup(ctx, vault.BackupID(record.Parent)); parent != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -24,6 +25,12 @@ var Find = wire.NewMethod[FindRequest, FindReply]("backup.find", vault.RoleSourc
 // CasesIn tells someone who may restore a backup which open cases it bears on.
 var CasesIn = wire.NewMethod[CasesInRequest, CasesInReply]("backup.cases", vault.RoleSource|vault.RoleRestore, wire.Recovery)
 
+// CheckClosings is for a backup that starts again after ClosingGrace or more.
+var CheckClosings = wire.NewMethod[ClosingsRequest, Empty]("case.closings", vault.RoleSource, wire.Ordinary)
+
+// ClosingGrace is how long a closing lets small backups end before it turns them away.
+const ClosingGrace = 2 * time.Second
+
 // The calls about holds on whole sources. Any node takes them.
 var (
 	HoldSources = wire.NewMethod[SourceHoldChange, SourceHoldsReply]("source.hold", vault.RoleCompliance, wire.Ordinary)
@@ -31,4 +38,6 @@ var (
 )
 
 // Key is the same for equal links, and is no path.
-func (l *Link) Key() string { return fmt.Sprintf("%s\x00%d %d", l.Path, l.Size, l.Modified) }
+func (l *Link) Key() string {
+	return fmt.Sprintf("%s\x00%d %d %s", l.Path, l.Size, l.Modified, l.Source)
+}

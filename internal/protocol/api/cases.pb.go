@@ -41,7 +41,7 @@ type Case struct {
 	Backups [][]byte `protobuf:"bytes,10,rep,name=backups,proto3" json:"backups,omitempty"`
 	// In the log, in place of paths.
 	SealedPaths []byte `protobuf:"bytes,11,opt,name=sealed_paths,json=sealedPaths,proto3" json:"sealed_paths,omitempty"`
-	// Other names that its files had when it was opened. They are sealed and dropped with the paths.
+	// Other names that backups have shown its files to have. They are sealed and dropped with the paths.
 	Links []*Link `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
 	// When the servers last searched for its paths, and, if only locks held it up then, when the first of them ends.
 	Reviewed      int64 `protobuf:"varint,13,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
@@ -49,6 +49,10 @@ type Case struct {
 	// Only in the reply to a CaseChange that has not ended: what to send next, and how many uploads it waits for.
 	Progress []byte `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
 	Uploads  uint32 `protobuf:"varint,16,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	// In the log, in place of the links that are not in sealed_paths.
+	SealedNames []*SealedNames `protobuf:"bytes,130,rep,name=sealed_names,json=sealedNames,proto3" json:"sealed_names,omitempty"`
+	// When someone last asked to close it.
+	Closing int64 `protobuf:"varint,131,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Only in the request that opens it.
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -197,6 +201,20 @@ func (x *Case) GetUploads() uint32 {
 	return 0
 }
 
+func (x *Case) GetSealedNames() []*SealedNames {
+	if x != nil {
+		return x.SealedNames
+	}
+	return nil
+}
+
+func (x *Case) GetClosing() int64 {
+	if x != nil {
+		return x.Closing
+	}
+	return 0
+}
+
 func (x *Case) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
@@ -211,7 +229,9 @@ type Link struct {
 	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Size int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// Unix nanoseconds.
-	Modified      int64 `protobuf:"varint,3,opt,name=modified,proto3" json:"modified,omitempty"`
+	Modified int64 `protobuf:"varint,3,opt,name=modified,proto3" json:"modified,omitempty"`
+	// If set, it is no hard link, but where one of the paths led in a backup of this source. In that source's backups it counts as the path does.
+	Source        string `protobuf:"bytes,130,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +287,121 @@ func (x *Link) GetModified() int64 {
 	return 0
 }
 
+func (x *Link) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+// SealedNames is a Case with only links.
+type SealedNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A keyed hash of them.
+	Id            []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedNames) Reset() {
+	*x = SealedNames{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedNames) ProtoMessage() {}
+
+func (x *SealedNames) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedNames.ProtoReflect.Descriptor instead.
+func (*SealedNames) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SealedNames) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SealedNames) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+// ClosingsRequest asks whether a case that covers a source was being closed during a backup. It fails as Stale if so.
+type ClosingsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// How long the backup has run, in nanoseconds.
+	Age           int64 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingsRequest) Reset() {
+	*x = ClosingsRequest{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingsRequest) ProtoMessage() {}
+
+func (x *ClosingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingsRequest.ProtoReflect.Descriptor instead.
+func (*ClosingsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClosingsRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *ClosingsRequest) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 // CaseChange adds backups to an open case, or has the servers search for its paths.
 type CaseChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +422,7 @@ type CaseChange struct {
 
 func (x *CaseChange) Reset() {
 	*x = CaseChange{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +434,7 @@ func (x *CaseChange) String() string {
 func (*CaseChange) ProtoMessage() {}
 
 func (x *CaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +447,7 @@ func (x *CaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseChange.ProtoReflect.Descriptor instead.
 func (*CaseChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CaseChange) GetReference() string {
@@ -375,7 +510,7 @@ type CasesRequest struct {
 
 func (x *CasesRequest) Reset() {
 	*x = CasesRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +522,7 @@ func (x *CasesRequest) String() string {
 func (*CasesRequest) ProtoMessage() {}
 
 func (x *CasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +535,7 @@ func (x *CasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesRequest.ProtoReflect.Descriptor instead.
 func (*CasesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CasesRequest) GetReference() string {
@@ -431,7 +566,7 @@ type CasesReply struct {
 
 func (x *CasesReply) Reset() {
 	*x = CasesReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +578,7 @@ func (x *CasesReply) String() string {
 func (*CasesReply) ProtoMessage() {}
 
 func (x *CasesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +591,7 @@ func (x *CasesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesReply.ProtoReflect.Descriptor instead.
 func (*CasesReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CasesReply) GetCases() []*Case {
@@ -498,14 +633,16 @@ type SearchRequest struct {
 	Elsewhere bool    `protobuf:"varint,4,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	Links     []*Link `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
 	// For a case that is being opened: also fill in held_as, held and links.
-	Survey        bool `protobuf:"varint,6,opt,name=survey,proto3" json:"survey,omitempty"`
+	Survey bool `protobuf:"varint,6,opt,name=survey,proto3" json:"survey,omitempty"`
+	// Fill in links.
+	Names         bool `protobuf:"varint,130,opt,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +654,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +667,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SearchRequest) GetPaths() [][]byte {
@@ -575,6 +712,13 @@ func (x *SearchRequest) GetSurvey() bool {
 	return false
 }
 
+func (x *SearchRequest) GetNames() bool {
+	if x != nil {
+		return x.Names
+	}
+	return false
+}
+
 type SearchReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Findings []*Finding             `protobuf:"bytes,1,rep,name=findings,proto3" json:"findings,omitempty"`
@@ -586,7 +730,7 @@ type SearchReply struct {
 
 func (x *SearchReply) Reset() {
 	*x = SearchReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +742,7 @@ func (x *SearchReply) String() string {
 func (*SearchReply) ProtoMessage() {}
 
 func (x *SearchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +755,7 @@ func (x *SearchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchReply.ProtoReflect.Descriptor instead.
 func (*SearchReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchReply) GetFindings() []*Finding {
@@ -647,7 +791,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +803,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +816,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Finding) GetBackup() *Backup {
@@ -733,7 +877,7 @@ type RedactRequest struct {
 
 func (x *RedactRequest) Reset() {
 	*x = RedactRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +889,7 @@ func (x *RedactRequest) String() string {
 func (*RedactRequest) ProtoMessage() {}
 
 func (x *RedactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +902,7 @@ func (x *RedactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedactRequest.ProtoReflect.Descriptor instead.
 func (*RedactRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RedactRequest) GetBackup() []byte {
@@ -808,7 +952,7 @@ type CasesInRequest struct {
 
 func (x *CasesInRequest) Reset() {
 	*x = CasesInRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +964,7 @@ func (x *CasesInRequest) String() string {
 func (*CasesInRequest) ProtoMessage() {}
 
 func (x *CasesInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +977,7 @@ func (x *CasesInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesInRequest.ProtoReflect.Descriptor instead.
 func (*CasesInRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CasesInRequest) GetBackup() []byte {
@@ -861,7 +1005,7 @@ type CasesInReply struct {
 
 func (x *CasesInReply) Reset() {
 	*x = CasesInReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1017,7 @@ func (x *CasesInReply) String() string {
 func (*CasesInReply) ProtoMessage() {}
 
 func (x *CasesInReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1030,7 @@ func (x *CasesInReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesInReply.ProtoReflect.Descriptor instead.
 func (*CasesInReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CasesInReply) GetReferences() []string {
@@ -923,7 +1067,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1079,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1092,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindRequest) GetBackup() []byte {
@@ -1014,7 +1158,7 @@ type FindReply struct {
 
 func (x *FindReply) Reset() {
 	*x = FindReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1170,7 @@ func (x *FindReply) String() string {
 func (*FindReply) ProtoMessage() {}
 
 func (x *FindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1183,7 @@ func (x *FindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReply.ProtoReflect.Descriptor instead.
 func (*FindReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindReply) GetMatches() []*Match {
@@ -1094,7 +1238,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1250,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1263,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Match) GetPath() []byte {
@@ -1242,7 +1386,7 @@ type SourceHoldChange struct {
 
 func (x *SourceHoldChange) Reset() {
 	*x = SourceHoldChange{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1398,7 @@ func (x *SourceHoldChange) String() string {
 func (*SourceHoldChange) ProtoMessage() {}
 
 func (x *SourceHoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1411,7 @@ func (x *SourceHoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceHoldChange.ProtoReflect.Descriptor instead.
 func (*SourceHoldChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceHoldChange) GetSources() string {
@@ -1316,7 +1460,7 @@ type SourceHoldsReply struct {
 
 func (x *SourceHoldsReply) Reset() {
 	*x = SourceHoldsReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1472,7 @@ func (x *SourceHoldsReply) String() string {
 func (*SourceHoldsReply) ProtoMessage() {}
 
 func (x *SourceHoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1485,7 @@ func (x *SourceHoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceHoldsReply.ProtoReflect.Descriptor instead.
 func (*SourceHoldsReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceHoldsReply) GetHolds() []*Hold {
@@ -1369,7 +1513,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1525,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1538,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExportRequest) GetReference() string {
@@ -1425,7 +1569,7 @@ type CaseExport struct {
 
 func (x *CaseExport) Reset() {
 	*x = CaseExport{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1581,7 @@ func (x *CaseExport) String() string {
 func (*CaseExport) ProtoMessage() {}
 
 func (x *CaseExport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1594,7 @@ func (x *CaseExport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseExport.ProtoReflect.Descriptor instead.
 func (*CaseExport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CaseExport) GetCase() *Case {
@@ -1485,7 +1629,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x04\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xe0\x04\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1503,12 +1647,21 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\breviewed\x18\r \x01(\x03R\breviewed\x12%\n" +
 	"\x0eretained_until\x18\x0e \x01(\x03R\rretainedUntil\x12\x1a\n" +
 	"\bprogress\x18\x0f \x01(\fR\bprogress\x12\x18\n" +
-	"\auploads\x18\x10 \x01(\rR\auploads\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"J\n" +
+	"\auploads\x18\x10 \x01(\rR\auploads\x12>\n" +
+	"\fsealed_names\x18\x82\x01 \x03(\v2\x1a.lockvault.api.SealedNamesR\vsealedNames\x12\x19\n" +
+	"\aclosing\x18\x83\x01 \x01(\x03R\aclosing\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"c\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
-	"\bmodified\x18\x03 \x01(\x03R\bmodified\"\xd9\x01\n" +
+	"\bmodified\x18\x03 \x01(\x03R\bmodified\x12\x17\n" +
+	"\x06source\x18\x82\x01 \x01(\tR\x06source\"5\n" +
+	"\vSealedNames\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\";\n" +
+	"\x0fClosingsRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xd9\x01\n" +
 	"\n" +
 	"CaseChange\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
@@ -1526,14 +1679,15 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05cases\x18\x01 \x03(\v2\x13.lockvault.api.CaseR\x05cases\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05today\x18\x03 \x01(\x03R\x05today\x12\x14\n" +
-	"\x05alone\x18n \x01(\bR\x05alone\"\xb6\x01\n" +
+	"\x05alone\x18n \x01(\bR\x05alone\"\xcd\x01\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x1c\n" +
 	"\telsewhere\x18\x04 \x01(\bR\telsewhere\x12)\n" +
 	"\x05links\x18\x05 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x16\n" +
-	"\x06survey\x18\x06 \x01(\bR\x06survey\"U\n" +
+	"\x06survey\x18\x06 \x01(\bR\x06survey\x12\x15\n" +
+	"\x05names\x18\x82\x01 \x01(\bR\x05names\"U\n" +
 	"\vSearchReply\x122\n" +
 	"\bfindings\x18\x01 \x03(\v2\x16.lockvault.api.FindingR\bfindings\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"\xce\x01\n" +
@@ -1625,54 +1779,57 @@ func file_internal_protocol_api_cases_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_cases_proto_rawDescData
 }
 
-var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*Case)(nil),             // 0: lockvault.api.Case
 	(*Link)(nil),             // 1: lockvault.api.Link
-	(*CaseChange)(nil),       // 2: lockvault.api.CaseChange
-	(*CasesRequest)(nil),     // 3: lockvault.api.CasesRequest
-	(*CasesReply)(nil),       // 4: lockvault.api.CasesReply
-	(*SearchRequest)(nil),    // 5: lockvault.api.SearchRequest
-	(*SearchReply)(nil),      // 6: lockvault.api.SearchReply
-	(*Finding)(nil),          // 7: lockvault.api.Finding
-	(*RedactRequest)(nil),    // 8: lockvault.api.RedactRequest
-	(*CasesInRequest)(nil),   // 9: lockvault.api.CasesInRequest
-	(*CasesInReply)(nil),     // 10: lockvault.api.CasesInReply
-	(*FindRequest)(nil),      // 11: lockvault.api.FindRequest
-	(*FindReply)(nil),        // 12: lockvault.api.FindReply
-	(*Match)(nil),            // 13: lockvault.api.Match
-	(*SourceHoldChange)(nil), // 14: lockvault.api.SourceHoldChange
-	(*SourceHoldsReply)(nil), // 15: lockvault.api.SourceHoldsReply
-	(*ExportRequest)(nil),    // 16: lockvault.api.ExportRequest
-	(*CaseExport)(nil),       // 17: lockvault.api.CaseExport
-	(*Ticket)(nil),           // 18: lockvault.api.Ticket
-	(*Backup)(nil),           // 19: lockvault.api.Backup
-	(*Caller)(nil),           // 20: lockvault.api.Caller
-	(*Hold)(nil),             // 21: lockvault.api.Hold
-	(*Signature)(nil),        // 22: lockvault.api.Signature
+	(*SealedNames)(nil),      // 2: lockvault.api.SealedNames
+	(*ClosingsRequest)(nil),  // 3: lockvault.api.ClosingsRequest
+	(*CaseChange)(nil),       // 4: lockvault.api.CaseChange
+	(*CasesRequest)(nil),     // 5: lockvault.api.CasesRequest
+	(*CasesReply)(nil),       // 6: lockvault.api.CasesReply
+	(*SearchRequest)(nil),    // 7: lockvault.api.SearchRequest
+	(*SearchReply)(nil),      // 8: lockvault.api.SearchReply
+	(*Finding)(nil),          // 9: lockvault.api.Finding
+	(*RedactRequest)(nil),    // 10: lockvault.api.RedactRequest
+	(*CasesInRequest)(nil),   // 11: lockvault.api.CasesInRequest
+	(*CasesInReply)(nil),     // 12: lockvault.api.CasesInReply
+	(*FindRequest)(nil),      // 13: lockvault.api.FindRequest
+	(*FindReply)(nil),        // 14: lockvault.api.FindReply
+	(*Match)(nil),            // 15: lockvault.api.Match
+	(*SourceHoldChange)(nil), // 16: lockvault.api.SourceHoldChange
+	(*SourceHoldsReply)(nil), // 17: lockvault.api.SourceHoldsReply
+	(*ExportRequest)(nil),    // 18: lockvault.api.ExportRequest
+	(*CaseExport)(nil),       // 19: lockvault.api.CaseExport
+	(*Ticket)(nil),           // 20: lockvault.api.Ticket
+	(*Backup)(nil),           // 21: lockvault.api.Backup
+	(*Caller)(nil),           // 22: lockvault.api.Caller
+	(*Hold)(nil),             // 23: lockvault.api.Hold
+	(*Signature)(nil),        // 24: lockvault.api.Signature
 }
 var file_internal_protocol_api_cases_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
-	18, // 1: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
-	18, // 2: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
-	0,  // 3: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
-	1,  // 4: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
-	7,  // 5: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
-	19, // 6: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
-	1,  // 7: lockvault.api.Finding.links:type_name -> lockvault.api.Link
-	20, // 8: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
-	1,  // 9: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
-	18, // 10: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
-	13, // 11: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
-	18, // 12: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
-	21, // 13: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
-	0,  // 14: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
-	22, // 15: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 1: lockvault.api.Case.sealed_names:type_name -> lockvault.api.SealedNames
+	20, // 2: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
+	20, // 3: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
+	0,  // 4: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
+	1,  // 5: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
+	9,  // 6: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
+	21, // 7: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
+	1,  // 8: lockvault.api.Finding.links:type_name -> lockvault.api.Link
+	22, // 9: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
+	1,  // 10: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
+	20, // 11: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
+	15, // 12: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
+	20, // 13: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
+	23, // 14: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	0,  // 15: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
+	24, // 16: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }
@@ -1690,7 +1847,7 @@ func file_internal_protocol_api_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_cases_proto_rawDesc), len(file_internal_protocol_api_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

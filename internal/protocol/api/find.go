@@ -79,6 +79,20 @@ func (p PlacedPattern) Matches(path string) bool {
 		p.top != "" && tree.MatchGlob(p.glob, p.fold(tree.Join(p.top, path))))
 }
 
+// MatchesTop reports whether the pattern names the backup's top or a folder above it, which the tree does not list.
+// One that would match any name does not.
+func (p Pattern) MatchesTop(o Origin) bool {
+	if p.whole && !p.absolute || strings.Trim(p.glob, "*/") == "" {
+		return false
+	}
+	for folder := o.Top; folder != ""; folder, _ = tree.Split(folder) {
+		if _, name := tree.Split(folder); p.whole && tree.MatchGlob(p.glob, p.fold(folder)) || !p.whole && tree.MatchGlob(p.glob, p.fold(name)) {
+			return true
+		}
+	}
+	return false
+}
+
 // MatchesBelow reports whether anything inside a folder may match.
 func (p PlacedPattern) MatchesBelow(folder string) bool {
 	return !p.whole || folder == "" || strings.Contains(p.glob, "**") || strings.Count(folder, "/") < strings.Count(p.glob, "/")

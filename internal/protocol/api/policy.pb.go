@@ -106,7 +106,7 @@ func (x *PolicyChange) GetTicket() *Ticket {
 type PreviewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rules []*policy.Rules        `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
-	// The last source of the page before.
+	// The page before's next.
 	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

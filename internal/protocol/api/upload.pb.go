@@ -129,7 +129,7 @@ type BeginReply struct {
 	RenewEvery int64 `protobuf:"varint,4,opt,name=renew_every,json=renewEvery,proto3" json:"renew_every,omitempty"`
 	// A client with an older map should fetch the newest.
 	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// Only from Hello: hand it back with the Save.
+	// From Hello: hand it back with the Save. If it differs when a backup starts again, ask CheckClosings.
 	CutOff uint64 `protobuf:"varint,7,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Only if a Hello asked for it.
 	ParentRoot []byte `protobuf:"bytes,8,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`

@@ -36,3 +36,13 @@ func FuzzMoment(f *testing.F) {
 		}
 	})
 }
+
+func TestADayIsWholeWhereSummerTimeStartsAtMidnight(t *testing.T) {
+	santiago, err := time.LoadLocation("America/Santiago")
+	require.NoError(t, err)
+	for day, want := range map[string][2]string{"2023-09-02": {"02 00:00", "02 23:59"}, "2023-09-03": {"03 01:00", "03 23:59"}} {
+		m, err := ParseMoment(day, time.Now().In(santiago))
+		require.NoError(t, err)
+		require.Equal(t, want, [2]string{m.First.In(santiago).Format("02 15:04"), m.Last.In(santiago).Format("02 15:04")})
+	}
+}

@@ -1,0 +1,54 @@
+package cases
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A backup that may hold a case's files, where the paths do not lead, keeps the case open. Only a person redacts it.
+
+// heldElsewhere returns the absolute path of what a relative one would have named under another top, if the paths miss it.
+func (in scope) heldElsewhere(l api.Layout, source string, held holding) (string, error) {
+	for _, path := range in.paths {
+		// Where an earlier backup has shown the path to lie below this very top, it has no other reading.
+		if strings.HasPrefix(path, "/") || slices.Contains(held.paths, path) || slices.Contains(in.led[source], l.Name(path)) {
+			continue
+		}
+		for absolute := range l.Readings(path) {
+			place, possible := l.Place(absolute)
+			if !possible || slices.ContainsFunc(held.places, func(given string) bool { return tree.Within(place, given) }) {
+				continue
+			}
+			if entry, err := l.Entry(place); err != nil {
+				return "", err
+			} else if entry != nil {
+				return absolute, nil
+			}
+		}
+	}
+	return "", nil
+}
+
+// cannotPlace reports whether a backup is a redacted copy that has lost its origin, as one by 0.4.0 or before may have, and
+// may hold an absolute path. One with no record of what it left out may never have had an origin: there, the path's end must show.
+func (in scope) cannotPlace(b *catalog.Backup, manifest *api.Manifest, l api.Layout) (bool, error) {
+	if b.Replaces == nil || b.Files == 0 || len(manifest.Paths) > 0 {
+		return false, nil
+	}
+	for _, path := range in.paths {
+		end, more := strings.CutPrefix(path, "/")
+		if more && manifest.Coverage != nil {
+			return true, nil
+		}
+		for ; more; _, end, more = strings.Cut(end, "/") {
+			if entry, err := l.Entry(end); entry != nil || err != nil {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}

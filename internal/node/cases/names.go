@@ -1,0 +1,136 @@
+package cases
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A case learns the other names of its files from each backup that holds them: when it opens, at each review, and
+// before a backup is erased or redacted for it, which may be the only one to show a name. It only ever adds them.
+
+// namesBytes is about the most that one command adds.
+const namesBytes = 256 << 10
+
+var namesCall = wire.NewMethod[NamesRequest, api.Case]("cases.names", vault.RoleNode, wire.Ordinary)
+
+func namesPrefix(reference string) []byte {
+	return append(append([]byte{byte(rsm.Cases), 'n'}, reference...), 0)
+}
+
+// sealedNames returns what a case has learnt.
+func sealedNames(r rsm.Reader, reference string) (names []*api.SealedNames) {
+	prefix := namesPrefix(reference)
+	for key, sealed := range rsm.ScanPrefix(r, prefix) {
+		names = append(names, &api.SealedNames{Id: slices.Clone(key[len(prefix):]), Sealed: slices.Clone(sealed)})
+	}
+	return names
+}
+
+func getWithNames(r rsm.Reader, reference string) (*api.Case, error) {
+	c, err := get(r, reference)
+	if err == nil {
+		c.SealedNames = sealedNames(r, reference)
+	}
+	return c, err
+}
+
+// mergeNames keeps them only while the case is open.
+func mergeNames(store rsm.Writer, c *api.Case, sent []*api.SealedNames) {
+	if c.Closed != 0 {
+		for _, names := range sealedNames(store, c.Reference) {
+			store.Delete(append(namesPrefix(c.Reference), names.Id...))
+		}
+		return
+	}
+	for _, names := range sent {
+		store.Set(append(namesPrefix(c.Reference), names.Id...), names.Sealed)
+	}
+}
+
+// without returns the links that are not among the known, each once.
+func without(links, known []*api.Link) (fresh []*api.Link) {
+	seen := make(map[string]bool, len(known))
+	for _, link := range known {
+		seen[link.Key()] = true
+	}
+	for _, link := range links {
+		if key := link.Key(); !seen[key] {
+			seen[key], fresh = true, append(fresh, link)
+		}
+	}
+	return fresh
+}
+
+// learn adds names to a case at both sites, and to c, whose own are unsealed.
+func (s *service) learn(ctx context.Context, c *api.Case, links []*api.Link) error {
+	fresh := without(links, c.Links)
+	if err := checkLinks(slices.Concat(c.Links, fresh)); err != nil {
+		return err
+	}
+	for len(fresh) > 0 {
+		some, id := new(api.Case), hmac.New(sha256.New, s.PathSecret[:])
+		for size := 0; len(fresh) > 0 && size < namesBytes; fresh = fresh[1:] {
+			some.Links, size = append(some.Links, fresh[0]), size+fresh[0].SizeVT()
+			id.Write([]byte(fresh[0].Key() + "\x00"))
+		}
+		sealed, err := s.seal(sealsPaths, some)
+		if err != nil {
+			return err
+		}
+		names := []*api.SealedNames{{Id: id.Sum(nil), Sealed: sealed}}
+		if _, err := s.merge(ctx, nil, &api.Case{Reference: c.Reference, SealedNames: names}); err != nil {
+			return err
+		}
+		c.Links = append(c.Links, some.Links...)
+	}
+	return nil
+}
+
+// learnFrom reads the names in some backups that are about to go.
+func (s *service) learnFrom(ctx context.Context, reference string, backups [][]byte) error {
+	c, err := s.withPaths(ctx, reference)
+	if err != nil || c.Closed != 0 {
+		return err
+	}
+	for _, raw := range backups {
+		id := vault.BackupID(raw)
+		if int(id.Cell()) >= len(s.Peers.Map().Cells) {
+			continue
+		}
+		request := &NamesRequest{Backup: raw, Search: &api.SearchRequest{Paths: c.Paths, Links: c.Links, Names: true}}
+		found, err := namesCall.Call(ctx, s.Peers.Cell(id.Home(), id.Cell()), request)
+		if err == nil {
+			err = s.learn(ctx, c, found.Links)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *service) serveNames(ctx context.Context, _ *vault.Identity, request *NamesRequest) (*api.Case, error) {
+	id, err := vault.ID16[vault.BackupID](request.Backup)
+	if err != nil {
+		return nil, err
+	}
+	in, err := checkScope(request.Search.GetPaths(), request.Search.GetLinks())
+	if err != nil {
+		return nil, err
+	}
+	b, err := s.Twin.Backup(ctx, id)
+	if vault.KindOf(err) == vault.NotFound {
+		return new(api.Case), nil
+	} else if err != nil {
+		return nil, err
+	}
+	finding, _, err := s.searchOne(ctx, b, in, request.Search)
+	return &api.Case{Links: finding.GetLinks()}, err
+}

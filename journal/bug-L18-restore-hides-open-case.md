@@ -1,0 +1,7 @@
+# L18: A restore returned an open case's files without naming the case
+
+Fixed. The look-up of cases reads a restore's paths as the restore does.
+
+`restore --path /patients/9` falls back on `patients/9` when the source has no such absolute path. The look-up did not, and gave `open_cases: []`. Both now call `Layout.Select`.
+
+Test: `TestFindAndRestoresPlaceAPathAsACaseDoes`. The fix costs nothing.

@@ -1,0 +1,7 @@
+# L19: `--at DATE` lost the day's last hour where summer time starts at midnight
+
+Fixed. A day runs from its first moment to the next day's first.
+
+In Santiago that midnight does not exist, and Go gives 23:00 of the day before for it. So two days ended an hour early, and `--at` chose an older backup. `startOf` moves such a time on to the start of the new zone.
+
+Test: `TestADayIsWholeWhereSummerTimeStartsAtMidnight`. The fix costs nothing.

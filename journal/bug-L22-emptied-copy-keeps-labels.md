@@ -1,0 +1,7 @@
+# L22: An emptied copy kept labels that named the patient
+
+Fixed. A copy in which no file is left has no labels.
+
+A redaction copied the manifest's labels as they were, so `patient=4471` stayed in listings after the case had closed. A copy that still has files keeps its labels, which describe those.
+
+Test: `TestAnEmptiedCopyHasNoLabels`. The fix costs nothing.
