@@ -130,7 +130,7 @@ func answerACase(c *e2e.Cluster, folder string) {
 	c.JSON(&before, "list", "--source", "records-1")
 
 	officer.OK("case", "open", "DSR-1", "--path", patient+"/", "--sources", "records-*", "--received", "2020-01-01")
-	officer.Fails(1, "case", "open", "DSR-1", "--path", "other")
+	officer.Fails(1, "case", "open", "DSR-1", "--path", "other", "--allow-absent")
 	officer.Fails(2, "case", "open", "DSR-2", "--path", ".")
 	officer.Fails(2, "case", "open", "DSR-2", "--path", "/srv/records/"+patient)
 	officer.Fails(2, "case", "open", "DSR-2", "--path", patient+"/*")

@@ -91,7 +91,7 @@ func TestMonitoring(t *testing.T) {
 	admin.Fails(8, "dashboard", "--listen", "127.0.0.1:0")
 	auditor.Fails(2, "report", "--csv", "--json")
 	auditor.Fails(2, "report", "--window", "0s")
-	officer.OK("case", "open", "DSR-1", "--path", e2e.PrivateName, "--received", time.Now().AddDate(0, 0, -27).Format(time.DateOnly))
+	officer.OK("case", "open", "DSR-1", "--path", e2e.PrivateName, "--allow-absent", "--received", time.Now().AddDate(0, 0, -27).Format(time.DateOnly))
 
 	// Nodes are scraped and reports are made while backups run and a node dies.
 	browser := &http.Client{Timeout: e2e.Patience}
