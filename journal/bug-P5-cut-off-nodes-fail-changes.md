@@ -7,8 +7,10 @@ Fixed. A node that has no leader or no way to the twin turns changes away at onc
 **Cause.** Such nodes took other nodes' calls and failed them slowly, and a caller gives up after two failures. A node that could not reach the twin logged a final refusal for the whole cell. `WaitApplied` had no limit.
 
 **Fix.** The calls between cells that a change needs are marked `NeedsLeader` or `NeedsTwin`. A node that cannot serve them refuses before its handler runs, which a caller does not count as a failure.
-Before it logs a refusal for want of the twin, a node asks whether a cellmate reaches it, and if so ends only its own try. `WaitApplied` fails once nothing has been applied for 20 s.
+Before it logs a refusal for want of the twin, a node asks whether a cellmate reaches it, and if so ends only its own try. `WaitApplied` fails once nothing has been applied for 4 s without a leader, or for 20 s with one.
 
 **Tests.** `TestTwoNodesThatAreCutOffFailNoChange`, `TestCleanupEndsThoughAFollowerIsCutFromItsLeader`.
 
 **Cost.** Exit 5 for a change may come up to 2 s later, just after the twin has gone silent. `gc --wait` exits 5 while such a link is cut: the follower still cannot catch up until it mends.
+
+**Not enough.** The limit of 20 s alone ended `gc --wait`, but after over 100 s, since the client tries several nodes.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 func (s *steered) eastsLeader() *machine {
@@ -97,11 +98,42 @@ func TestCleanupEndsThoughAFollowerIsCutFromItsLeader(t *testing.T) {
 		for _, asked := range s.site(0) {
 			network := &narrowNetwork{Network: &s.network}
 			network.only.Store(&asked.config.Self().Address)
-			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			_, err = s.clientOn("east", network).GC(ctx)
 			require.NoError(t, ctx.Err(), "it neither finished nor failed")
 			cancel()
 			require.Contains(t, []client.Kind{0, client.Unavailable}, client.KindOf(err))
 		}
+	})
+}
+
+func TestANodeThatLosesItsCellMidwayRefusesNothingForIt(t *testing.T) {
+	for _, lasts := range []time.Duration{time.Second, 5 * time.Second, 12 * time.Second} {
+		t.Run(lasts.String(), func(t *testing.T) { loseTheCellMidway(t, lasts) })
+	}
+}
+
+// loseTheCellMidway has the follower that drives a hold fail to read its cell's clocks, and cuts it from its leader for a time.
+func loseTheCellMidway(t *testing.T, lasts time.Duration) {
+	withSteered(t, 1, func(t *testing.T, s *steered) {
+		id, leader := s.save("east", "db"), s.eastsLeader()
+		follower := s.site(0)[(slices.Index(s.site(0), leader)+1)%len(s.site(0))]
+		network := &narrowNetwork{Network: &s.network}
+		network.only.Store(&follower.config.Self().Address)
+		var once sync.Once
+		s.steer(func(h *heldCall) error {
+			if h.from != follower || h.method != "twin.clock" {
+				return h.send()
+			}
+			once.Do(func() {
+				network.only.Store(nil)
+				split([]*machine{leader}, []*machine{follower})
+				time.AfterFunc(lasts, func() { join([]*machine{leader}, []*machine{follower}) })
+			})
+			return vault.Errorf(vault.Unavailable, "lost")
+		})
+		_, err := s.clientOn("east", network).Hold(t.Context(), id, "inquest", "the coroner")
+		require.NoError(t, err)
+		require.Nil(t, network.only.Load(), "the follower drove the first try")
 	})
 }

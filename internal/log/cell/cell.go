@@ -222,15 +222,19 @@ func (c *Cell) WaitApplied(ctx context.Context, index uint64) error {
 		return nil
 	}
 	defer c.need()()
-	for {
+	for stalled := time.Duration(0); ; {
 		advanced := *c.advanced.Load()
 		if c.Applied() >= index {
 			return nil
 		}
 		select {
 		case <-advanced:
-		case <-time.After(site.CallTimeout):
-			return vault.Errorf(vault.Unavailable, "%s has had nothing from its cell's leader for %s", c.self.Name, site.CallTimeout)
+			stalled = 0
+		case <-time.After(site.ElectionPatience):
+			stalled += site.ElectionPatience
+			if leader, _ := c.Leader(); leader == 0 || stalled >= site.CallTimeout {
+				return vault.Errorf(vault.Unavailable, "%s has had nothing from its cell's leader for %s", c.self.Name, stalled)
+			}
 		case <-c.ctx.Done():
 			return errStopped
 		case <-ctx.Done():
