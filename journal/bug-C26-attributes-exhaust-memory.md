@@ -1,13 +1,16 @@
 # C26: Memory had no bound for extended attributes
 
-Partly fixed. Files' attributes count against the budgets on both sides; those of folders that are listed ahead, or kept for a merge, do not.
+Fixed. The attributes of files and of folders count against budgets, in a backup and in a restore.
 
 **How it showed.** 16,000 files with 60 KB each took 1,017 MB to back up, and 636 MB to restore. They now take 240 and 251 MB.
 
 **Cause.** A backup weighed a file before its attributes were read, and a restore counted only records.
 
 **Fix.** At most 8 MiB of attributes wait for the tree. Any more are dropped, and read again in their turn. A restore's batches and its reading ahead count them.
+The walk lists nothing ahead while 8 MiB of folders' attributes wait. A merge remembers 32 MiB of them, and reads any more from the backup again.
 
 **Test.** `TestAttributesThatWaitForTheTreeAreBounded` for the backup, and the script `attributes-exhaust-memory` for both sides.
+For folders, `TestAttributesOfFoldersThatAreListedAheadAreBounded` (59 MB ahead without the fix) and `TestAttributesOfFoldersThatWaitForAMergeAreBounded` (199 MB).
 
 **Cost.** Past that budget each file is opened twice. Waiting for room was not taken: later batches could hold all of it while the first waits.
+Past the merge's budget, a folder that was there already needs the cluster after the last rename. If that read fails, the restore names the folder and fails.

@@ -45,16 +45,9 @@ func (s *sizes) admit(n *source.Node, counted int64) bool {
 // attributeBudget bounds the extended attributes that were read with their files, and wait for their turn in the tree.
 const attributeBudget = 8 << 20
 
-func attributeBytes(xattrs []tree.Xattr) (size int) {
-	for _, x := range xattrs {
-		size += len(x.Name) + len(x.Value)
-	}
-	return size
-}
-
 // holdAttributes drops those of a file that has been read, if too many wait. Their size is not known before.
 func (r *run) holdAttributes(f *file) {
-	size := int64(attributeBytes(f.xattrs))
+	size := int64(tree.XattrBytes(f.xattrs))
 	if size > 0 && r.attributes.Add(size) > attributeBudget {
 		r.attributes.Add(-size)
 		f.xattrs, f.xattrsDropped = nil, true
@@ -63,7 +56,7 @@ func (r *run) holdAttributes(f *file) {
 
 // claimAttributes reads them again if they were dropped.
 func (r *run) claimAttributes(n *source.Node, f *file) {
-	r.attributes.Add(-int64(attributeBytes(f.xattrs)))
+	r.attributes.Add(-int64(tree.XattrBytes(f.xattrs)))
 	if !f.xattrsDropped || f.err != nil || f.changed {
 		return
 	}

@@ -40,6 +40,7 @@ type Node struct {
 	ListingBytes int
 
 	excluded bool
+	weighed  int // the bytes of attributes that the walk has counted for it
 	// waypoint marks a folder that is saved only with the named paths under it, if any.
 	waypoint bool
 	// empty marks a folder that holds nothing; crossing, one that is mounted or is on another device than its parent.
