@@ -74,6 +74,8 @@ func parseNames(raw []byte, add func(name string) error) error {
 			err = fmt.Errorf("%q looks like a heading: delete it, or put # before it", name)
 		case !quoted && notOneName().MatchString(name) || !strings.ContainsFunc(name, isAlphanumeric):
 			err = fmt.Errorf("%q is not one name: put each on a line of its own, and in double quotes if it really is like that", name)
+		case len(lines) == 0 && !quoted && strings.ContainsFunc(name, unicode.IsSpace):
+			err = fmt.Errorf("%q looks like a title: delete it, or put it in double quotes if it is a name", name)
 		case lines[strings.ToLower(name)] != 0:
 			err = fmt.Errorf("%q is already on line %d, and two machines of one name could read each other's backups", name, lines[strings.ToLower(name)])
 		default:

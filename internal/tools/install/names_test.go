@@ -59,3 +59,14 @@ func FuzzNames(f *testing.F) {
 		require.NotContains(t, names, "")
 	})
 }
+
+func TestATitleLineIsNotAMachine(t *testing.T) {
+	for _, text := range []string{"Tibafo report\npc1\n", "# exported\n\nTibafo\u00a0report,\npc1,\n"} {
+		names, err := namesIn(text)
+		require.ErrorContains(t, err, "looks like a title")
+		require.Empty(t, names)
+	}
+	names, err := namesIn("\"Front desk\"\nBack office\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"Front desk", "Back office"}, names)
+}
