@@ -44,6 +44,8 @@ type Case struct {
 	Backups []BackupID
 	// RetainedUntil is set while only locks hold the case up, as of the servers' last search. The first of them ends then.
 	RetainedUntil time.Time
+	// Unchecked means that the servers could not search just now, so that RetainedUntil may be out of date.
+	Unchecked bool
 
 	links []*api.Link
 }
@@ -68,7 +70,7 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 		Reference: c.Reference, Sources: c.Sources, OpenedBy: c.OpenedBy, ClosedBy: c.ClosedBy,
 		Received: dateOf(c.Received), Deadline: dateOf(c.Deadline), Closed: dateOf(c.Closed), Left: dateOf(c.Deadline).Sub(dateOf(today)),
 	}
-	if c.Closed == 0 && c.RetainedUntil > today {
+	if out.Unchecked = c.Unchecked; c.Closed == 0 && c.RetainedUntil > today {
 		out.RetainedUntil = dateOf(c.RetainedUntil)
 	}
 	for _, link := range c.Links {
@@ -86,6 +88,14 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 		out.Backups = append(out.Backups, id)
 	}
 	return out, nil
+}
+
+// todayIn lets this machine's clock settle it when the sites disagree, as the status does.
+func todayIn(reply *api.CasesReply) int64 {
+	if reply.TwinToday == 0 {
+		return reply.Today
+	}
+	return min(max(time.Now().UnixMilli(), min(reply.Today, reply.TwinToday)), max(reply.Today, reply.TwinToday))
 }
 
 func cleanPaths(paths []string) (clean [][]byte) {
@@ -228,7 +238,7 @@ func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2
 				return
 			}
 			for _, sent := range reply.Cases {
-				if found, err := caseOf(sent, reply.Today); !yield(found, err) || err != nil {
+				if found, err := caseOf(sent, todayIn(reply)); !yield(found, err) || err != nil {
 					return
 				}
 				request.After = sent.Reference

@@ -32,6 +32,9 @@ type Listing struct {
 	Holds                           []Hold
 	// ShrunkFrom, if not 0, is the size of the source's last backup that had not shrunk. This one is under half of it.
 	ShrunkFrom uint64
+	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
+	// so that the earlier gave Created, while the source's agreed with the later. Both rest on the source's clock.
+	Took, DatedEarly time.Duration
 	// Details is nil unless they were asked for, and the credential may read the backup.
 	Details *Details
 }
@@ -67,6 +70,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		ID: id, Source: b.Source, Unconfirmed: b.Unconfirmed, LogicalBytes: b.LogicalBytes, Files: b.Files,
 		Incomplete: b.Incomplete, Damaged: b.Damaged, Copying: b.Copying, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
+		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
 	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))

@@ -29,6 +29,7 @@ var mayCall = map[string]string{
 	"backup.hold":         "compliance",
 	"backup.list":         "source restore compliance auditor admin recovery",
 	"backup.lock":         "compliance",
+	"backup.locks":        "compliance auditor admin",
 	"backup.receipt":      "compliance auditor",
 	"backup.redact":       "compliance",
 	"backup.release":      "compliance",

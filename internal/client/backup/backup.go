@@ -221,6 +221,7 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {
 		return nil, vault.Errorf(vault.Failed, "no backup was made, as no file could be read: %s: %s", r.firstLoss.Path, r.firstLoss.Reason)
 	}
+	manifest.ScanEnded = time.Now().UnixNano()
 	if root, err = r.builder.Finish(); err != nil {
 		return nil, err
 	}

@@ -142,7 +142,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	return twin.Commit{
 		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain),
-		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(),
+		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
 	}, err
 }
 

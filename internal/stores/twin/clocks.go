@@ -171,7 +171,9 @@ type calendar struct {
 
 type dating struct {
 	date int64
-	at   time.Time
+	// behind is how far that is behind the later site's date.
+	behind int64
+	at     time.Time
 }
 
 func (d *dating) youngerThan(age time.Duration) bool { return d != nil && time.Since(d.at) < age }
@@ -185,6 +187,7 @@ func (s *Service) refreshCalendar(waiting []struct{}) ([]*dating, error) {
 		return nil, err
 	}
 	fresh := &dating{date: catalog.AgreedDate(here.Date, there.Date), at: time.Now()}
+	fresh.behind = max(here.Date, there.Date) - fresh.date
 	s.calendar.last.Store(fresh)
 	return slices.Repeat([]*dating{fresh}, len(waiting)), nil
 }

@@ -2,6 +2,8 @@ package twin
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 	"errors"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -12,7 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// Protection returns a function that says why this site would refuse to erase a backup now,
+// Protection returns a function that says why an answering site would refuse to erase a backup now,
 // or nil. It also makes this node's next read linearizable.
 func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalog.Refusal, error) {
 	var here *Reading
@@ -29,8 +31,18 @@ func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalo
 	erasure := &catalog.Intent{Action: catalog.Action_ERASE}
 	s.stamp(erasure, here, here)
 	erasure.HoldsRevision = 0 // an erasure waits for the holds that are on their way
+	var twinSilent atomic.Bool
 	return func(b *catalog.Backup) *catalog.Refusal {
-		return view(s, func(r rsm.Reader) *catalog.Refusal { return catalog.Check(r, b, erasure) })
+		refusal := view(s, func(r rsm.Reader) *catalog.Refusal { return catalog.Check(r, b, erasure) })
+		if refusal != nil || b.Lock == nil || twinSilent.Load() {
+			return refusal
+		}
+		if left := s.locksAtTwin(ctx, b.Id); left == nil {
+			twinSilent.Store(true)
+		} else if left[0] > 0 {
+			return catalog.Refused(vault.Locked, "backup %s is locked at the other site for another %s", b.ID(), (time.Duration(left[0]) + time.Second - 1).Truncate(time.Second))
+		}
+		return nil
 	}, nil
 }
 

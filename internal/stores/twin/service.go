@@ -126,6 +126,8 @@ func New(config Config) (*Service, error) {
 	reinstateCall.Handle(on, s.reinstate)
 	api.Reinstate.Handle(on, s.serveReinstate)
 	api.List.Handle(on, s.serveList)
+	api.LocksLeft.Handle(on, s.serveLocks)
+	locksCall.Handle(on, s.serveLocksHere)
 	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.ReadTrail.Handle(on, s.serveTrail)
 	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))

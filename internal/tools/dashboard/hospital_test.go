@@ -68,6 +68,10 @@ func (h *hospital) Cases(context.Context) iter.Seq2[*client.Case, error] {
 	}
 }
 
+func (*hospital) LocksLeft(context.Context, []client.BackupID) (map[client.BackupID]time.Duration, error) {
+	return map[client.BackupID]time.Duration{}, nil
+}
+
 func (h *hospital) List(_ context.Context, source string) iter.Seq2[*client.Listing, error] {
 	if source == "" {
 		h.listings.Add(1)

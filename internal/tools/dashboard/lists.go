@@ -13,7 +13,6 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
-	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/tools/report"
@@ -37,7 +36,7 @@ type listPage struct {
 	Sources   []report.Summary
 	Protected []report.Protected
 	Erasures  []report.Erasure
-	Backups   []*client.Listing
+	Backups   []report.Backup
 
 	// Name is set on a source's page, with Source if the last report knew it.
 	Name    string
@@ -104,11 +103,13 @@ func (d *Dashboard) list(fill func(*listPage, *report.Report, *http.Request) (ex
 	}
 }
 
+// summaries shows each source with its latest backup, although a finding may name an earlier one.
 func summaries(made *report.Report, sources []report.Source) []report.Summary {
 	all := make([]report.Summary, len(sources))
 	for i, s := range sources {
-		all[i] = *made.Catalogue.Source(s.Name)
-		all[i].Source = s
+		if all[i] = *made.Catalogue.Source(s.Name); s.Backup == all[i].Backup && s.GrowthBytes < 0 {
+			all[i].GrowthBytes = s.GrowthBytes // by how much it has shrunk
+		}
 	}
 	return all
 }
@@ -162,12 +163,12 @@ func (d *Dashboard) source(w http.ResponseWriter, r *http.Request) {
 	if page.Title = human.Name(page.Name); page.Report.Value != nil {
 		page.Source = page.Report.Value.Catalogue.Source(page.Name)
 	}
-	var all []*client.Listing
-	all, page.Failure = d.backupsOf(r.Context(), page.Name)
+	var all []report.Backup
+	all, page.Failure = d.backupsOf(r.Context(), page.Name, page.Now())
 	page.Backups = turn(page, r, all)
 	code := http.StatusOK
 	if page.Failure != nil {
-		code = http.StatusServiceUnavailable
+		code, page.Source = http.StatusServiceUnavailable, nil // its last state may no longer hold
 	} else if page.Source == nil && len(all) == 0 {
 		code, page.Note = http.StatusNotFound, "No source has this name."
 	}
@@ -175,7 +176,7 @@ func (d *Dashboard) source(w http.ResponseWriter, r *http.Request) {
 }
 
 // backupsOf returns a source's backups, newest first.
-func (d *Dashboard) backupsOf(ctx context.Context, source string) (all []*client.Listing, err error) {
+func (d *Dashboard) backupsOf(ctx context.Context, source string, now time.Time) (all []report.Backup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listingPatience)
 	defer cancel()
 	if d.listings.Acquire(ctx, 1) != nil {
@@ -183,13 +184,7 @@ func (d *Dashboard) backupsOf(ctx context.Context, source string) (all []*client
 	}
 	defer d.listings.Release(1)
 	err = d.config.Connect(ctx, func(c report.Cluster) error {
-		for listing, err := range c.List(ctx, source) {
-			if err != nil {
-				return err
-			}
-			all = append(all, listing)
-		}
-		return nil
+		return report.EachBackup(ctx, c, source, now, func(b report.Backup) { all = append(all, b) })
 	})
 	if err != nil {
 		return nil, err

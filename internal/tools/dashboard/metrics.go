@@ -59,7 +59,7 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	}
 	gauge("silent_sources", "Sources that missed the window, and have not backed up since.", float64(len(r.Missed)-r.CaughtUp))
 	gauge("window_backups", "Backups in the window.", float64(r.Window.Backups))
-	gauge("window_used_seconds", "Time from the first of them to the last.", r.Window.Used().Seconds())
+	gauge("window_used_seconds", "Time from the start of the first of them to the end of the last.", r.Window.Used().Seconds())
 	for _, state := range report.ErasureStates {
 		gauge("erasure_requests", "Erasure requests that are not closed. Near is within 7 days of the deadline.", float64(r.ErasuresIn(state)), "state", state)
 	}

@@ -39,12 +39,12 @@ func (r readings) Unsure() bool {
 // Silent reports whether no node answered the last attempt.
 func (r readings) Silent() bool { return vault.Transient(r.Status.Failure) }
 
-// Now returns the cluster's time, as last read.
+// Now returns the cluster's time, by the last reading and its age.
 func (r readings) Now() time.Time {
 	if r.Status.Value == nil {
 		return time.Now()
 	}
-	return r.Status.Value.Time
+	return r.Status.Value.Time.Add(r.Status.Age)
 }
 
 func (d *Dashboard) read(r *http.Request) readings {
@@ -127,7 +127,7 @@ func tone(state any) string {
 	return ""
 }
 
-func flaws(l *client.Listing) (all []string) {
+func flaws(l report.Backup) (all []string) {
 	for _, flaw := range []struct {
 		name string
 		is   bool

@@ -30,19 +30,20 @@ type Summary struct {
 
 // Protected is a backup that cannot be erased.
 type Protected struct {
-	ID                   client.BackupID
-	Source               string
-	Created, LockedUntil time.Time
-	LogicalBytes         uint64
-	Holds                []client.Hold
+	ID     client.BackupID
+	Source string
+	// LockEnds is as in Backup.
+	Created, LockEnds time.Time
+	LogicalBytes      uint64
+	Holds             []client.Hold
 }
 
 // add takes listings oldest first. source is l.Source, in memory that all its backups share.
-func (c *Catalogue) add(l *client.Listing, source string, now time.Time) {
+func (c *Catalogue) add(l Backup, source string) {
 	keep := func(list []Protected) []Protected {
-		return append(list[max(len(list)+1-MaxProtected, 0):], Protected{l.ID, source, l.Created, l.LockedUntil, l.LogicalBytes, l.Holds})
+		return append(list[max(len(list)+1-MaxProtected, 0):], Protected{l.ID, source, l.Created, l.LockEnds, l.LogicalBytes, l.Holds})
 	}
-	if l.LockedUntil.After(now) {
+	if !l.LockEnds.IsZero() {
 		c.Locked = keep(c.Locked)
 	}
 	if len(l.Holds) > 0 {

@@ -29,6 +29,7 @@ type Cluster interface {
 	Credentials(ctx context.Context, match string) ([]client.Credential, error)
 	Cases(context.Context) iter.Seq2[*client.Case, error]
 	List(ctx context.Context, source string) iter.Seq2[*client.Listing, error]
+	LocksLeft(context.Context, []client.BackupID) (map[client.BackupID]time.Duration, error)
 }
 
 // Report is the state of all backups. It counts only those that still exist.
@@ -66,6 +67,7 @@ type Report struct {
 type Window struct {
 	From         time.Time `json:"from"`
 	To           time.Time `json:"to"`
+	Began        time.Time `json:"first_began,omitzero"`
 	First        time.Time `json:"first_backup,omitzero"`
 	Last         time.Time `json:"last_backup,omitzero"`
 	Backups      int       `json:"backups"`
@@ -104,7 +106,7 @@ type Space struct {
 	Ratio      float64 `json:"deduplication_ratio"`
 }
 
-// Locks counts the backups that cannot be erased, by their dates.
+// Locks counts the backups that cannot be erased.
 type Locks struct {
 	Locked     int       `json:"locked"`
 	EndingSoon int       `json:"ending_soon"`
@@ -120,6 +122,8 @@ type Erasure struct {
 	State string `json:"state"`
 	// RetainedUntil is set while only locks hold the case up. It is then neither near nor overdue.
 	RetainedUntil time.Time `json:"retained_until,omitzero"`
+	// Unchecked means that the state is as last recorded, since not every cell could be asked.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Left is the time until the deadline.
 	Left time.Duration `json:"-"`
 }
@@ -162,11 +166,8 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 		t.Restores += site.Restores
 	}
 	t.expect(credentials)
-	for listing, err := range cluster.List(ctx, "") {
-		if err != nil {
-			return nil, fmt.Errorf("list the backups: %w", err)
-		}
-		t.add(listing)
+	if err := EachBackup(ctx, cluster, "", t.Made, t.add); err != nil {
+		return nil, fmt.Errorf("list the backups: %w", err)
 	}
 	r := t.finish()
 	r.Space.compare(status)
@@ -199,7 +200,10 @@ func erasures(ctx context.Context, cluster Cluster) ([]Erasure, error) {
 		} else if state == "open" && found.Left <= Near {
 			state = "near"
 		}
-		open = append(open, Erasure{Reference: found.Reference, Deadline: found.Deadline, State: state, RetainedUntil: found.RetainedUntil, Left: found.Left})
+		open = append(open, Erasure{
+			Reference: found.Reference, Deadline: found.Deadline, State: state, RetainedUntil: found.RetainedUntil,
+			Unchecked: found.Unchecked, Left: found.Left,
+		})
 	}
 	slices.SortStableFunc(open, func(a, b Erasure) int {
 		return cmp.Or(a.RetainedUntil.Compare(b.RetainedUntil), a.Deadline.Compare(b.Deadline))

@@ -26,6 +26,7 @@ type fake struct {
 	cases       []*client.Case
 	listings    []*client.Listing
 	listErr     error
+	locksLeft   map[client.BackupID]time.Duration
 }
 
 func each[T any](items []*T, last error) iter.Seq2[*T, error] {
@@ -46,6 +47,10 @@ func (f *fake) Cases(context.Context) iter.Seq2[*client.Case, error] { return ea
 
 func (f *fake) Credentials(context.Context, string) ([]client.Credential, error) {
 	return f.credentials, nil
+}
+
+func (f *fake) LocksLeft(context.Context, []client.BackupID) (map[client.BackupID]time.Duration, error) {
+	return f.locksLeft, nil
 }
 
 func (f *fake) List(context.Context, string) iter.Seq2[*client.Listing, error] {

@@ -85,13 +85,18 @@ func later(kept, l *client.Listing) *client.Listing {
 	return l
 }
 
-func (t *tally) add(l *client.Listing) {
+func (t *tally) add(b Backup) {
+	l := b.Listing
+	if l.DatedEarly > 0 {
+		l = new(*l)
+		l.Created = l.Created.Add(l.DatedEarly)
+	}
 	h := t.source(l.Source)
 	t.Space.Backups++
 	t.Space.LogicalBytes += l.LogicalBytes
-	t.Locks.add(l, t.Made)
+	t.Locks.add(b, t.Made)
 	if h.backups++; t.Catalogue != nil {
-		t.Catalogue.add(l, h.name, t.Made)
+		t.Catalogue.add(b, h.name)
 	}
 	if l.Damaged {
 		h.damaged = later(h.damaged, l)
@@ -122,6 +127,10 @@ func (w *Window) add(l *client.Listing) {
 	if w.Backups == 0 || l.Created.Before(w.First) {
 		w.First = l.Created
 	}
+	// One that began before the window has used it from its start.
+	if began := l.Created.Add(-min(l.Took, l.Created.Sub(w.From))); w.Backups == 0 || began.Before(w.Began) {
+		w.Began = began
+	}
 	if l.Created.After(w.Last) {
 		w.Last = l.Created
 	}
@@ -133,25 +142,25 @@ func (w *Window) add(l *client.Listing) {
 // Length returns how long the window is.
 func (w Window) Length() time.Duration { return w.To.Sub(w.From) }
 
-// Used returns the time from the window's first backup to its last.
-func (w Window) Used() time.Duration { return w.Last.Sub(w.First) }
+// Used returns the time from the start of the window's first backup to the end of its last.
+func (w Window) Used() time.Duration { return w.Last.Sub(w.Began) }
 
 // Slice is the length of each of Slices.
 func (w *Window) Slice() time.Duration { return w.Length() / windowSlices }
 
-func (k *Locks) add(l *client.Listing, now time.Time) {
+func (k *Locks) add(l Backup, now time.Time) {
 	if len(l.Holds) > 0 {
 		k.Held++
 	}
-	if !l.LockedUntil.After(now) {
+	if l.LockEnds.IsZero() {
 		return
 	}
 	k.Locked++
-	if l.LockedUntil.Sub(now) <= Near {
+	if l.LockEnds.Sub(now) <= Near {
 		k.EndingSoon++
 	}
-	if l.LockedUntil.After(k.LastEnds) {
-		k.LastEnds = l.LockedUntil
+	if l.LockEnds.After(k.LastEnds) {
+		k.LastEnds = l.LockEnds
 	}
 }
 

@@ -35,6 +35,9 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		if !e.RetainedUntil.IsZero() {
 			state += " until " + human.Time(e.RetainedUntil)
 		}
+		if e.Unchecked {
+			state += ", when last checked"
+		}
 		rows = append(rows, []string{e.Reference, human.Time(e.Deadline), state})
 	}
 	section(w, "Open erasure requests", []string{"CASE", "DEADLINE", "STATE"}, rows)

@@ -1,0 +1,238 @@
+package cases
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/guard"
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Any backup, hold, lock or erasure may change whether a case is retained. So each home's leader remembers which of its
+// backups hold an open case's paths, and a list of the cases has it search only the new ones. None of this can close a case.
+
+const (
+	// listPatience is how long a list waits before it falls back on the recorded states, which followCases renews each followEvery.
+	listPatience = 3 * time.Second
+	followEvery  = time.Minute
+	followAtOnce = 8
+	maxTrails    = 4096
+)
+
+var standingCall = wire.NewMethod[StandingRequest, Share]("cases.standing", vault.RoleNode, wire.NeedsLeader)
+
+// trail is how far a home has searched for a case. One that is stored is never changed.
+type trail struct {
+	after []byte
+	// holders may hold the paths. Those that could not be read are false.
+	holders map[vault.BackupID]bool
+}
+
+type trailKey struct {
+	reference string
+	names     int
+}
+
+// follower keeps the trails of one term as leader: a cell that has copied from its twin may have gained earlier backups.
+type follower struct {
+	*service
+	trails *lru.Cache[trailKey, trail]
+}
+
+func (s *service) registerStanding() {
+	trails, _ := lru.New[trailKey, trail](maxTrails) // it fails only for a size that is not positive
+	standingCall.Handle(s.Server, follower{s, trails}.standing)
+	s.Log.Lead(func(ctx context.Context, _ uint64) {
+		trails.Purge()
+		<-ctx.Done()
+		trails.Purge()
+	})
+	if self := s.Peers.Self(); self.CellID() == 0 && self.SiteID() == 0 {
+		s.Log.Lead(s.followCases)
+	}
+}
+
+// standing returns this home's share of a case, after one more page at most. It has passed if more would change nothing.
+func (f follower) standing(ctx context.Context, _ *vault.Identity, request *StandingRequest) (*Share, error) {
+	search := request.Search.CloneVT()
+	if search == nil {
+		return nil, vault.Errorf(vault.Invalid, "malformed review")
+	}
+	in, err := checkScope(search.Paths, search.Links)
+	if err != nil {
+		return nil, err
+	}
+	// A home that has not compared itself with its twin may lack backups.
+	if _, err := f.Twin.Today(ctx); err != nil {
+		return nil, err
+	}
+	if err := f.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	key := trailKey{request.Reference, len(search.Links)}
+	known, _ := f.trails.Get(key)
+	next := trail{known.after, map[vault.BackupID]bool{}}
+	var unsure []*catalog.Backup
+	f.Log.View(func(r rsm.Reader) {
+		for id, read := range known.holders {
+			if b := catalog.Successor(r, id); b != nil && b.ID() == id && read {
+				next.holders[id] = true
+			} else if b != nil {
+				unsure = append(unsure, b)
+			}
+		}
+	})
+	share := f.judge(next.holders)
+	if share.Passed = share.Due+share.Held > 0; share.Passed {
+		return share, nil
+	}
+	search.After = known.after
+	fresh, more := f.page(search, func(id vault.BackupID) bool { return id.Home() == f.Peers.Self().SiteID() })
+	if more != nil {
+		next.after = more
+	} else if len(fresh) > 0 {
+		next.after = fresh[len(fresh)-1].Position()
+	}
+	found, err := f.holdersAmong(ctx, append(unsure, fresh...), in, search)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(next.holders, found)
+	f.trails.Add(key, next)
+	share = f.judge(next.holders)
+	share.Passed = more == nil || share.Due+share.Held > 0
+	return share, nil
+}
+
+func (s *service) holdersAmong(ctx context.Context, backups []*catalog.Backup, in scope, search *api.SearchRequest) (map[vault.BackupID]bool, error) {
+	findings := make([]*api.Finding, len(backups))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(searchedAtOnce)
+	for i := range backups {
+		group.Go(guard.Work(func() (err error) {
+			findings[i], backups[i], err = s.searchOne(ctx, backups[i], in, search)
+			return err
+		}))
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	holders := map[vault.BackupID]bool{}
+	for i, finding := range findings {
+		if finding != nil {
+			holders[backups[i].ID()] = finding.Unreadable == ""
+		}
+	}
+	return holders, nil
+}
+
+// judge leaves it to the reader to see that the first lock's date has passed.
+func (s *service) judge(holders map[vault.BackupID]bool) *Share {
+	state, release := s.Log.Snapshot()
+	defer release()
+	share, holds := new(Share), catalog.GetSourceHolds(state)
+	for id := range holders {
+		switch b := catalog.GetBackup(state, id); {
+		case b == nil:
+		case len(holds.Listing(b).Holds) > 0:
+			share.Held++
+		case b.Lock != nil:
+			share.add(&Share{Locked: 1, FirstLockEnds: b.Lock.Until})
+		default:
+			share.Due++
+		}
+	}
+	return share
+}
+
+// retainedUntil asks every home about an open case.
+func (s *service) retainedUntil(ctx context.Context, reference string) (int64, error) {
+	c, err := s.withPaths(ctx, reference)
+	if err != nil || c.Closed != 0 {
+		return 0, err
+	}
+	request := &StandingRequest{Reference: reference, Search: &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources}}
+	var group errgroup.Group
+	var mu sync.Mutex
+	all := new(Share)
+	for _, cell := range s.Peers.Map().OpenCells() {
+		for at := range vault.Site(vault.Sites) {
+			group.Go(func() (err error) {
+				home, share := s.Peers.Cell(at, cell), new(Share)
+				if wire.Down(home) {
+					return vault.Errorf(vault.Unavailable, "cell %d does not answer at both sites", cell)
+				}
+				for !share.Passed {
+					if share, err = standingCall.Call(ctx, home, request); err != nil {
+						return err
+					}
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				all.add(share)
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); all.Due+all.Held == 0 {
+		return all.FirstLockEnds, err
+	}
+	return 0, nil
+}
+
+// listAsOfNow corrects a list's open cases, as far as it can in a moment, and adds the twin's date.
+func (s *service) listAsOfNow(ctx context.Context, from *vault.Identity, request *api.CasesRequest) (*api.CasesReply, error) {
+	reply, err := s.list(ctx, from, request)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(followAtOnce)
+	group.Go(func() error {
+		reply.TwinToday = s.Twin.OtherDate(ctx)
+		return nil
+	})
+	for _, c := range reply.Cases {
+		if c.Closed == 0 {
+			group.Go(func() error {
+				if until, err := s.retainedUntil(ctx, c.Reference); err == nil {
+					c.RetainedUntil = until
+				} else {
+					c.Unchecked = true
+				}
+				return nil
+			})
+		}
+	}
+	return reply, group.Wait()
+}
+
+// followCases is a leader's job. It keeps the trails short, and records the states for when a site is down. What fails is tried again at the next look.
+func (s *service) followCases(ctx context.Context, _ uint64) {
+	for pace.Sleep(ctx, followEvery) {
+		for request, more := new(api.CasesRequest), true; more; {
+			page, _ := s.list(ctx, nil, request)
+			for _, c := range page.GetCases() {
+				if request.After = c.Reference; c.Closed != 0 {
+					continue
+				}
+				if until, err := s.retainedUntil(ctx, c.Reference); err == nil && until != c.RetainedUntil {
+					_, _ = s.merge(ctx, nil, &api.Case{Reference: c.Reference, Reviewed: c.Reviewed + 1, RetainedUntil: until})
+				}
+			}
+			more = page.GetMore()
+		}
+	}
+}

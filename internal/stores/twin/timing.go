@@ -1,0 +1,26 @@
+package twin
+
+import (
+	"time"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Scan is when a client read a backup's files, by its own clock. It serves only reports.
+type Scan struct{ started, ended int64 }
+
+// ScanOf takes it from a manifest.
+func ScanOf(m *api.Manifest) Scan { return Scan{m.ScanStarted, m.ScanEnded} }
+
+// timing returns nil if the client did not say. When the sites' clocks are far apart, the earlier dates
+// the backup (R13), right or not. The client's clock then tells reports which of the two to believe.
+func (s *Service) timing(scan Scan) *api.Timing {
+	if scan.started <= 0 || scan.ended < scan.started {
+		return nil
+	}
+	timing := &api.Timing{Took: time.Duration(scan.ended - scan.started).Milliseconds()}
+	if d := s.calendar.last.Load(); d != nil && time.Duration(scan.ended).Milliseconds() > d.date+d.behind/2 {
+		timing.DatedEarly = d.behind
+	}
+	return timing
+}

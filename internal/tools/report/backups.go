@@ -1,0 +1,60 @@
+package report
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// countdownSlack is by how much a countdown may outlast a date to come before that date is no longer the one to show.
+const countdownSlack = time.Hour
+
+// Backup is a listing with its lock as an erasure would judge it.
+type Backup struct {
+	*client.Listing
+	// LockEnds is zero unless a lock is in force. It is LockedUntil, or later if the countdown is behind.
+	LockEnds time.Time
+}
+
+// EachBackup visits a source's backups, or with no source all, oldest first. now is by the cluster's clocks.
+func EachBackup(ctx context.Context, cluster Cluster, source string, now time.Time, visit func(Backup)) error {
+	var waiting []*client.Listing
+	flush := func() error {
+		var locked []client.BackupID
+		for _, l := range waiting {
+			if !l.LockedUntil.IsZero() {
+				locked = append(locked, l.ID)
+			}
+		}
+		left, err := cluster.LocksLeft(ctx, locked)
+		if err != nil {
+			return err
+		}
+		for _, l := range waiting {
+			visit(Backup{l, lockEnds(l.LockedUntil, left[l.ID], now)})
+		}
+		waiting = waiting[:0]
+		return nil
+	}
+	for listing, err := range cluster.List(ctx, source) {
+		if waiting = append(waiting, listing); err == nil && len(waiting) == api.MaxLocksAtOnce {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+func lockEnds(date time.Time, left time.Duration, now time.Time) time.Time {
+	switch {
+	case date.After(now) && now.Add(left).Sub(date) < countdownSlack:
+		return date
+	case left > 0:
+		return now.Add(left).UTC()
+	}
+	return time.Time{}
+}
