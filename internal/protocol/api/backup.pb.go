@@ -114,7 +114,8 @@ type Backup struct {
 	// It is saved, and this site has yet to copy its key or its packs.
 	Copying bool `protobuf:"varint,110,opt,name=copying,proto3" json:"copying,omitempty"`
 	// If not 0, it has shrunk: this was the size of the source's last backup that had not (R17).
-	ShrunkFrom    uint64 `protobuf:"varint,40,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
+	ShrunkFrom    uint64  `protobuf:"varint,40,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
+	Timing        *Timing `protobuf:"bytes,200,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +241,68 @@ func (x *Backup) GetShrunkFrom() uint64 {
 	return 0
 }
 
+func (x *Backup) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// Timing is what a report knows of a backup beyond its date, in milliseconds. It rests on the client's clock, so nothing is decided by it.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long the client read.
+	Took int64 `protobuf:"varint,1,opt,name=took,proto3" json:"took,omitempty"`
+	// How far its date is behind the other site's clocks, if those agreed better with the client's.
+	DatedEarly    int64 `protobuf:"varint,2,opt,name=dated_early,json=datedEarly,proto3" json:"dated_early,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Timing) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
+
+func (x *Timing) GetDatedEarly() int64 {
+	if x != nil {
+		return x.DatedEarly
+	}
+	return 0
+}
+
 type Hold struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -254,7 +317,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +329,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +342,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hold) GetName() string {
@@ -328,6 +391,8 @@ type Manifest struct {
 	// When the client began to read, by its own clock, in Unix nanoseconds. It
 	// only tells the next backup which files may have changed as they were read.
 	ScanStarted int64 `protobuf:"varint,4,opt,name=scan_started,json=scanStarted,proto3" json:"scan_started,omitempty"`
+	// When it had read all, by the same clock. Clients up to 0.4.0 leave it out.
+	ScanEnded int64 `protobuf:"varint,200,opt,name=scan_ended,json=scanEnded,proto3" json:"scan_ended,omitempty"`
 	// Absent unless the backup is of paths, and was made by a program that records this.
 	Coverage      *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -336,7 +401,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +413,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +426,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Manifest) GetRoot() []byte {
@@ -388,6 +453,13 @@ func (x *Manifest) GetLabels() map[string]string {
 func (x *Manifest) GetScanStarted() int64 {
 	if x != nil {
 		return x.ScanStarted
+	}
+	return 0
+}
+
+func (x *Manifest) GetScanEnded() int64 {
+	if x != nil {
+		return x.ScanEnded
 	}
 	return 0
 }
@@ -427,7 +499,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +511,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +524,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Coverage) GetTopBytes() uint32 {
@@ -530,7 +602,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +614,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +627,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mount) GetPoint() []byte {
@@ -582,7 +654,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
-	"monthNanos\"\x89\x03\n" +
+	"monthNanos\"\xb9\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -601,18 +673,25 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12\x18\n" +
 	"\acopying\x18n \x01(\bR\acopying\x12\x1f\n" +
 	"\vshrunk_from\x18( \x01(\x04R\n" +
-	"shrunkFrom\"\x81\x01\n" +
+	"shrunkFrom\x12.\n" +
+	"\x06timing\x18\xc8\x01 \x01(\v2\x15.lockvault.api.TimingR\x06timing\"=\n" +
+	"\x06Timing\x12\x12\n" +
+	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
+	"\vdated_early\x18\x02 \x01(\x03R\n" +
+	"datedEarly\"\x81\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
-	"\asources\x18\x05 \x01(\tR\asources\"\x84\x02\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\xa4\x02\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +
 	"\x06labels\x18\x03 \x03(\v2#.lockvault.api.Manifest.LabelsEntryR\x06labels\x12!\n" +
-	"\fscan_started\x18\x04 \x01(\x03R\vscanStarted\x123\n" +
+	"\fscan_started\x18\x04 \x01(\x03R\vscanStarted\x12\x1e\n" +
+	"\n" +
+	"scan_ended\x18\xc8\x01 \x01(\x03R\tscanEnded\x123\n" +
 	"\bcoverage\x18\n" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -645,26 +724,28 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Span)(nil),     // 0: lockvault.api.Span
 	(*Backup)(nil),   // 1: lockvault.api.Backup
-	(*Hold)(nil),     // 2: lockvault.api.Hold
-	(*Manifest)(nil), // 3: lockvault.api.Manifest
-	(*Coverage)(nil), // 4: lockvault.api.Coverage
-	(*Mount)(nil),    // 5: lockvault.api.Mount
-	nil,              // 6: lockvault.api.Manifest.LabelsEntry
+	(*Timing)(nil),   // 2: lockvault.api.Timing
+	(*Hold)(nil),     // 3: lockvault.api.Hold
+	(*Manifest)(nil), // 4: lockvault.api.Manifest
+	(*Coverage)(nil), // 5: lockvault.api.Coverage
+	(*Mount)(nil),    // 6: lockvault.api.Mount
+	nil,              // 7: lockvault.api.Manifest.LabelsEntry
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
-	2, // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
-	6, // 1: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
-	4, // 2: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	5, // 3: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
+	2, // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
+	7, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	5, // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
+	6, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -678,7 +759,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
