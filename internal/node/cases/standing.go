@@ -190,6 +190,17 @@ func (s *service) retainedUntil(ctx context.Context, reference string) (int64, e
 	return 0, nil
 }
 
+// check corrects c, or marks it as unchecked. It can record a change too, which any later review outranks.
+func (s *service) check(ctx context.Context, c *api.Case, record bool) {
+	until, err := s.retainedUntil(ctx, c.Reference)
+	if c.Unchecked = err != nil; c.Unchecked || until == c.RetainedUntil {
+		return
+	}
+	if c.RetainedUntil = until; record {
+		_, _ = s.merge(ctx, nil, &api.Case{Reference: c.Reference, Reviewed: c.Reviewed + 1, RetainedUntil: until}) // followCases tries again
+	}
+}
+
 // listAsOfNow corrects a list's open cases, as far as it can in a moment, and adds the twin's date.
 func (s *service) listAsOfNow(ctx context.Context, from *vault.Identity, request *api.CasesRequest) (*api.CasesReply, error) {
 	reply, err := s.list(ctx, from, request)
@@ -207,11 +218,8 @@ func (s *service) listAsOfNow(ctx context.Context, from *vault.Identity, request
 	for _, c := range reply.Cases {
 		if c.Closed == 0 {
 			group.Go(func() error {
-				if until, err := s.retainedUntil(ctx, c.Reference); err == nil {
-					c.RetainedUntil = until
-				} else {
-					c.Unchecked = true
-				}
+				// An export signs the recorded state, and is asked for after a look at the one case.
+				s.check(ctx, c, request.Reference != "")
 				return nil
 			})
 		}
@@ -225,11 +233,8 @@ func (s *service) followCases(ctx context.Context, _ uint64) {
 		for request, more := new(api.CasesRequest), true; more; {
 			page, _ := s.list(ctx, nil, request)
 			for _, c := range page.GetCases() {
-				if request.After = c.Reference; c.Closed != 0 {
-					continue
-				}
-				if until, err := s.retainedUntil(ctx, c.Reference); err == nil && until != c.RetainedUntil {
-					_, _ = s.merge(ctx, nil, &api.Case{Reference: c.Reference, Reviewed: c.Reviewed + 1, RetainedUntil: until})
+				if request.After = c.Reference; c.Closed == 0 {
+					s.check(ctx, c, true)
 				}
 			}
 			more = page.GetMore()

@@ -2,9 +2,9 @@ package twin
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
-	"errors"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
