@@ -560,6 +560,59 @@ func (x *SearchTicket) GetDate() int64 {
 	return 0
 }
 
+// StandingRequest asks a home for its share of an open case, as it is now.
+type StandingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reference     string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Search        *api.SearchRequest     `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingRequest) Reset() {
+	*x = StandingRequest{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingRequest) ProtoMessage() {}
+
+func (x *StandingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
+func (*StandingRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StandingRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *StandingRequest) GetSearch() *api.SearchRequest {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
 var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
@@ -602,7 +655,10 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\":\n" +
 	"\fSearchTicket\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\fR\x06search\x12\x12\n" +
-	"\x04date\x18\x02 \x01(\x03R\x04dateB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
+	"\x04date\x18\x02 \x01(\x03R\x04date\"e\n" +
+	"\x0fStandingRequest\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x124\n" +
+	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06searchB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
 
 var (
 	file_internal_node_cases_cases_proto_rawDescOnce sync.Once
@@ -616,7 +672,7 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
 	(*Review)(nil),            // 1: lockvault.cases.Review
@@ -626,26 +682,28 @@ var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*HoldList)(nil),          // 5: lockvault.cases.HoldList
 	(*SealedHolds)(nil),       // 6: lockvault.cases.SealedHolds
 	(*SearchTicket)(nil),      // 7: lockvault.cases.SearchTicket
-	(*api.Case)(nil),          // 8: lockvault.api.Case
-	(*requests.Request)(nil),  // 9: lockvault.requests.Request
-	(*api.Link)(nil),          // 10: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 11: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 12: lockvault.api.Hold
+	(*StandingRequest)(nil),   // 8: lockvault.cases.StandingRequest
+	(*api.Case)(nil),          // 9: lockvault.api.Case
+	(*requests.Request)(nil),  // 10: lockvault.requests.Request
+	(*api.Link)(nil),          // 11: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 12: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 13: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	8,  // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	9,  // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	9,  // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	10, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
 	2,  // 2: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	10, // 3: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	11, // 4: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	11, // 3: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	12, // 4: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
 	2,  // 5: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	11, // 6: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	12, // 7: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 6: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	13, // 7: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	12, // 8: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -659,7 +717,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

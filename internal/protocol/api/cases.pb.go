@@ -46,6 +46,8 @@ type Case struct {
 	// When the servers last searched for its paths, and, if only locks held it up then, when the first of them ends.
 	Reviewed      int64 `protobuf:"varint,13,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
 	RetainedUntil int64 `protobuf:"varint,14,opt,name=retained_until,json=retainedUntil,proto3" json:"retained_until,omitempty"`
+	// Only in a list: not every home has answered, so retained_until is as it was last recorded.
+	Unchecked bool `protobuf:"varint,200,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// Only in the reply to a CaseChange that has not ended: what to send next, and how many uploads it waits for.
 	Progress []byte `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
 	Uploads  uint32 `protobuf:"varint,16,opt,name=uploads,proto3" json:"uploads,omitempty"`
@@ -185,6 +187,13 @@ func (x *Case) GetRetainedUntil() int64 {
 		return x.RetainedUntil
 	}
 	return 0
+}
+
+func (x *Case) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
 }
 
 func (x *Case) GetProgress() []byte {
@@ -558,6 +567,8 @@ type CasesReply struct {
 	More  bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// The date by the answering node's cell.
 	Today int64 `protobuf:"varint,3,opt,name=today,proto3" json:"today,omitempty"`
+	// That by the other site, or 0 if it did not answer.
+	TwinToday int64 `protobuf:"varint,200,opt,name=twin_today,json=twinToday,proto3" json:"twin_today,omitempty"`
 	// As in OpenReply.
 	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,6 +622,13 @@ func (x *CasesReply) GetMore() bool {
 func (x *CasesReply) GetToday() int64 {
 	if x != nil {
 		return x.Today
+	}
+	return 0
+}
+
+func (x *CasesReply) GetTwinToday() int64 {
+	if x != nil {
+		return x.TwinToday
 	}
 	return 0
 }
@@ -1629,7 +1647,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xe0\x04\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xff\x04\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1645,7 +1663,8 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\fsealed_paths\x18\v \x01(\fR\vsealedPaths\x12)\n" +
 	"\x05links\x18\f \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x1a\n" +
 	"\breviewed\x18\r \x01(\x03R\breviewed\x12%\n" +
-	"\x0eretained_until\x18\x0e \x01(\x03R\rretainedUntil\x12\x1a\n" +
+	"\x0eretained_until\x18\x0e \x01(\x03R\rretainedUntil\x12\x1d\n" +
+	"\tunchecked\x18\xc8\x01 \x01(\bR\tunchecked\x12\x1a\n" +
 	"\bprogress\x18\x0f \x01(\fR\bprogress\x12\x18\n" +
 	"\auploads\x18\x10 \x01(\rR\auploads\x12>\n" +
 	"\fsealed_names\x18\x82\x01 \x03(\v2\x1a.lockvault.api.SealedNamesR\vsealedNames\x12\x19\n" +
@@ -1673,12 +1692,14 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"B\n" +
 	"\fCasesRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"w\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\x97\x01\n" +
 	"\n" +
 	"CasesReply\x12)\n" +
 	"\x05cases\x18\x01 \x03(\v2\x13.lockvault.api.CaseR\x05cases\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05today\x18\x03 \x01(\x03R\x05today\x12\x14\n" +
+	"\x05today\x18\x03 \x01(\x03R\x05today\x12\x1e\n" +
+	"\n" +
+	"twin_today\x18\xc8\x01 \x01(\x03R\ttwinToday\x12\x14\n" +
 	"\x05alone\x18n \x01(\bR\x05alone\"\xcd\x01\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x18\n" +
