@@ -7,7 +7,7 @@ import (
 )
 
 // release is the release that this source is, or leads up to.
-const release = "0.4.0"
+const release = "0.5.0"
 
 // packaged is set by packaging/build-deb.
 var packaged string
