@@ -1,4 +1,4 @@
-# P40: A node that had lost its leader refused a change for its whole cell
+# P13: A node that had lost its leader refused a change for its whole cell
 
 Fixed. Such a node ends only its own try, and the client goes on to a cellmate.
 
