@@ -12,7 +12,10 @@ import (
 const postQuantum = tls.SecP256r1MLKEM768
 
 // nodeProtocol names what nodes say to each other and log. One of an earlier release would apply the same log differently.
-const nodeProtocol = "lockvault/2"
+const nodeProtocol = "lockvault/3"
+
+// protocols has that of 0.4.0 too. Its clients insist on it, and its nodes would end a handshake without it before they could be told apart.
+var protocols = []string{nodeProtocol, "lockvault/2"}
 
 var (
 	fullExchanges    = []tls.CurveID{postQuantum}
@@ -40,7 +43,7 @@ func (t *Trust) ClientTLSAt(own *Credential, date int64) *tls.Config {
 
 func (t *Trust) serverTLS(date func() int64) *tls.Config {
 	config := baseTLS(acceptedExchanges)
-	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, []string{nodeProtocol}
+	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verify(state.PeerCertificates, x509.VerifyOptions{Roots: t.anyone, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 			return err
@@ -58,7 +61,7 @@ func (t *Trust) serverTLS(date func() int64) *tls.Config {
 func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Config {
 	config := baseTLS(fullExchanges)
 	config.ServerName, config.InsecureSkipVerify = nodeHost, true // VerifyConnection takes its place
-	config.NextProtos = []string{nodeProtocol}
+	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		chain := state.PeerCertificates
 		if err := verify(chain, x509.VerifyOptions{Roots: t.nodes, DNSName: nodeHost}); err != nil {
@@ -75,7 +78,7 @@ func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Conf
 	return config
 }
 
-var errOldNode = vault.Errorf(vault.Unavailable, "the node runs a release before 0.4.0: upgrade all nodes together, and before the clients")
+var errOldNode = vault.Errorf(vault.Unavailable, "the node runs a release before 0.5.0: upgrade all nodes together, and before the clients")
 
 func baseTLS(exchanges []tls.CurveID) *tls.Config {
 	return &tls.Config{
