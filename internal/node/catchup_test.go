@@ -75,9 +75,10 @@ func slowShards(slow *atomic.Bool) func(vfs.FS) vfs.FS {
 func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) {
 	for name, size := range map[string]int{"small": 9 << 10, "large": 2 << 20} {
 		t.Run(name, func(t *testing.T) {
-			withSteered(t, 1, func(t *testing.T, c *steered) {
+			synctest.Test(t, func(t *testing.T) {
 				var slow atomic.Bool
-				c.mount = slowShards(&slow)
+				c := newClusterOf(t, shape{mount: slowShards(&slow)})
+				defer c.close()
 				admin, east, west := c.client(""), c.site(0), c.site(1)
 				require.NoError(t, admin.WaitHealthy(t.Context(), patience))
 				images := c.images(west)
@@ -87,8 +88,10 @@ func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) 
 				}
 				saver := c.client(siteNames[0])
 				go func() { _, _ = saver.Backup(t.Context(), noise(1, size), client.BackupOptions{Source: "laptop"}) }()
-				for !c.hasLogged(east[0]) {
-					time.Sleep(time.Millisecond)
+				for logged := false; !logged; time.Sleep(time.Millisecond) { // no listing shows the commit yet
+					used, err := saver.Usage(t.Context(), "laptop")
+					require.NoError(t, err)
+					logged = used.Backups > 0
 				}
 				c.putBack(west, images)
 				slow.Store(true)

@@ -241,6 +241,8 @@ func (r *rig) states(id vault.BackupID) (states [vault.Sites]string) {
 		reply, err := r.at(vault.Site(s)).serveList(r.Context(), officer, &api.ListRequest{IdPrefix: id.String()})
 		require.NoError(r, err)
 		switch {
+		case len(reply.Backups) == 0 && view(r.at(vault.Site(s)), func(state rsm.Reader) *catalog.Backup { return catalog.GetBackup(state, id) }) != nil:
+			states[s] = "withheld"
 		case len(reply.Backups) == 0:
 			states[s] = "absent"
 		case reply.Backups[0].Unconfirmed:

@@ -24,7 +24,7 @@ func TestR5_TheLeaderRollsACommitForwardAfterAHeal(t *testing.T) {
 		require.Equal(r, vault.Unknown, vault.KindOf(err))
 		require.ErrorContains(r, err, u.ID().String())
 		time.Sleep(time.Hour)
-		require.Equal(r, absent, r.states(u.ID()))
+		require.Equal(r, [...]string{"withheld", "absent"}, r.states(u.ID()))
 		_, _, _, err = r.at(east).Open(r.Context(), officer, u.ID())
 		require.ErrorIs(r, err, vault.Unavailable, "R6: it shows nothing of it meanwhile")
 		_, err = r.at(east).Begin(r.Context(), officer, laptop())

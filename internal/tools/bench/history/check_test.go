@@ -133,6 +133,8 @@ func TestTheCheckExcusesNoListingOfWhatOneLogLacks(t *testing.T) {
 		"0-9 backup unavailable; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
 		"0-1 backup unknown; 2-3 list done twin unconfirmed; 4-5 fault done wipe twin; 6-7 list done twin",
 		"0-1 backup done; 2-3 list done twin unconfirmed",
+		"0-1 backup unknown; 2-3 list done alone; 6-7 list done; 8-9 list done twin",
+		"0-1 fault done wipe; 2-3 backup unknown; 4-5 list done unconfirmed; 6-7 list done; 8-9 list done committed",
 		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-7 list done unconfirmed",
 		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-9 fault done wipe twin; 10-11 list done twin committed",
 	} {

@@ -221,9 +221,21 @@ func (l *life) refusal(e *Event) step {
 
 func (l *life) missing(e *Event, s *state) bool {
 	if s.phase == offered {
-		return e.Site != otherSite(l.home) && (!s.shownAtHome || len(l.losses) > 0)
+		return e.Site != otherSite(l.home) && (!s.shownAtHome || l.lostLogBy(e.End))
 	}
 	return s.phase != live
+}
+
+// lostLogBy says whether its cell lost a log between the backup's start and a time.
+func (l *life) lostLogBy(end time.Duration) bool {
+	return slices.ContainsFunc(l.losses, func(loss *Event) bool { return l.backup.Start < loss.End && loss.Start < end })
+}
+
+// lasted says whether the backup was confirmed in the end, or may have been removed before anyone saw that.
+func (l *life) lasted() bool {
+	return l.backup.Answer == done || l.expires != never || slices.ContainsFunc(l.events, func(e *Event) bool {
+		return e.removes() || slices.ContainsFunc(e.Listed, func(row Listed) bool { return row.Bytes == l.backup.Bytes && !row.Unconfirmed })
+	})
 }
 
 func otherSite(site int) int { return 3 - site }
@@ -246,9 +258,11 @@ func (l *life) mayBeOneSided(e *Event, s *state) bool {
 
 // offeredAlone says whether a home may be showing a commit that the twin lacks. One that has restarted without its twin
 // must, since on old disks it may have been acknowledged. It does not once the client has heard of a failure.
+// Such a commit may vanish only with a log.
 func (l *life) offeredAlone(e *Event) bool {
 	b := l.backup
 	return l.original == nil && b.Start < e.End && (b.Answer == unknown || b.Answer == hung || e.Start < b.End) &&
+		(l.lostLogBy(never) || l.lasted()) &&
 		slices.ContainsFunc(l.events, func(list *Event) bool {
 			return list.Start < e.End && slices.ContainsFunc(list.Listed, func(row Listed) bool { return row.Bytes == b.Bytes && row.Unconfirmed && row.Alone })
 		})
