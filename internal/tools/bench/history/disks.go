@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -54,9 +53,7 @@ func (s *striker) rollBackAlone() {
 	s.awaitErasure(s.event.Cell)
 	other := s.siteName(otherSite(s.event.Site))
 	s.putBack(names, other)
-	for _, name := range names {
-		s.blow("start", name, s.dev.Start)
-	}
+	s.startAll(names)
 	sleep(s.ctx, 4*time.Second)
 }
 
@@ -90,7 +87,7 @@ func (s *striker) putBack(names []string, others ...string) {
 	s.doom()
 	s.kill(slices.Concat(others, names)...)
 	for _, name := range names {
-		s.onDisk("roll back", name, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })
+		s.swapData("roll back", name, ".old", "")
 	}
 }
 
