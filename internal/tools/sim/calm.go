@@ -22,7 +22,7 @@ import (
 // checkCalm demands that new work succeeds at the first try, and that all that the storm left undone ends.
 func (w *world) checkCalm(ctx context.Context) {
 	w.background.Wait()
-	admin := must(client.New(w.admin, client.Options{Cache: client.NoCache{}, Network: w}))
+	admin := w.connect()
 	defer admin.Close()
 	if err := errors.Join(admin.WaitHealthy(ctx, patience), badAmongGood(ctx, admin)); err != nil {
 		w.fail(history.WorkResumes, "after the faults: %v", err)

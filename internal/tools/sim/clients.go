@@ -11,6 +11,10 @@ import (
 	"github.com/lockvault/lockvault/client"
 )
 
+func (w *world) connect() *client.Client {
+	return must(client.New(w.admin, client.Options{Cache: client.NoCache{}, Network: w}))
+}
+
 // Dial gives a client a connection that may stall.
 func (w *world) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := w.network.Dial(ctx, address)

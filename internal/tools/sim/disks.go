@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ type images map[*machine]*disktest.Disk
 type past struct {
 	began  time.Duration // by the record, when the first was taken
 	images []images
+	// twinIsHit has the twin lose its power or the link while the site comes back.
+	twinIsHit bool
 }
 
 // A fate is what becomes of a node while others of its cell get old or empty disks.
@@ -46,6 +49,7 @@ func (w *world) copyDisks(machines []*machine) images {
 }
 
 // swapDisk gives a machine that has been killed a copy of an image, or an empty disk. Its state folder is its own, or is lost.
+// It keeps any folder of keys.
 func (m *machine) swapDisk(image *disktest.Disk, keepsState bool) {
 	<-m.process.Load().ended
 	m.mu.Lock()
@@ -53,8 +57,9 @@ func (m *machine) swapDisk(image *disktest.Disk, keepsState bool) {
 	disk := disktest.New()
 	if image != nil {
 		disk = image.CrashClone(vfs.CrashCloneCfg{})
-		must(0, disk.RemoveAll(stateDir))
+		must(0, errors.Join(disk.RemoveAll(stateDir), disk.RemoveAll(keyDir)))
 	}
+	must(vfs.Clone(m.disk, disk, keyDir, keyDir, vfs.CloneSync))
 	if keepsState {
 		must(vfs.Clone(m.disk, disk, stateDir, stateDir, vfs.CloneSync))
 	}
@@ -89,7 +94,7 @@ func (s *striker) drawFates(at vault.Site) map[*machine]fate {
 }
 
 // putBack copies a site's disks, and after a while gives some nodes any of their images, or empty disks. The others
-// run on, restart, or are away until later. It returns once all are back. The twin is in reach until then.
+// run on, restart, or are away until later. It returns once all are back.
 func (s *striker) putBack(at vault.Site, disks *past) {
 	machines, fates := s.site(at), s.drawFates(at)
 	those := func(wanted ...fate) []*machine {
@@ -110,7 +115,7 @@ func (s *striker) putBack(at vault.Site, disks *past) {
 	future := s.copyDisks(machines)
 	s.pauseFor(time.Hour, those(pausedLate))
 	s.switchOff(those(oldDisk, emptyDisk, restarts, downLate))
-	oneDate, keepsState, date, dealt := s.r.IntN(3) > 0, s.r.IntN(3) > 0, s.r.IntN(len(disks.images)), ""
+	oneDate, keepsState, date, dealt := s.r.IntN(3) > 0, s.r.IntN(3) > 0 || disks.twinIsHit, s.r.IntN(len(disks.images)), ""
 	for _, m := range machines {
 		if !oneDate {
 			date = s.r.IntN(len(disks.images))
@@ -129,9 +134,10 @@ func (s *striker) putBack(at vault.Site, disks *past) {
 	time.Sleep(s.within(10*time.Millisecond, time.Second))
 	for _, m := range machines {
 		m.cell.applied.Store(0)
-		if p := m.serving(); p != nil {
-			go p.prove()
-		}
+	}
+	s.proveAll(machines)
+	if disks.twinIsHit {
+		s.hitTwin(at)
 	}
 	s.switchOn(those(oldDisk, emptyDisk, restarts, runsOn)) // one that was to run on may have crashed
 	for _, m := range those(pausedEarly, pausedLate, downEarly, downLate) {
@@ -162,6 +168,53 @@ func (w *world) switchOn(machines []*machine) {
 		m.off.Store(false)
 	}
 	w.start(machines...)
+}
+
+func (s *striker) hitTwin(at vault.Site) {
+	lasts := time.Second + s.within(6*time.Second)
+	if s.r.IntN(2) == 0 {
+		s.note("the twin's power fails, for %v", lasts)
+		s.crash(lasts, s.site(at.Other())...)
+		return
+	}
+	s.note("the link is cut, for %v", lasts)
+	s.Cut(true)
+	s.background.Go(func() { time.Sleep(lasts); s.Cut(false) })
+}
+
+// unmount starts a cell at both sites with empty data folders, and later with its own again.
+func (s *striker) unmount(vault.Site) {
+	s.dealFor(time.Second + s.within(4*time.Second))
+	id := s.r.IntN(len(s.cells[0]))
+	machines := slices.Concat(s.cells[0][id].machines, s.cells[1][id].machines)
+	s.count("faults: unmounted disks")
+	s.note("unmounted: %v", machines)
+	s.forget(0)
+	s.forget(1)
+	s.switchOff(machines)
+	own := s.copyDisks(machines)
+	for _, mounted := range []images{nil, own} {
+		s.switchOff(machines)
+		for _, m := range machines {
+			m.swapDisk(mounted[m], true)
+			m.cell.applied.Store(0)
+		}
+		s.switchOn(machines)
+		time.Sleep(s.within(4 * time.Second))
+	}
+	s.Cut(false)
+	s.start(s.machines...)
+	s.proveAll(s.machines)
+	s.awaitOpen(0)
+	s.awaitOpen(1)
+}
+
+func (w *world) proveAll(machines []*machine) {
+	for _, m := range machines {
+		if p := m.serving(); p != nil {
+			go p.prove()
+		}
+	}
 }
 
 // harass crashes a site's leaders, or all of it, while it catches up.

@@ -4,20 +4,33 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// kinds are the wider faults, of which a run may have one besides the ordinary.
-var kinds = map[string]struct {
-	strike func(*striker, vault.Site)
-	lasts  time.Duration // the storm, if longer than usual
-}{
-	"split":   {strike: (*striker).splitCells},
-	"some":    {strike: (*striker).someDisks},
-	"forward": {strike: (*striker).backAndForward, lasts: 2 * stormFor},
-	"turns":   {strike: (*striker).sitesInTurn, lasts: 2 * stormFor},
+// kindOfFault is a wider fault, of which a run may have one besides the ordinary.
+type kindOfFault struct {
+	strike    func(*striker, vault.Site)
+	lasts     time.Duration // the storm, if longer than usual
+	keysApart bool          // nodes have a key_dir, which never goes back
+}
+
+var kinds map[string]kindOfFault
+
+// The faults make nodes, which depends on the kind.
+func init() {
+	kinds = map[string]kindOfFault{
+		"split":     {strike: (*striker).splitCells},
+		"some":      {strike: (*striker).someDisks},
+		"alone":     {strike: (*striker).someDisksAlone},
+		"forward":   {strike: (*striker).backAndForward, lasts: 2 * stormFor},
+		"keys":      {strike: (*striker).backAndForward, keysApart: true},
+		"turns":     {strike: (*striker).sitesInTurn, lasts: 2 * stormFor},
+		"unmounted": {strike: (*striker).unmount, keysApart: true},
+		"reshape":   {strike: (*striker).reshapeUnderFaults},
+		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor},
+		"replace":   {strike: (*striker).replace},
+	}
 }
 
 // splitCells pauses some nodes of a cell, parts them from the rest, or restarts them together.
@@ -56,6 +69,12 @@ func (s *striker) someDisks(at vault.Site) {
 	s.putBack(at, &past{})
 }
 
+// someDisksAlone does so with the twin out of reach for a while.
+func (s *striker) someDisksAlone(at vault.Site) {
+	s.dealFor(s.within(4 * time.Second))
+	s.putBack(at, &past{twinIsHit: true})
+}
+
 // backAndForward does so again and again, so that disks return from histories which the cell has left.
 func (s *striker) backAndForward(at vault.Site) {
 	s.dealFor(s.within(2 * time.Second))
@@ -75,7 +94,9 @@ func (s *striker) sitesInTurn(at vault.Site) {
 }
 
 func (s *striker) awaitHealth() bool {
-	admin := must(client.New(s.admin, client.Options{Cache: client.NoCache{}, Network: s.world}))
+	s.Cut(false)
+	s.start(s.machines...)
+	admin := s.connect()
 	defer admin.Close()
 	return admin.WaitHealthy(s.stop, patience) == nil
 }

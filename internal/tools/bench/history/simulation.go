@@ -20,6 +20,8 @@ type Simulation interface {
 	Answered(*Event)
 	// Cut cuts or mends the link between the sites.
 	Cut(bool)
+	// Shape returns the newest map, and how many cells and sites have been replaced.
+	Shape() (m *client.Shape, replaced int64)
 }
 
 // simulatedShare is how much smaller a simulation's large files are, since it runs thousands of times.
