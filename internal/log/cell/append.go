@@ -13,8 +13,12 @@ import (
 	"github.com/lockvault/lockvault/internal/log/cell/wal"
 )
 
-// maxRecordBytes of entries end a record, well short of what the log allows.
-const maxRecordBytes = 8 << 20
+const (
+	// maxRecordBytes of entries end a record, well short of what the log allows.
+	maxRecordBytes = 8 << 20
+	// commitDelay is how long a new commit index waits for a write to ride with. Without a leader, a node knows no more than it has written.
+	commitDelay = 300 * time.Millisecond
+)
 
 // work is a message for the disk or the state machines, or a snapshot to install.
 type work struct {
@@ -68,6 +72,7 @@ func (q *workQueue) staysEmpty(ctx context.Context, longest time.Duration) bool 
 	empty := func() bool {
 		q.mu.Lock()
 		defer q.mu.Unlock()
+		q.working = false
 		return len(q.items) == 0
 	}
 	silence(q.wake)
@@ -85,7 +90,12 @@ func silence(bell pace.Bell) {
 // appendLoop writes the log. After a failed write nothing more is acknowledged.
 func (r *replica) appendLoop() {
 	for items := r.appends.take(r.ctx); items != nil; items = r.appends.take(r.ctx) {
-		if err := r.persist(items); err != nil {
+		err := r.persist(items)
+		if err == nil && r.disk.hard.commit > r.disk.written && r.appends.staysEmpty(r.ctx, commitDelay) {
+			err = r.disk.log.Append(0, r.disk.record())
+			r.disk.written = r.disk.hard.commit
+		}
+		if err != nil {
 			r.stop(err)
 			return
 		}
@@ -128,7 +138,7 @@ func (r *replica) persist(items []work) error {
 	return r.disk.log.Trim(r.disk.state.Durable())
 }
 
-// recordsFor returns none if only the commit index moved: that rides with the next write.
+// recordsFor returns none if only the commit index moved: that rides with the next write, if one comes soon.
 func (r *replica) recordsFor(m *raftpb.Message) (records []*Record, _ error) {
 	d, before := r.disk, r.disk.hard
 	if m.Term != nil {
@@ -153,7 +163,7 @@ func (r *replica) recordsFor(m *raftpb.Message) (records []*Record, _ error) {
 	}
 	record.Commit = d.hard.commit
 	if record.Clear || len(record.Entries) > 0 || d.hard.term != before.term || d.hard.vote != before.vote {
-		records = append(records, record)
+		records, d.written = append(records, record), record.Commit
 	}
 	return records, nil
 }

@@ -63,3 +63,14 @@ func TestAFlushWaitsUntilIdleButNotForEver(t *testing.T) {
 		require.True(t, flushesAfter(2*commandsPerFlush, 0))
 	})
 }
+
+// A twin that must serve alone asks such a node what it knows.
+func TestR16_ANodeWithoutALeaderKnowsTheLastCommandOfAnIdleCell(t *testing.T) {
+	scenario(t, 3, func(config *Config) { config.flushBytes = 1 << 20 }, func(_ *testing.T, c *cluster) {
+		time.Sleep(2 * commitDelay)
+		c.crash(c.hosts...)
+		c.start(c.hosts[1])
+		c.requireHolds(c.hosts[1].cell(), c.ackedSoFar())
+		c.start(c.hosts...)
+	})
+}
