@@ -37,6 +37,10 @@ func (m *machine) intendUnder(t *api.Ticket, id vault.BackupID, in *Intent) erro
 	if err := q.Admit(m, int64(m.meta.runTime)); err != nil {
 		return err
 	}
+	// The twin may have lost the copy's key since it stored it (R16). Earlier releases logged no tickets, and must replay as they did.
+	if t != nil && in.wellFormed() {
+		in.Round = m.copyOf(in).GetRound()
+	}
 	if err := m.intend(id, in); err != nil {
 		return err
 	}
