@@ -18,7 +18,7 @@ backups that are stored already. A commit refuses a named path of over 4,096 byt
 
 ## Tests
 
-`TestOneBackupOfManyRepeatsDoesNotStopTheCheck` and `TestOneDeepPathInAManifestDoesNotTakeGigabytesFromEveryCase` in `internal/node`, and
+`TestOneBackupOfManyRepeatsDoesNotStopTheCheck` and `TestOneDeepPathInAManifestDoesNotTakeGigabytesFromEveryCase` in `internal/node/tests`, and
 `TestTheReadingsOfADeepPathAreNotAllHeldAtOnce` in `api`.
 
 ## Cost

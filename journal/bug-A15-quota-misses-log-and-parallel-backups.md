@@ -22,7 +22,7 @@ A Begin logged the client's spans whole. A record cost 4 KiB whatever it held, a
 
 ## Tests
 
-`TestAQuotaCoversWhatABeginLogs` and `TestAQuotaHoldsAcrossBothSites` in `internal/node`. In `quota`: `TestTheLogHoldsBackupsSideBySideToTheQuota`, `TestALargeManifestIsCharged` and `TestEntriesThatLeadToNoBackupAreLimited`.
+`TestAQuotaCoversWhatABeginLogs` and `TestAQuotaHoldsAcrossBothSites` in `internal/node/tests`. In `quota`: `TestTheLogHoldsBackupsSideBySideToTheQuota`, `TestALargeManifestIsCharged` and `TestEntriesThatLeadToNoBackupAreLimited`.
 `TestBackupsSideBySideCannotHideFromTheSumForLong` now commits as the twin does, since the home refuses what it relied on. Its limits are the same.
 
 ## Cost

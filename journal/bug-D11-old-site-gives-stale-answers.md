@@ -16,7 +16,7 @@ A cell that is alone now serves a list of calls, where it used to refuse a list.
 
 Refusing every marked answer under `--site` was rejected: a site that has only been restarted during a cut is current, and must restore.
 
-**Tests.** `node/stale_test.go`.
+**Tests.** `node/tests/olddisks/stale_test.go`.
 
 **Cost.** Up to two more calls for a marked answer. A change that the twin has decided and the restarted home has not heard of can make its listing exit 5 under `--site`, until the link mends.
 Under `--site`, a case that was opened since, with no backup or map change beside it, does not show the site to be old.

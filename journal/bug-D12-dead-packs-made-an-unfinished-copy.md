@@ -16,7 +16,7 @@ without its key, it says yes. `status` and `check` go by the same rule while the
 Ending the lack in the log was rejected. The twin may come back with a commit under way whose packs the site lacks, and only the lack makes that commit fetch them.
 
 ## Test
-`TestR8_ASiteThatLacksOnlyDeadPacksCanBeGivenANewTwin` in `internal/node`, which fails without the fix. Its second half shows that a live pack still counts.
+`TestR8_ASiteThatLacksOnlyDeadPacksCanBeGivenANewTwin` in `internal/node/tests`, which fails without the fix. Its second half shows that a live pack still counts.
 
 ## Cost
 A scan of every catalog's refsets for each such question, and for a tenth of the time while a lack stands and the twin is away.

@@ -25,7 +25,7 @@ A hard link that no backup holds beside a known name is not found. To match it b
 
 ## Tests
 
-`internal/node/case_proof_test.go`, and `TestAnEarlierCopyThatLostItsOriginKeepsACaseOpen` in `cases`.
+`internal/node/tests/changes/case_proof_test.go`, and `TestAnEarlierCopyThatLostItsOriginKeepsACaseOpen` in `cases`.
 
 ## Cost
 

@@ -12,7 +12,7 @@ Fixed. Every removal first gets the current map from cell 0, and a hold, a revoc
 - `settings.Spread` has each catalog cell's leader give the map to every member that it reaches. A revocation or a quota exits 6 without that. A repeated hold takes the unfinished one over, and adds nothing to the trail.
 - `remote.Cluster.Current` gets the map from cell 0 for `check`, `audit`, `case`, `policy`, `quota`, a listing that learns of a newer map, and an ID of an unknown cell. A cell 0 that serves alone answers too, and the client then asks the other site as well.
 
-**Tests.** The `TestR20_` tests in `node/stale_map_test.go` and `settings/current_test.go`.
+**Tests.** The `TestR20_` tests in `node/tests/changes/stale_map_test.go` and `settings/current_test.go`.
 
 **Cost.** An erasure takes one more round trip between the sites, and up to a second more while one cell 0 is silent. A cell that reaches neither cell 0 removes nothing.
 Revocations and quotas exit 6 while any catalog cell of either site is down. The commands above exit 5 with no cell 0 in reach. Four new calls, and `caller` in a change and a redaction.

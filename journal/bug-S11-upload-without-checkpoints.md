@@ -15,7 +15,7 @@ whenever the twin does not answer, since no checkpoint is possible then. A redac
 One timeout was rejected: an honest client takes its checkpoint only after the calls under way, and a large commit can be one of them.
 
 ## Test
-`TestR12_AnUploadThatNeverCheckpointsIsNamedAndEnded` in `internal/node`, which fails without the fix.
+`TestR12_AnUploadThatNeverCheckpointsIsNamedAndEnded` in `internal/node/tests`, which fails without the fix.
 
 ## Cost
 While uploads are open, one call to the twin every 30 seconds, or every upload timeout if that is shorter. A new leader counts from nothing.

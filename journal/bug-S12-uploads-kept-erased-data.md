@@ -16,7 +16,7 @@ Leftovers travel as marks of their own. The sweep spares only those that no eras
 Chunks that an open upload has itself sent or asked for stay while it runs. Its source has that data, and is saving it.
 
 ## Tests
-`TestAHungBackupDoesNotKeepItsErasedParentPastTheDeadline` and `TestAnInterruptedBackupDoesNotSpareWhatAnotherSourceErased` in `internal/node`. Both fail without the fix.
+`TestAHungBackupDoesNotKeepItsErasedParentPastTheDeadline` and `TestAnInterruptedBackupDoesNotSpareWhatAnotherSourceErased` in `internal/node/tests`. Both fail without the fix.
 
 ## Cost
 A backup that runs for 42 hours, by default, after its parent's erasure is ended. Leftovers in packs that were copied from the twin are not spared at that site.

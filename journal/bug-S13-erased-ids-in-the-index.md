@@ -16,7 +16,7 @@ Compacting the ranges of dropped IDs was rejected: IDs are random, so a large er
 saved the refill, and would have confirmed a guess in any small index.
 
 ## Test
-`TestTheIndexsFilesConfirmNoGuess` in `internal/node`, which fails without the fix.
+`TestTheIndexsFilesConfirmNoGuess` in `internal/node/tests`, which fails without the fix.
 
 The script that first showed it proved its search by finding a kept chunk's whole ID, which only the index had. Its replacement searches for any quarter of an ID,
 as shards hold them. That fails on 0.4.0 and passes now.

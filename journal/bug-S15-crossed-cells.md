@@ -16,7 +16,7 @@ tied to a site. With only one cell down the client still changes sites itself, w
 A cell that has restarted and not reached its twin since exchanges nothing with the other site (R16). The restore then still exits 5, and `status` says that some backups cannot be restored for now.
 
 ## Test
-`TestABackupRestoresWithDifferentCellsDownAtEachSite` in `internal/node`, which fails without the fix.
+`TestABackupRestoresWithDifferentCellsDownAtEachSite` in `internal/node/tests`, which fails without the fix.
 
 ## Cost
 A new field in a read's request. Clients of 0.4.0 do not set it, and behave as before.

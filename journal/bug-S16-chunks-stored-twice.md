@@ -19,7 +19,7 @@ the first cannot answer. The index is a hint, so neither can lose data.
   the pointer across cells, and a mistake there frees live data.
 
 ## Tests
-`TestChunksAreKeptOnceWithNodesDownAtBothSites` in `internal/node`, which fails without the fix.
+`TestChunksAreKeptOnceWithNodesDownAtBothSites` in `internal/node/tests`, which fails without the fix.
 
 `TestLaterBackupsConvergeOnOneCopyOfWhatAFaultStoredTwice` needs its fault to store over twenty chunks twice. Its cluster's standby now cannot open. The fault and the assertions are the same.
 

@@ -26,7 +26,7 @@ it reads the shard's table, and remembers that.
 
 ## Tests
 
-`TestR19_` in `internal/node`: a cell that is down, one that starts late, three emptied disks under small and large backups, and a commit that
+`TestR19_` in `internal/node/tests`: a cell that is down, one that starts late, three emptied disks under small and large backups, and a commit that
 outlasts some disks. All fail without the fix. `TestR19_` in `internal/stores/packs` covers removed files, partial shards and merged packs.
 
 ## Cost

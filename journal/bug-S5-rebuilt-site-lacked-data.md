@@ -15,7 +15,7 @@ A pull registered unreadable slots as reclaimed, or registered nothing. The only
 
 ## Tests
 `TestR21_ARebuiltSiteFetchesWhatItsTwinCouldNotGiveAtFirst`, `TestR21_PacksThatNeitherDirectoryHasAreLost` and
-`TestR21_ACheckFetchesChunksThatABackupReachesAndTheSiteDoesNotKeep` in `internal/node`, and `TestR21_ACopyThatLacksChunksGetsThemWhenTheTwinHasThemAgain` in
+`TestR21_ACheckFetchesChunksThatABackupReachesAndTheSiteDoesNotKeep` in `internal/node/tests`, and `TestR21_ACopyThatLacksChunksGetsThemWhenTheTwinHasThemAgain` in
 `internal/stores/repair`. All fail without the fix.
 
 ## Cost

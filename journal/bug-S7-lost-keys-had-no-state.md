@@ -22,7 +22,7 @@ Any failure to read a key was "unavailable". A cell's figures counted only shard
 
 ## Tests
 `TestR21_ALostKeyIsNamedAndHoldsUpNothingElse`, `TestR21_WhatOnlyDeadHostsHadIsLostOnTheOperatorsWord`, `TestKeysThatAwaitTheTwinCountAsMissingShards`, `TestR8_ABackfillEndsThoughAKeyIsLostAtBothSites` and
-`TestR21_ARebuiltSiteFetchesWhatItsTwinCouldNotGiveAtFirst` in `internal/node`. All fail without the fix.
+`TestR21_ARebuiltSiteFetchesWhatItsTwinCouldNotGiveAtFirst` in `internal/node/tests`. All fail without the fix.
 
 ## Cost
 A new table in the catalog. A leader's report asks each node one more question, and waits half a second at most.

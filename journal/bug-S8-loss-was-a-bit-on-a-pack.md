@@ -14,7 +14,7 @@ Losses are sets of slots, and count only if a backup reaches them. The old bit i
 A plain `check` reads the data of a marked backup that looks whole, and takes the mark off if it is. A new leader checks if any backup is marked.
 
 ## Tests
-`TestR21_ALostChunkLeavesItsNeighboursUsable` in `internal/stores/repair`, and `TestR21_WrongMarksComeOffByThemselves` in `internal/node`. Both fail without the fix.
+`TestR21_ALostChunkLeavesItsNeighboursUsable` in `internal/stores/repair`, and `TestR21_WrongMarksComeOffByThemselves` in `internal/node/tests`. Both fail without the fix.
 
 ## Cost
 While any backup is marked, each new leader runs a check. A backup whose tree holds a wrong key is read whole by each.

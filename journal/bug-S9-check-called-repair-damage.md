@@ -13,7 +13,7 @@ A read that meets damage asks for the chunks as a client would, which fails whil
 Mending fails as unavailable for a chunk that is absent here and sound at the twin. The first pass asks about every absent chunk, and not one of each pack.
 
 ## Test
-`TestChunksThatGoMissingDuringACheckAreNotDamage` in `internal/node`, which fails without the fix.
+`TestChunksThatGoMissingDuringACheckAreNotDamage` in `internal/node/tests`, which fails without the fix.
 
 ## Cost
 Damaged chunks are read twice more.

@@ -1,0 +1,184 @@
+//go:build unix
+
+package changes_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// The points at which the link may fail under a commit or a redaction.
+const (
+	beforeTheDecision = iota
+	afterTheDecision
+	beforeTheTwinIsTold
+	crossings
+)
+
+// cutAt runs a change at east, cuts the link at one of its crossings, and returns what each site then lists.
+func cutAt(s *nodetest.Steered, crossing int, change func(context.Context, *client.Client) error) (listed [2][]*client.Listing) {
+	var cut atomic.Bool
+	never := make(chan struct{})
+	s.Steer(func(h *nodetest.HeldCall) error {
+		sent, _ := h.Request.(*catalog.Command)
+		decides := slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil })
+		tells := h.Method == "twin.shred" ||
+			slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetAdopt().GetSettled() != nil })
+		if decides && crossing == afterTheDecision && !cut.Load() {
+			require.NoError(s.T, h.Send())
+		}
+		if decides && crossing < beforeTheTwinIsTold || tells {
+			nodetest.Split(s.Site(0), s.Site(1))
+			cut.Store(true)
+			return h.Until(never)
+		}
+		return h.Send()
+	})
+	require.ErrorIs(s.T, change(s.T.Context(), s.Client("east")), client.Unknown)
+	require.True(s.T, cut.Load())
+	for at := range listed {
+		listed[at] = s.ListedAt(at)
+	}
+	for at, rows := range listed {
+		for _, row := range rows {
+			if !row.Unconfirmed {
+				require.True(s.T, slices.ContainsFunc(listed[1-at], func(other *client.Listing) bool { return other.ID == row.ID }), "only one site lists it")
+			}
+		}
+	}
+	return listed
+}
+
+// mendAfterLosing mends the link, once a site has lost its disks, and returns the backups that both then restore.
+func mendAfterLosing(s *nodetest.Steered, lost int) (ids []client.BackupID) {
+	nodetest.Join(s.Site(0), s.Site(1))
+	if lost >= 0 {
+		s.Halt(s.Site(lost))
+		for _, m := range s.Site(lost) {
+			m.Disk = disktest.New()
+		}
+		s.Boot(s.Site(lost))
+	}
+	s.Steer(nil)
+	time.Sleep(time.Minute)
+	s.Healthy()
+	for at, name := range nodetest.SiteNames {
+		var here []client.BackupID
+		for _, row := range s.ListedAt(at) {
+			require.False(s.T, row.Unconfirmed || row.Copying)
+			require.NoError(s.T, s.ReadAt(name, row.ID))
+			here = append(here, row.ID)
+		}
+		if at > 0 {
+			require.Equal(s.T, ids, here)
+		}
+		ids = here
+	}
+	return ids
+}
+
+func atEachCrossing(t *testing.T, test func(s *nodetest.Steered, crossing, lost int)) {
+	for crossing := range crossings {
+		for lost := -1; lost < len(nodetest.SiteNames); lost++ {
+			t.Run(fmt.Sprintf("crossing %d, site %d lost", crossing, lost), func(t *testing.T) {
+				t.Parallel()
+				nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) { test(s, crossing, lost) })
+			})
+		}
+	}
+}
+
+func rota() client.Input { return client.FromFS(&nodetest.Ward{Files: []string{"notes", "rota"}}) }
+
+func TestR6_ABackupThatWasListedSurvivesTheLossOfEitherSite(t *testing.T) {
+	for name, input := range map[string]func() client.Input{"small": rota, "stream": func() client.Input { return nodetest.Noise(1, 9<<10) }} {
+		t.Run(name, func(t *testing.T) {
+			atEachCrossing(t, func(s *nodetest.Steered, crossing, lost int) {
+				listed := cutAt(s, crossing, func(ctx context.Context, c *client.Client) error {
+					_, err := c.Backup(ctx, input(), client.BackupOptions{Source: "ward"})
+					return err
+				})
+				require.Len(s.T, listed[0], max(crossing-1, 0))
+				require.Len(s.T, listed[1], min(crossing, 1))
+				for at, name := range nodetest.SiteNames {
+					latest, err := s.Client(name).Resolve(s.T.Context(), client.Latest, "ward")
+					if require.Equal(s.T, len(listed[at]) > 0, err == nil, err); err == nil {
+						require.NoError(s.T, s.ReadAt(name, latest))
+					}
+				}
+				kept := mendAfterLosing(s, lost)
+				for _, row := range listed[1] {
+					require.True(s.T, row.Unconfirmed)
+					require.Contains(s.T, kept, row.ID)
+				}
+			})
+		})
+	}
+}
+
+// redactAcrossACut returns the backup that west listed while the link was cut, and the one that both sites have in the end.
+func redactAcrossACut(s *nodetest.Steered, crossing, lost int) (atTwin, kept client.BackupID) {
+	saved, err := s.Client("east").Backup(s.T.Context(), rota(), client.BackupOptions{Source: "ward"})
+	require.NoError(s.T, err)
+	listed := cutAt(s, crossing, func(ctx context.Context, c *client.Client) error {
+		_, _, err := c.Redact(ctx, saved.ID, []string{"notes"})
+		return err
+	})
+	require.Len(s.T, listed[0], 1)
+	require.Len(s.T, listed[1], 1)
+	if crossing > beforeTheDecision {
+		require.True(s.T, listed[1][0].Unconfirmed)
+		require.ErrorIs(s.T, s.ReadAt("west", saved.ID), client.Unavailable)
+	}
+	all := mendAfterLosing(s, lost)
+	require.Len(s.T, all, 1)
+	if all[0] != saved.ID {
+		require.ErrorIs(s.T, s.ReadAt("west", saved.ID), client.NotFound)
+	}
+	return listed[1][0].ID, all[0]
+}
+
+func TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt(t *testing.T) {
+	atEachCrossing(t, func(s *nodetest.Steered, crossing, lost int) {
+		// The test below has the one case in which an unconfirmed copy goes.
+		if atTwin, kept := redactAcrossACut(s, crossing, lost); crossing > afterTheDecision || crossing == afterTheDecision && lost != 1 {
+			require.Equal(s.T, atTwin, kept)
+		}
+	})
+}
+
+func TestKnownBug_L11_TheTwinThatListedAnUnconfirmedCopyLosesItsDisks(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		atTwin, kept := redactAcrossACut(s, afterTheDecision, 1)
+		knowntest.Expect(t, atTwin == kept, "no backup is listed that is never committed")
+	})
+}
+
+// The home is on disks from the middle of a commit that was acknowledged, and its twin is gone.
+func TestR6_AHomeThatRestartsAloneWithholdsNoCommit(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east := s.Site(0)
+		cutAt(s, afterTheDecision, func(ctx context.Context, c *client.Client) error {
+			_, err := c.Backup(ctx, rota(), client.BackupOptions{Source: "ward"})
+			return err
+		})
+		s.Halt(s.Machines)
+		s.Steer(nil)
+		s.BootAndSettle(east)
+		latest, err := s.Client("").Resolve(t.Context(), client.Latest, "ward")
+		require.NoError(t, err)
+		require.NoError(t, s.ReadAt("east", latest))
+	})
+}

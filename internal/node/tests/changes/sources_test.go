@@ -1,0 +1,66 @@
+//go:build unix
+
+package changes_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestR17_ABackupIsComparedWithThoseInTheCellThatItsSourceHadBefore(t *testing.T) {
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		cfg, err := s.Secrets.Client(vault.Identity{Name: "early", Roles: vault.AnyUser, Source: vault.AnySource})
+		require.NoError(t, err)
+		cfg.Map = cfg.Map.CloneVT()
+		cfg.Map.Cells[1].Joining = true // as it was before release 0.3.0 added the cell
+		early, err := client.New(cfg, client.Options{Cache: client.NoCache{}, Network: &s.Network})
+		require.NoError(t, err)
+		defer early.Close()
+		moved := 0
+		for i := range 6 {
+			options := client.BackupOptions{Source: fmt.Sprint("db-", i)}
+			whole, err := early.Backup(t.Context(), nodetest.Noise(1, 9<<10), options)
+			require.NoError(t, err)
+			stub, err := s.Client("").Backup(t.Context(), nodetest.Noise(1, 6), options)
+			require.NoError(t, err)
+			require.EqualValues(t, 9<<10, stub.ShrunkFrom, options.Source)
+			if stub.ID.Cell() != whole.ID.Cell() {
+				moved++
+			}
+		}
+		require.NotZero(t, moved)
+	})
+}
+
+func TestAGlobForSourcesIsFollowedOrRefused(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin := t.Context(), s.Client("")
+		for _, source := range []string{"web1", "web2", "db", "what?"} {
+			s.Save("", source)
+		}
+		for glob, want := range map[string][]string{"web*": {"web1", "web2"}, "{db,web2}": {"web2", "db"}, "what?": {"what?"}} {
+			var sources []string
+			require.NoError(t, admin.Find(ctx, "data", client.FindOptions{Source: glob}, func(l *client.Listing, _ *client.Entry) error {
+				sources = append(sources, l.Source)
+				return nil
+			}))
+			require.Equal(t, want, sources)
+		}
+		for pattern, want := range map[string]vault.Kind{"web?": client.Invalid, "web1,web2": client.Invalid, "[wd]*": client.Invalid, "what?": 0, "later*": 0} {
+			seen, err := admin.Policies(ctx)
+			require.NoError(t, err)
+			rules := &client.PolicyRules{Sources: []string{pattern}, Zone: "UTC", Within: int64(time.Hour), Tiers: []*client.PolicyTier{{}, {}, {}, {}}}
+			_, err = admin.SetPolicy(ctx, seen, "p", rules)
+			require.Equal(t, want, client.KindOf(err), pattern)
+			require.Equal(t, want, client.KindOf(admin.SetQuota(ctx, client.Quota{Sources: pattern, Bytes: 1 << 30})), pattern)
+			time.Sleep(time.Minute) // the change takes effect, and moves the revision
+		}
+	})
+}

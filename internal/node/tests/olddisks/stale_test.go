@@ -1,0 +1,102 @@
+package olddisks_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// restartCutOff starts east on images of whole machines, which no mark can show to be old, out of west's reach.
+func restartCutOff(s *nodetest.Steered, since func()) {
+	east := s.Site(0)
+	images := images(s.Cluster, east)
+	s.Healthy()
+	since()
+	s.PutBack(east, images)
+	s.Prepare(east)
+	nodetest.Split(east, s.Site(1))
+	s.Run(east)
+	time.Sleep(20 * time.Second)
+}
+
+// someClients returns enough clients that some will start at each site.
+func someClients(s *nodetest.Steered) (all []*client.Client) {
+	for range 12 {
+		all = append(all, s.Client(""))
+	}
+	return all
+}
+
+func TestR16_AClientTakesTheCurrentSitesAnswer(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, monday := t.Context(), s.Save("east", "wal")
+		var tuesday, other client.BackupID
+		restartCutOff(s, func() {
+			tuesday, other = s.Save("east", "wal"), s.Save("east", "other")
+			_, err := s.Client("").HoldSources(ctx, "wal", "court", "an order")
+			require.NoError(t, err)
+		})
+		stream := nodetest.Collect(t, s.Client("west").Backups(ctx, client.ListOptions{Details: true}))[0].Details.Top
+		questions := []func(*client.Client) (right bool, _ error){
+			func(c *client.Client) (bool, error) {
+				id, err := c.Resolve(ctx, client.Latest, "wal")
+				return id == tuesday, err
+			},
+			func(c *client.Client) (bool, error) {
+				id, err := c.Resolve(ctx, other.String()[:8], "")
+				return id == other, err
+			},
+			func(c *client.Client) (bool, error) {
+				newest, err := c.Newest(ctx, client.NewestOptions{Source: "other", Stream: stream})
+				return err == nil && newest.ID == other, err
+			},
+			func(c *client.Client) (bool, error) {
+				holds, err := c.SourceHolds(ctx)
+				return len(holds) == 1, err
+			},
+		}
+		for i, ask := range questions {
+			for _, c := range someClients(s) {
+				right, err := ask(c)
+				require.NoError(t, err, i)
+				require.True(t, right, i)
+			}
+			_, err := ask(s.Client("east"))
+			require.ErrorIs(t, err, client.Unavailable, i)
+		}
+		require.NoError(t, s.ReadAt("east", monday))
+
+		s.Halt(s.Site(1)[3:]) // the rest have no leader, and still know more
+		time.Sleep(nodetest.SettleTime)
+		_, err := questions[0](s.Client(""))
+		require.ErrorIs(t, err, client.Unavailable)
+
+		s.Halt(s.Site(1)[:3])
+		_, err = questions[2](s.Client(""))
+		require.ErrorIs(t, err, client.NotFound)
+		require.ErrorContains(t, err, "the other site was not heard")
+	})
+}
+
+func TestR16_ASiteThatHasForgottenALockDoesNotListItsBackupAsUnlocked(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, locked, untouched := t.Context(), s.Save("east", "records"), s.Save("east", "other")
+		restartCutOff(s, func() {
+			_, err := s.Client("").Lock(ctx, locked, client.Span{Years: 7})
+			require.NoError(t, err)
+		})
+		for _, c := range someClients(s) {
+			listing, err := c.Describe(ctx, locked)
+			require.NoError(t, err)
+			require.NotZero(t, listing.LockedUntil)
+		}
+		_, err := s.Client("east").Describe(ctx, locked)
+		require.ErrorIs(t, err, client.Unavailable)
+		_, err = s.Client("east").Describe(ctx, untouched)
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,103 @@
+//go:build unix
+
+package shapes_test
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// addCell returns the machines of a second cell, which do not run yet.
+func addCell(s *nodetest.Steered) (east, west []*nodetest.Machine) {
+	added := reshape(s, withNodes(s, withNodes(s, new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes))
+	return added[:config.MinCellNodes], added[config.MinCellNodes:]
+}
+
+func TestR8_ASiteThatIsLostWhileACellIsAddedCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id, east := s.Save("east", "records"), s.Site(0)
+		_, west := addCell(s)
+		s.BootAndSettle(west)
+		s.Halt(east)
+		time.Sleep(nodetest.SettleTime)
+		change := withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 0, 0, config.MinCellNodes)
+		s.Boot(reshape(s, withNodes(s, change, 0, 1, config.MinCellNodes)))
+		s.Healthy()
+		require.NoError(t, s.ReadAt("east", id))
+	})
+}
+
+// The first cell restarts meanwhile, and so runs no job that waits for word from every cell.
+func TestNodesOfANewCellThatNeverRanCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		first := slices.Clone(s.Machines)
+		east, west := addCell(s)
+		s.Halt(first)
+		s.BootAndSettle(slices.Concat(first, east[1:], west[1:]))
+		for _, dead := range []*nodetest.Machine{east[0], west[0]} {
+			s.Boot(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{uint32(dead.Config.ID)}}, dead.Config.Self().SiteID(), 1, 1)))
+		}
+		s.Healthy()
+		_, err := s.Client("").GC(t.Context())
+		require.NoError(t, err)
+	})
+}
+
+func TestACellThatWaitsForAHostFailsNoCommandAndPutsNoDataAtRisk(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east, west := addCell(s)
+		s.BootAndSettle(slices.Concat(east[1:], west))
+		for range 30 { // each client starts at a cell of its own choice
+			_, err := s.Client("").Shape(t.Context())
+			require.NoError(t, err)
+		}
+		status, err := s.Client("").Status(t.Context())
+		require.NoError(t, err)
+		require.False(t, status.Healthy)
+		require.True(t, status.Writable)
+		require.False(t, status.Advice.AtRisk, status.Advice.Risk)
+	})
+}
+
+func TestAConfigLearnsOfNodesThatReplaceItsOwn(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir() + "/client.json"
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		cfg, err := s.Secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
+		require.NoError(t, err)
+		require.NoError(t, cfg.Save(path))
+		withoutCache := func() *client.Client {
+			cfg, err := config.LoadClient(path)
+			require.NoError(t, err)
+			made, err := client.New(cfg, client.Options{Cache: client.NoCache{}, Network: &s.Network})
+			require.NoError(t, err)
+			s.Clients = append(s.Clients, made)
+			return made
+		}
+		id, east, west := s.Save("east", "records"), s.Site(0), s.Site(1)
+		s.Halt(east)
+		time.Sleep(nodetest.SettleTime)
+		s.Boot(reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 0, 0, config.MinCellNodes)))
+		s.Healthy()
+		user := withoutCache()
+		_, err = user.Shape(t.Context())
+		require.NoError(t, err)
+		_, err = user.RenewIfDue(t.Context(), path)
+		require.NoError(t, err)
+
+		s.Halt(west)
+		require.NoError(t, withoutCache().WriteTar(t.Context(), io.Discard, id, client.ReadOptions{}, nil))
+	})
+}

@@ -1,0 +1,179 @@
+//go:build unix
+
+package shapes_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/node"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
+)
+
+// Each archive is a stopped development cluster that a release wrote, with secrets
+// that guard nothing else. None ever changes: every later release must open them.
+func TestTheReleasesStoresOpenWhole(t *testing.T) {
+	t.Run("release 0.1.0", func(t *testing.T) {
+		openStore(t, "store-v1.tar.gz", "7c9be63d89d9d9b316e417c745030000", []string{"locked", "held", "plain"}, func(*client.Client) {})
+	})
+	t.Run("with shared packs, a quota and a case", func(t *testing.T) {
+		openStore(t, "store-v1-second.tar.gz", "a6a3bd784e5230b046b5bfc945030000", []string{"held", "plain", "locked"}, func(c *client.Client) {
+			require.Equal(t, packOfOwnFile(t, c, "locked"), packOfOwnFile(t, c, "plain"))
+			used, err := c.Usage(t.Context(), "plain")
+			require.NoError(t, err)
+			require.Equal(t, &client.Usage{Quota: 1 << 30, Bytes: 10997, Backups: 1}, used)
+			open, err := c.Case(t.Context(), "DSR-1")
+			require.NoError(t, err)
+			var holders []string
+			for found, err := range c.Search(t.Context(), open.Paths, open.Sources) {
+				require.NoError(t, err)
+				require.Empty(t, found.Unreadable)
+				holders = append(holders, found.Backup.Source)
+			}
+			require.Equal(t, []string{"locked"}, holders)
+		})
+	})
+	// Its small packs have been merged, and the erased backup's slots wiped. Part of its state is in tables, and the rest in the log.
+	t.Run("release 0.4.0", func(t *testing.T) {
+		sources := []string{"locked", "member-4", "member-8", "member-2", "member-6", "member-3", "member-7", "member-5", "member-1",
+			"held", "plain", "redacted", "wide", "wide"}
+		openStore(t, "store-0.4.0.tar.gz", "ff2d73c36b74cbf752e3eecb45030000", sources, func(c *client.Client) {
+			groups := map[vault.PackID]bool{}
+			for _, member := range sources[1:9] {
+				groups[packOfOwnFile(t, c, member)] = true
+			}
+			require.Less(t, len(groups), 8, "some of the members were committed in one group")
+			requireRedacted(t, c, "d03aa8a7a3c7916a9fe3eecb45030000", "DSR-1")
+			status, err := c.Status(t.Context())
+			require.NoError(t, err)
+			require.NotNil(t, status.Rehearsal)
+			backUpOnACountedParent(t, c)
+			checks, err := c.Check(t.Context(), true)
+			require.NoError(t, err)
+			require.Equal(t, []client.SiteCheck{{Site: checks[0].Site, Backups: uint64(len(sources))}}, checks)
+		})
+	})
+}
+
+func requireRedacted(t *testing.T, c *client.Client, originalID, reference string) {
+	original, err := vault.ParseBackupID(originalID)
+	require.NoError(t, err)
+	require.ErrorIs(t, c.Read(t.Context(), original, client.ReadOptions{}, nil), client.NotFound)
+	_, err = c.Receipt(t.Context(), original)
+	require.NoError(t, err)
+	closed, err := c.Case(t.Context(), reference)
+	require.NoError(t, err)
+	require.Equal(t, "closed", closed.State())
+}
+
+// backUpOnACountedParent adds a backup to the source whose refset counts its uses, reads it and erases it again.
+func backUpOnACountedParent(t *testing.T, c *client.Client) {
+	want, dir := storedFiles("wide"), t.TempDir()
+	want["own"] = "changed"
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "copies"), 0o700))
+	for path, content := range want {
+		if content != "" {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, path), []byte(content), 0o600))
+		}
+	}
+	saved, err := c.Backup(t.Context(), client.Paths(dir), client.BackupOptions{Source: "wide"})
+	require.NoError(t, err)
+	require.Equal(t, want, nodetest.ContentsOf(t, c, saved.ID))
+	_, err = c.Erase(t.Context(), saved.ID)
+	require.NoError(t, err)
+}
+
+// storedFiles returns what a source's backups hold in every archive. Folders are empty strings.
+func storedFiles(source string) map[string]string {
+	var shared strings.Builder
+	for line := 1; line <= 3000; line++ {
+		fmt.Fprintln(&shared, line)
+	}
+	files := map[string]string{"": "", "own": "only in " + source + "\n", "shared": shared.String()}
+	if source == "wide" {
+		files["copies"] = ""
+		for i := 1; i <= 4000; i++ {
+			files[fmt.Sprint("copies/", i)] = "copy\n"
+		}
+	}
+	return files
+}
+
+// openStore checks at each site the backups that every archive has, and then what else it holds.
+func openStore(t *testing.T, archive, erasedID string, oldestFirst []string, more func(*client.Client)) {
+	dir, network := t.TempDir(), &testnet.Memory{}
+	out, err := exec.Command("/bin/sh", "-c", `PATH="$PATH:/usr/bin:/bin" tar -xzf "testdata/$1" -C "$0"`, dir, archive).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for _, path := range configs {
+		cfg, err := config.LoadNode(path)
+		require.NoError(t, err)
+		cfg.Dev = false
+		running.Go(func() {
+			assert.NoError(t, node.RunOn(ctx, cfg, node.Host{FS: vfs.Default, Network: network, Logger: slog.New(slog.DiscardHandler)}))
+		})
+	}
+	secrets, err := config.LoadCluster(filepath.Join(dir, "dev-cluster.json"))
+	require.NoError(t, err)
+	credential, err := secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
+	require.NoError(t, err)
+	erased, err := vault.ParseBackupID(erasedID)
+	require.NoError(t, err)
+
+	for _, site := range []string{"east", "west"} {
+		c, err := client.New(credential, client.Options{Site: site, Cache: client.NoCache{}, Network: network})
+		require.NoError(t, err)
+		defer c.Close()
+		require.NoError(t, c.WaitHealthy(ctx, 3*time.Minute))
+		var sources []string
+		for listed, err := range c.List(ctx, "") {
+			require.NoError(t, err)
+			sources = append(sources, listed.Source)
+			require.Equal(t, storedFiles(listed.Source), nodetest.ContentsOf(t, c, listed.ID))
+			if !slices.Contains([]string{"plain", "redacted", "wide"}, listed.Source) {
+				_, err := c.Erase(ctx, listed.ID)
+				require.ErrorIs(t, err, client.Locked)
+			}
+		}
+		require.Equal(t, oldestFirst, sources)
+		require.ErrorIs(t, c.Read(ctx, erased, client.ReadOptions{}, nil), client.NotFound)
+		more(c)
+	}
+}
+
+func packOfOwnFile(t *testing.T, c *client.Client, source string) (pack vault.PackID) {
+	for listed, err := range c.List(t.Context(), source) {
+		require.NoError(t, err)
+		require.NoError(t, c.Read(t.Context(), listed.ID, client.ReadOptions{}, func(e *client.Entry, _ io.Reader) error {
+			if e.Path == "own" {
+				pack = e.Content.Extents[0].Ref.Pack
+			}
+			return nil
+		}))
+	}
+	require.NotZero(t, pack)
+	return pack
+}

@@ -1,0 +1,62 @@
+package shapes_test
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// The readers have the old map, and reach every node. One of them is in mid-restore throughout.
+func TestR8_AReplacedSiteThatStillRunsRestoresNoErasedBackup(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, old, west, id := t.Context(), slices.Clone(s.Site(0)), s.Site(1), s.Save("east", "records")
+		reader, admin := s.Client("east"), s.Client("west")
+		require.NoError(t, reader.WriteTar(ctx, io.Discard, id, client.ReadOptions{}, nil))
+		reading, resume, read := make(chan struct{}), make(chan struct{}), make(chan error)
+		slow, lister, begun := s.Client("east"), s.Client("east"), sync.OnceFunc(func() { close(reading) })
+		go func() {
+			read <- slow.Read(ctx, id, client.ReadOptions{}, func(_ *client.Entry, content io.Reader) error {
+				begun()
+				<-resume
+				_, err := io.Copy(io.Discard, content)
+				return err
+			})
+		}()
+		<-reading
+		nodetest.Split(old, west)
+		time.Sleep(time.Minute)
+
+		change := &client.Reshaping{Lost: true, WholeSite: true}
+		for i := range old {
+			name := fmt.Sprint("new-", i)
+			change.Add = append(change.Add, &site.Node{Id: uint32(len(s.Machines) + 1 + i), Name: name, Address: name + ":1"})
+		}
+		var err error
+		s.Secrets.Map, err = admin.Reshape(ctx, change)
+		require.NoError(t, err)
+		for i, n := range change.Add {
+			cfg, err := s.Secrets.Node(n.NodeID(), "/data")
+			require.NoError(t, err)
+			s.Machines[i] = &nodetest.Machine{Config: cfg, Disk: disktest.New()}
+		}
+		defer s.Halt(old)
+		s.Boot(s.Site(0))
+		s.Healthy()
+		_, err = s.Client("").Erase(ctx, id)
+		require.NoError(t, err)
+		close(resume)
+		require.Error(t, <-read)
+		require.ErrorIs(t, reader.WriteTar(ctx, io.Discard, id, client.ReadOptions{}, nil), client.NotFound)
+		require.Empty(t, nodetest.Collect(t, lister.List(ctx, "")))
+	})
+}

@@ -1,0 +1,140 @@
+//go:build unix
+
+package stalls_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func eastsLeader(s *nodetest.Steered) *nodetest.Machine {
+	status, err := s.Client("west").Status(s.T.Context())
+	require.NoError(s.T, err)
+	require.Len(s.T, status.Sites[0].Leaders, 1)
+	return s.Machines[slices.IndexFunc(s.Machines, func(m *nodetest.Machine) bool { return m.Config.Self().Name == status.Sites[0].Leaders[0] })]
+}
+
+func TestALeaderThatCannotReachTheTwinStepsAsideAndStatusSaysSo(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin := t.Context(), s.Client("east")
+		s.SetPolicy(time.Hour, 7)
+		leader := eastsLeader(s)
+		nodetest.Split([]*nodetest.Machine{leader}, s.Site(1))
+		id := s.Save("east", "db")
+		time.Sleep(time.Minute)
+		found, err := admin.Describe(ctx, id)
+		require.NoError(t, err)
+		require.NotZero(t, found.LockedUntil)
+		require.NotSame(t, leader, eastsLeader(s))
+		status, err := s.Client("west").Status(ctx)
+		require.NoError(t, err)
+		require.False(t, status.Healthy)
+		require.Contains(t, strings.Join(status.Problems, "\n"), leader.Config.Self().Name+": It cannot reach the other site")
+
+		nodetest.Join([]*nodetest.Machine{leader}, s.Site(1))
+		s.Healthy()
+	})
+}
+
+func TestALeaderStaysWhileItsWholeSiteIsCutOff(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		leader := eastsLeader(s)
+		nodetest.Split(s.Site(0), s.Site(1))
+		time.Sleep(time.Minute)
+		nodetest.Join(s.Site(0), s.Site(1))
+		time.Sleep(time.Minute)
+		require.Same(t, leader, eastsLeader(s))
+	})
+}
+
+func TestTwoNodesThatAreCutOffFailNoChange(t *testing.T) {
+	for _, from := range []string{"their cell", "the twin"} {
+		t.Run("from "+from, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				var ids []client.BackupID
+				for i := range 24 {
+					ids = append(ids, s.Save(nodetest.SiteNames[i%2], fmt.Sprint("db-", i)))
+				}
+				east := s.Site(0)
+				if from == "the twin" {
+					nodetest.Split(east[1:3], s.Site(1))
+				} else {
+					nodetest.Split(east[1:3], slices.Concat(east[:1], east[3:]))
+				}
+				time.Sleep(20 * time.Second)
+				var holding sync.WaitGroup
+				for _, id := range ids {
+					officer := s.Client("")
+					holding.Go(func() {
+						_, err := officer.Hold(t.Context(), id, "inquest", "the coroner")
+						assert.NoError(t, err)
+					})
+				}
+				holding.Wait()
+			})
+		})
+	}
+}
+
+func TestCleanupEndsThoughAFollowerIsCutFromItsLeader(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id, leader := s.Save("east", "db"), eastsLeader(s)
+		follower := s.Site(0)[(slices.Index(s.Site(0), leader)+1)%len(s.Site(0))]
+		nodetest.Split([]*nodetest.Machine{leader}, []*nodetest.Machine{follower})
+		time.Sleep(8 * time.Second)
+		_, err := s.Client("west").Erase(t.Context(), id)
+		require.NoError(t, err)
+		for _, asked := range s.Site(0) {
+			network := &nodetest.NarrowNetwork{Network: &s.Network}
+			network.Only.Store(&asked.Config.Self().Address)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			_, err = s.ClientOn("east", network).GC(ctx)
+			require.NoError(t, ctx.Err(), "it neither finished nor failed")
+			cancel()
+			require.Contains(t, []client.Kind{0, client.Unavailable}, client.KindOf(err))
+		}
+	})
+}
+
+func TestANodeThatLosesItsCellMidwayRefusesNothingForIt(t *testing.T) {
+	for _, lasts := range []time.Duration{time.Second, 5 * time.Second, 12 * time.Second} {
+		t.Run(lasts.String(), func(t *testing.T) { loseTheCellMidway(t, lasts) })
+	}
+}
+
+// loseTheCellMidway has the follower that drives a hold fail to read its cell's clocks, and cuts it from its leader for a time.
+func loseTheCellMidway(t *testing.T, lasts time.Duration) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id, leader := s.Save("east", "db"), eastsLeader(s)
+		follower := s.Site(0)[(slices.Index(s.Site(0), leader)+1)%len(s.Site(0))]
+		network := &nodetest.NarrowNetwork{Network: &s.Network}
+		network.Only.Store(&follower.Config.Self().Address)
+		var once sync.Once
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.From != follower || h.Method != "twin.clock" {
+				return h.Send()
+			}
+			once.Do(func() {
+				network.Only.Store(nil)
+				nodetest.Split([]*nodetest.Machine{leader}, []*nodetest.Machine{follower})
+				time.AfterFunc(lasts, func() { nodetest.Join([]*nodetest.Machine{leader}, []*nodetest.Machine{follower}) })
+			})
+			return vault.Errorf(vault.Unavailable, "lost")
+		})
+		_, err := s.ClientOn("east", network).Hold(t.Context(), id, "inquest", "the coroner")
+		require.NoError(t, err)
+		require.Nil(t, network.Only.Load(), "the follower drove the first try")
+	})
+}

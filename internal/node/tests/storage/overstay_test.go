@@ -1,0 +1,120 @@
+package storage_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestR12_AnUploadThatNeverCheckpointsIsNamedAndEnded(t *testing.T) {
+	for _, obeys := range []bool{true, false} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			erased := o.Save(nodetest.Noise(1, 64<<10), client.BackupOptions{Source: "records"})
+			h, done := o.ByHand(nodetest.MachineNamed("laptop"))
+			defer done()
+			h.Begin()
+			ctx, cancel := context.WithTimeout(o.Ctx, 10*time.Minute)
+			defer cancel()
+			go func() {
+				for pace.Sleep(ctx, 2*time.Second) {
+					_, _ = api.Renew.Call(ctx, h.Route, &api.RenewRequest{Upload: h.Begun.Upload, Checkpoint: obeys})
+				}
+			}()
+			_, err := o.Erase(o.Ctx, erased)
+			require.NoError(o, err)
+			collected := make(chan error, 1)
+			go func() { _, err := o.GC(ctx); collected <- err }()
+
+			time.Sleep(time.Minute)
+			status, err := o.Status(o.Ctx)
+			require.NoError(o, err)
+			require.NoError(o, <-collected)
+			require.Equal(o, !obeys, strings.Contains(strings.Join(status.Warnings, " "), `source "laptop"`), status.Warnings)
+			time.Sleep(2 * time.Minute)
+			_, err = api.Renew.Call(ctx, h.Route, &api.RenewRequest{Upload: h.Begun.Upload})
+			require.Equal(o, obeys, err == nil, err)
+		})
+	}
+}
+
+func TestAHungBackupDoesNotKeepItsErasedParentPastTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const deadline = 3 * time.Minute
+		c := nodetest.NewClusterOf(t, nodetest.Shape{Deadline: deadline})
+		defer c.Close()
+		time.Sleep(nodetest.SettleTime)
+		parent := c.SaveVictim("db").ID
+		dump, input := io.Pipe()
+		ended := make(chan error, 1)
+		go func() {
+			_, err := c.Client("").Backup(t.Context(), client.Stream("data", dump), client.BackupOptions{Source: "db"})
+			ended <- err
+		}()
+		time.Sleep(5 * time.Second)
+		_, err := c.Client("").Erase(t.Context(), parent)
+		require.NoError(t, err)
+		time.Sleep(deadline)
+		stored, _ := storedBytes(c)
+		require.NoError(t, input.Close())
+		err = <-ended
+		require.Zero(t, stored)
+		require.Error(t, err)
+	})
+}
+
+func TestAnInterruptedBackupDoesNotSpareWhatAnotherSourceErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.NewClusterOf(t, nodetest.Shape{CleanupInterval: 5 * time.Second})
+		defer c.Close()
+		time.Sleep(nodetest.SettleTime)
+		interrupt(c, "one", 1, true)
+		before, _ := storedBytes(c)
+		saved, err := c.Client("").Backup(t.Context(), nodetest.Noise(1, 2<<20), client.BackupOptions{Source: "two"})
+		require.NoError(t, err)
+		require.Less(t, saved.NewBytes, uint64(1<<19), "the two share their chunks")
+		_, err = c.Client("").Erase(t.Context(), saved.ID)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Minute)
+		after, _ := storedBytes(c)
+		for at := range after {
+			require.InDelta(t, before[at]-2<<20, after[at], 1<<18, "the rest is still spared")
+		}
+	})
+}
+
+func TestTheIndexsFilesConfirmNoGuess(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		text := []byte("patient 4711: result positive")
+		o.Save(client.Stream("note", bytes.NewReader(text)), client.BackupOptions{Source: "patient"})
+		time.Sleep(time.Minute)
+		key := chunk.NewCodec(o.Cluster.Machines[0].Config.DedupSecret).Key(text)
+		id, tables := key.ID(), 0
+		for _, m := range o.Cluster.Machines {
+			const dir = "/data/index/entries"
+			names, err := m.Disk.List(dir)
+			require.NoError(o, err)
+			for _, name := range names {
+				file, err := m.Disk.Open(dir + "/" + name)
+				require.NoError(o, err)
+				raw, err := io.ReadAll(file)
+				require.NoError(o, err)
+				require.NoError(o, file.Close())
+				require.False(o, bytes.Contains(raw, id[4:]), name)
+				tables += strings.Count(name, ".sst")
+			}
+		}
+		require.NotZero(o, tables)
+	})
+}
