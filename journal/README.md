@@ -92,7 +92,194 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Runtime tricks](runtime-tricks.md) | Each was taken out in turn. Only the timer slack and Pebble's test-only scheduler paid, and stay. | |
 | [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |
 | [Simulation](simulation.md) | Whole nodes run on simulated time under the history check, and a model checks cleanup. | |
+| [The wider simulation](wider-simulation.md) | Old, empty and returning disks in part of a cell, and every seed that failed. | |
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
 | [Timing every command](command-times.md) | Which commands grew with the store, and what was done. | |
 | [The figures of 0.3.0](figures-0.3.0.md) | That release's measurements, with their aims, seeds and misses. | By [today's figures](../docs/figures.md) |
+
+## Bugs
+
+One file for each bug of 0.4.0, and for each that was found in its fixes: how it showed, the cause, the fix, the test and the cost.
+
+### Old, empty and mistaken disks
+
+| ID | Bug | State |
+| --- | --- | --- |
+| D1 | [A decision was matched to an intent by its number](bug-D1-decision-by-number.md) | Fixed |
+| D1 | [Nothing stood behind the protocol when it removed a locked backup](bug-D1-last-guard-for-locks.md) | Fixed |
+| D2 | [One node that kept running vouched for a cell that had lost part of its log](bug-D2-running-node-vouched.md) | Fixed |
+| D3 | [A node with a history that its cell had given up was let back in](bug-D3-abandoned-history.md) | Fixed |
+| D4 | [Two cells whose disks were not mounted started afresh](bug-D4-empty-cells-start-afresh.md) | Fixed |
+| D5 | [A start on old data destroyed the keys of later backups](bug-D5-old-data-destroys-keys.md) | Fixed |
+| D6 | [Starting a running node again zeroed part of its log](bug-D6-second-start-corrupts-log.md) | Fixed |
+| D7 | [The previous release started on upgraded folders](bug-D7-old-release-on-new-folders.md) | Fixed |
+| D8 | [A replacement shut out the only whole copy](bug-D8-replace-drops-last-copy.md) | Fixed |
+| D9 | [An empty twin opened a site that its marks had closed](bug-D9-empty-twin-opens-old-site.md) | Fixed |
+| D10 | [A replaced site that still ran restored erased backups](bug-D10-replaced-site-restores-erased.md) | Fixed |
+| D11 | [A site alone on old disks gave an old `latest`, short listings and exit 4](bug-D11-old-site-gives-stale-answers.md) | Fixed |
+| D12 | [A site that lost nothing called itself an unfinished copy](bug-D12-dead-packs-made-an-unfinished-copy.md) | Fixed |
+| D13 | [A cell that was half added stopped cleanup and `site replace` for good](bug-D13-half-added-cell.md) | Fixed |
+| D14 | [One backup with a long history kept its home from ever catching up](bug-D14-long-history.md) | Fixed |
+| D15 | [A forced start that was begun could be neither finished nor given up](bug-D15-half-forced-start.md) | Fixed |
+| D16 | [An erasure was acknowledged while running nodes held its key](bug-D16-erasure-acknowledged-before-wipe.md) | Fixed |
+| D17 | [A home that was alone said "no backup was made" of one that was committed](bug-D17-commit-denied-by-old-home.md) | Fixed |
+| D18 | [A site that was catching up listed as `committed` what it could not restore](bug-D18-site-lists-what-it-has-not-copied.md) | Fixed |
+| D19 | [A cell with exactly three replaced voters never started from old disks](bug-D19-three-replaced-voters.md) | Fixed |
+| D20 | [A current learner kept a lone site from electing a leader](bug-D20-current-learner.md) | Fixed |
+| D21 | [A second cluster, or a second cell, took over folders in use](bug-D21-folders-taken-over.md) | Fixed |
+| D22 | [A client that lost its cache could not find replaced sites](bug-D22-lost-cache-strands-client.md) | Fixed |
+| D23 | [Commands failed at random while a new cell waited for a host](bug-D23-waiting-cell-fails-commands.md) | Fixed |
+| D26 | [A redaction could be confirmed while the twin had lost the copy's key](bug-D26-redacted-copy-key-at-one-site.md) | Fixed |
+
+### Two whole copies, and space
+
+| ID | Bug | State |
+| --- | --- | --- |
+| S1 | [Compaction wrote files longer than the loader read](bug-S1-segment-outgrew-its-reader.md) | Fixed |
+| S2 | [Repair overwrote whole shards with partial ones](bug-S2-repair-overwrote-pieces.md) | Fixed |
+| S3 | [A backup was acknowledged while its older chunks were at one site](bug-S3-saved-at-one-site.md) | Fixed |
+| S4 | [Repair gave up dead chunks, and a later backup reused them](bug-S4-given-up-chunks-reused.md) | Fixed |
+| S5 | [A rebuilt site gave up on chunks, and was healthy](bug-S5-rebuilt-site-lacked-data.md) | Fixed |
+| S6 | [Backups were confirmed into a key file or log that had been removed](bug-S6-removed-files-go-unnoticed.md) | Fixed |
+| S7 | [Lost keys had no state](bug-S7-lost-keys-had-no-state.md) | Partly fixed |
+| S8 | [One lost chunk counted against a whole merged pack](bug-S8-loss-was-a-bit-on-a-pack.md) | Fixed |
+| S9 | [`check --read-data` called data under repair damaged](bug-S9-check-called-repair-damage.md) | Fixed |
+| S10 | [Erased chunks stayed on disk beside lost ones](bug-S10-dead-bytes-beside-lost-chunks.md) | Fixed |
+| S11 | [One upload that never took a checkpoint stopped cleanup](bug-S11-upload-without-checkpoints.md) | Fixed |
+| S12 | [A hung or interrupted backup kept erased data past the deadline](bug-S12-uploads-kept-erased-data.md) | Fixed |
+| S13 | [An erased chunk's ID stayed in the index's files](bug-S13-erased-ids-in-the-index.md) | Fixed |
+| S14 | [Chunks under repair counted as nothing](bug-S14-chunks-under-repair-counted-as-nothing.md) | Fixed |
+| S15 | [With different cells down at each site, a restore failed](bug-S15-crossed-cells.md) | Partly fixed |
+| S16 | [Chunks were stored twice for as long as a lock lasted](bug-S16-chunks-stored-twice.md) | Partly fixed |
+| S17 | [A bad sector in the table of places kept a node down](bug-S17-bad-sector-in-places.md) | Fixed |
+
+### Locks, refusals, erasure, retention and listings
+
+| ID | Bug | State |
+| --- | --- | --- |
+| L1 | [A late copy of a request acted after its answer](bug-L1-late-copies.md) | Fixed |
+| L2 | [Replacing a policy expired what both the old and the new one kept](bug-L2-policy-swap.md) | Fixed |
+| L3 | [A shrunk backup expired the only whole one](bug-L3-shrunk-displaces-whole.md) | Fixed |
+| L4 | [`erase PREFIX --source` erased another backup, or called an unfinished erasure complete](bug-L4-prefix-with-source.md) | Fixed |
+| L5 | [A case closed while its file could still be restored](bug-L5-case-closes-over-a-file.md) | Fixed |
+| L6 | [A case closed over a small backup that was running](bug-L6-case-closes-over-small-backup.md) | Fixed |
+| L7 | [Erased bytes came out after the acknowledgement](bug-L7-bytes-after-erasure.md) | Fixed |
+| L8 | [The client's clock shortened a lock given in months](bug-L8-months-by-client-clock.md) | Fixed |
+| L9 | [A waiting policy never started after a rebuild](bug-L9-policy-waits-on-lost-log.md) | Fixed |
+| L10 | [A policy's lock went to the wrong backup, or came an hour late](bug-L10-policy-lock-misplaced-or-late.md) | Fixed |
+| L11 | [A cut in mid-redaction split the listings, and a committed copy could vanish](bug-L11-redaction-splits-listings.md) | Partly fixed |
+| L12 | [An uncommitted backup was listed, served as `latest`, and then vanished](bug-L12-uncommitted-backup-listed.md) | Fixed |
+| L13 | [Holds on sources, cases and policies changed with no audit entry, or at one site only](bug-L13-interrupted-changes.md) | Partly fixed |
+| L14 | [Restores and expiries were missing from the trail after a site's loss](bug-L14-trail-loses-restores.md) | Fixed |
+| L15 | [Exit 8 was given for an erasure that was done](bug-L15-denied-repeat.md) | Fixed |
+| L16 | [Beside a redaction, `list` had both backups and `find` searched neither](bug-L16-listing-beside-redaction.md) | Fixed |
+| L17 | [`find` missed a backup of the very file or folder that was sought](bug-L17-find-misses-the-top.md) | Fixed |
+| L18 | [A restore returned an open case's files without naming the case](bug-L18-restore-hides-open-case.md) | Fixed |
+| L19 | [`--at DATE` lost the day's last hour where summer time starts at midnight](bug-L19-day-cut-short.md) | Fixed |
+| L20 | [A shorter lock exited 0](bug-L20-shorter-lock-exits-0.md) | Fixed |
+| L21 | [A redaction exited 3 for a hold that had been released](bug-L21-redaction-refused-for-released-hold.md) | Fixed |
+| L22 | [An emptied copy kept labels that named the patient](bug-L22-emptied-copy-keeps-labels.md) | Fixed |
+| L23 | [The shrunk mark was missed in a cell that 0.3.0 added](bug-L23-shrunk-mark-after-upgrade.md) | Fixed |
+| L24 | [Clocks that were slewed fast shortened locks and leases](bug-L24-slewed-clocks.md) | Fixed |
+| L25 | [A glob for sources matched nothing, and exited 0](bug-L25-globs-match-nothing.md) | Fixed |
+
+### The user's files
+
+| ID | Bug | State |
+| --- | --- | --- |
+| C1 | [A rollback of /home deleted the rest of the machine](bug-C1-destination-above-top.md) | Fixed |
+| C2 | [A backup during one long write stayed wrong in every later one](bug-C2-long-write-stays-stale.md) | Fixed |
+| C3 | [A rollback removed files that the backup had left out](bug-C3-delete-removed-what-was-left-out.md) | Fixed |
+| C4 | [A backup saved an unfinished restore, and became the latest](bug-C4-unfinished-restore-saved.md) | Fixed |
+| C5 | [Two spellings were taken for two files, or one for another](bug-C5-folded-case.md) | Fixed |
+| C6 | [A restore without --overwrite replaced files](bug-C6-replaced-without-overwrite.md) | Fixed |
+| C7 | [A second restore emptied a running one](bug-C7-second-restore-empties-first.md) | Fixed |
+| C8 | [A rollback turned a link such as /lib into a folder](bug-C8-link-replaced-by-folder.md) | Fixed |
+| C9 | [Recover rolled back a source that was in use](bug-C9-recover-rolled-back-live-source.md) | Fixed |
+| C10 | [Recover let two sources into one folder](bug-C10-recover-two-names-one-folder.md) | Fixed |
+| C11 | [A resume put a half-fetched file over a good one](bug-C11-resume-placed-unfinished-file.md) | Fixed |
+| C12 | [Files that could not be read were called deleted](bug-C12-unreadable-called-deleted.md) | Fixed |
+| C13 | [On a volume with no change time, an edit that kept its time was never saved](bug-C13-no-change-time.md) | Fixed |
+| C14 | [Patterns left out files that they did not name](bug-C14-patterns-drop-other-files.md) | Fixed |
+| C15 | [A second PostgreSQL recovery stopped early](bug-C15-second-recovery-stops-early.md) | Fixed |
+| C16 | [Recover said that an empty volume had come back](bug-C16-recover-called-empty-volume-back.md) | Fixed |
+| C17 | [Recover took a pattern for a name](bug-C17-recover-pattern-taken-as-name.md) | Fixed |
+| C18 | [A missing mount went unnoticed](bug-C18-missing-mount-unnoticed.md) | Fixed |
+| C19 | [--delete exited 0 and deleted nothing](bug-C19-delete-did-nothing.md) | Fixed |
+| C20 | [One zero byte turned a file of patterns into nonsense](bug-C20-zero-byte-in-exclude-file.md) | Fixed |
+| C21 | [A file that moved between mounts was missed](bug-C21-move-between-mounts.md) | Fixed |
+| C22 | [Hard links came back as separate files](bug-C22-hard-links-split.md) | Fixed |
+| C23 | [--tar lacked mount points, and failed on large attributes](bug-C23-tar-lacked-mount-points.md) | Fixed |
+| C24 | [Credentials and key shards got into backups](bug-C24-secrets-in-backups.md) | Fixed |
+| C25 | [One sparse file stopped all backups](bug-C25-huge-sparse-file.md) | Fixed |
+| C26 | [Memory had no bound for extended attributes](bug-C26-attributes-exhaust-memory.md) | Fixed |
+| C27 | [A named path pulled in the cache around it](bug-C27-named-path-pulls-in-cache.md) | Fixed |
+| C28 | [Diff called equal bytes modified](bug-C28-diff-called-holes-modified.md) | Fixed |
+| C29 | [SIGTERM and Close did not end what was waiting](bug-C29-stop-ignored.md) | Fixed |
+| C30 | [A restore into FUSE synced only 64 files](bug-C30-fuse-never-synced.md) | Fixed |
+
+### Access, and requests from a faulty client
+
+| ID | Bug | State |
+| --- | --- | --- |
+| A1 | [One malformed Save killed a cell's nodes in turn](bug-A1-save-kills-nodes.md) | Fixed |
+| A2 | [A small tree took gigabytes of a node's memory at commit](bug-A2-tree-exhausts-memory.md) | Fixed |
+| A3 | [A request decoded to 37 times its size, outside the memory budget](bug-A3-requests-decode-large.md) | Fixed |
+| A4 | [A revoked or expired recovery credential restored again](bug-A4-recovery-credential-returns.md) | Partly fixed |
+| A5 | [A node that was paused served a revoked credential as it woke](bug-A5-paused-node-serves-revoked.md) | Fixed |
+| A6 | [A reused nonce released a legal hold with no audit entry](bug-A6-reused-nonce.md) | Fixed |
+| A7 | [Credentials that were made in bulk were missing from the trail](bug-A7-bulk-credentials-unnamed.md) | Fixed |
+| A8 | [`verify-receipt` passed altered receipts and exports](bug-A8-altered-export-verifies.md) | Fixed |
+| A9 | [A backup's files could be read with no audit entry](bug-A9-read-without-entry.md) | Fixed |
+| A10 | [One long name stopped a site's trail being copied](bug-A10-long-name-stops-trail.md) | Fixed |
+| A11 | [One small backup made `check` endless, or every case take gigabytes](bug-A11-one-backup-stops-check-and-cases.md) | Fixed |
+| A12 | [A `list` pattern spun a node after its client had gone](bug-A12-list-pattern-spins.md) | Fixed |
+| A13 | [A wrong key for a root got a sound backup marked damaged](bug-A13-wrong-root-key-damages-good-backup.md) | Fixed |
+| A14 | [A padded chunk spent other sources' quotas](bug-A14-padded-chunk.md) | Fixed |
+| A15 | [Quotas missed what a source put in the log, and backups that ran side by side](bug-A15-quota-misses-log-and-parallel-backups.md) | Fixed |
+| A16 | [A full map blocked revocations and holds on sources](bug-A16-full-map.md) | Fixed |
+| A17 | [A trail that was rewritten at one site replaced the true one, and verified](bug-A17-rewritten-trail-adopted.md) | Fixed |
+| A18 | [A title line was invited as a machine](bug-A18-title-line-invited.md) | Fixed |
+
+### Partitions, stalls and real size
+
+| ID | Bug | State |
+| --- | --- | --- |
+| P1 | [A cell that was cut from cell 0 acted on a map of any age](bug-P1-removal-on-old-map.md) | Fixed |
+| P2 | [A backup could be erased before its policy's lock was set](bug-P2-policy-lock-lost-to-timing.md) | Fixed |
+| P3 | [Nodes died once their log's reader had gone](bug-P3-closed-log-kills-nodes.md) | Fixed |
+| P4 | [A blocked log hung a node, and its clients](bug-P4-blocked-log-hangs-node.md) | Fixed |
+| P5 | [Two cut-off nodes failed a quarter of all changes, and one cut link hung cleanup](bug-P5-cut-off-nodes-fail-changes.md) | Fixed |
+| P6 | [A planned handover stopped a cell for up to 40 s](bug-P6-handover-stalls.md) | Fixed |
+| P7 | [The index's refill fed itself for ever](bug-P7-index-refill-never-ends.md) | Fixed |
+| P8 | [With one node down, a large cell's leader read every pack for each status](bug-P8-status-reads-every-pack.md) | Fixed |
+| P9 | [Each start of cell 0 logged every backup of every case again, one at a time](bug-P9-start-logs-every-case.md) | Fixed |
+| P10 | [No case could be opened for a hard-linked file with over 1,024 versions](bug-P10-case-refused-for-long-history.md) | Fixed |
+| P11 | [Replies that were paged by count outgrew a message](bug-P11-pages-outgrow-a-message.md) | Fixed |
+| P12 | [The manual's own installation could not be planned, and its map not logged](bug-P12-sized-cluster-does-not-fit.md) | Fixed |
+| P13 | [A node that had lost its leader refused a change for its whole cell](bug-P13-cut-off-node-refuses-for-its-cell.md) | Fixed |
+
+### Status, reports and tests
+
+| ID | Bug | State |
+| --- | --- | --- |
+| T1 | [A test of cleanup failed on busy cores](bug-T1-cleanup-test-flakes.md) | Fixed |
+| T2 | [Backups were refused, and no critical alert fired](bug-T2-no-critical-alert.md) | Fixed |
+| T3 | [A backup whose countdown still ran was shown as unlocked, and as due](bug-T3-countdown-shown-as-unlocked.md) | Fixed |
+| T4 | [Overdue cases were shown as retained](bug-T4-overdue-shown-as-retained.md) | Fixed |
+| T5 | [The window's use left out the backups' running time](bug-T5-window-left-out-running-time.md) | Fixed |
+| T6 | [The dashboard misstated holds, counts and "Latest"](bug-T6-dashboard-misstated.md) | Fixed |
+| T7 | [A rehearsal at one site ended the other's alert](bug-T7-rehearsal-ends-other-alert.md) | Fixed |
+| T8 | [`status` said that data was at risk after `cell add`](bug-T8-new-cell-called-at-risk.md) | Fixed |
+| T9 | [An expired credential was listed as enrolled](bug-T9-expired-listed-as-enrolled.md) | Fixed |
+| T10 | [The simulation's watcher called an uncopied parent reclaimed](bug-T10-watcher-blames-uncopied-parent.md) | Fixed |
+
+### Broken promises that may have no fix
+
+| ID | Bug | State |
+| --- | --- | --- |
+| X1 | [A site that goes back together with its marks restores erased backups](bug-X1-whole-machines-go-back.md) | Open |
+| X2 | [A frozen restore finishes one write or rename after an erasure](bug-X2-frozen-restore.md) | Open |
+| X3 | [A machine can find another's short, predictable content by guessing](bug-X3-guessing-content.md) | Open |
+| X4 | [What a site recorded while cut off is lost with it](bug-X4-trail-of-cut-off-site.md) | Open |

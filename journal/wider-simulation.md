@@ -13,7 +13,7 @@ On the code before those fixes, 170 seeds of `some` broke a promise 17 times. In
 | `forward` 72, 128, `turns` 259 | A goroutine that read the state of a node which had stopped was blocked for ever. Now that a process outlives a node, that would keep the old node's memory. It ends after 5 s. |
 | `forward` 0 | The watcher's mistake. It let a twin on old disks lack the key of a commit that the home has yet to confirm, but not that of a redacted copy, which the home files only then. |
 | `forward` 184 | The rig's mistake. It never restarted a node that had crashed just before the others were put back. |
-| `forward` 0, again | [D24](bug-D24-redacted-copy-key-at-one-site.md). |
+| `forward` 0, again | [D26](bug-D26-redacted-copy-key-at-one-site.md). |
 | `forward` 182, 1088 | The rig's mistake. A node had started just before the others were put back, and a late proof from the earlier era undid the newer, so it never counted as rejoined. |
 | `keys` 241, `forward` 20, and ten from 2008 to 2351 | The twin had begun to list an undecided commit as `unconfirmed`, and the checker's model did not yet allow that. |
 | `replace` 2264, `turns` 2378 | A hold on a source took effect, its cell lost its log, and the client's repeat was refused for its own hold. That was fixed with the tickets. |

@@ -1,4 +1,4 @@
-# D24: A redaction could be confirmed while the twin had lost the copy's key
+# D26: A redaction could be confirmed while the twin had lost the copy's key
 
 Fixed. A redaction's intent takes over the round of its copy's upload, as a commit's does.
 

@@ -1,4 +1,4 @@
-# V1: A title line was invited as a machine
+# A18: A title line was invited as a machine
 
 Fixed. `--names` refuses a first name with a space in it, unless it is in double quotes.
 
