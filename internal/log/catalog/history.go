@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // A cell that goes back uses its sequence numbers again, and its newer disks may return later. So a number
@@ -51,7 +53,7 @@ func (h *History) includes(other standing) bool {
 // standing is how far one site's record of an ID has come.
 type standing struct {
 	count uint64 // of decisions or, without names, the settled sequence number
-	mark  uint64 // the last decision's name or, without names, the backup's order, which tells two commits of one ID apart
+	mark  uint64 // the last decision's name or, without names, unnamedMark
 	flags
 	reinstated byte
 }
@@ -79,11 +81,27 @@ func (s standing) aborted() bool { return s.has(isGone) && s.count == FirstSeque
 
 // standingOf reads a record whose sequence number is the settled one.
 func standingOf(b *Backup, pending bool) standing {
-	s := standing{b.Sequence, b.Order, flagIf(b.Gone != nil, isGone) | flagIf(pending, isPending) | flagIf(b.Gone.GetShred() != nil, isUnfinished), byte(b.Reinstated)}
+	s := standing{b.Sequence, 0, flagIf(b.Gone != nil, isGone) | flagIf(pending, isPending) | flagIf(b.Gone.GetShred() != nil, isUnfinished), byte(b.Reinstated)}
 	if b.History != nil {
 		s.count, s.mark, s.flags = b.History.Count, b.History.last(), s.flags|isNamed|flagIf(b.LastRefusal != nil, isRefused)
+	} else {
+		s.mark = b.unnamedMark()
 	}
 	return s
+}
+
+// unnamedMark tells apart two records of one number: two commits of one ID, or changes that releases up to 0.4.0 made in two histories.
+func (b *Backup) unnamedMark() uint64 {
+	if b.Sequence <= FirstSequence || b.Gone != nil {
+		return b.Order
+	}
+	digest := sha256.Sum256(encode(&Backup{Lock: &Period{Until: b.Lock.GetUntil()}, Holds: b.Holds}))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// forksFrom reports whether two live records without names have had different changes under one number.
+func (s standing) forksFrom(other standing) bool {
+	return !(s.flags | other.flags).has(isNamed) && s.count > FirstSequence && s.count == other.count && s.mark != other.mark
 }
 
 // settledRecord returns an ID's record under the number of the last change whose outcome it shows, and its commit's intent, if undecided.
@@ -121,7 +139,7 @@ func behind(atHome bool, mine *Backup, pending bool, theirs standing) bool {
 	case theirs.has(isGone):
 		return !atHome || !theirs.has(isNamed|isUnfinished) || !mine.History.includes(theirs)
 	case !own.has(isNamed):
-		return theirs.has(isNamed) || theirs.count > own.count || pending && theirs.mark != own.mark
+		return theirs.has(isNamed) || theirs.count > own.count || pending && theirs.mark != own.mark || own.forksFrom(theirs)
 	case !theirs.has(isNamed):
 		return false
 	case theirs.count == own.count && theirs.mark == own.mark:
@@ -142,7 +160,9 @@ func changesOf(r rsm.Reader, b *Backup) *Backup {
 // is later, and its own holds too if each record has changes that the other lacks, as after both sites went back at once.
 // The result then descends from the other's record, so that the other site takes it up in turn.
 func (m *machine) level(b, theirs *Backup) {
-	forked := b.History != nil && b.Reinstated == theirs.Reinstated && !theirs.History.includes(standingOf(b, false))
+	settled, _ := settledRecord(m, b.ID())
+	own, other := standingOf(settled, false), standingOf(theirs, false)
+	forked := b.Reinstated == theirs.Reinstated && (own.forksFrom(other) || b.History != nil && !theirs.History.includes(own))
 	if forked || theirs.History != nil && b.Lock.GetUntil() > theirs.Lock.GetUntil() {
 		theirs = theirs.CloneVT()
 		for _, hold := range b.Holds {
@@ -150,7 +170,9 @@ func (m *machine) level(b, theirs *Backup) {
 				theirs.Holds = append(theirs.Holds, hold)
 			}
 		}
-		theirs.History = theirs.History.with(theirs.History.Count+1, (b.History.last()+theirs.History.last()+2)|1)
+		// Both sites may be doing this at once.
+		slices.SortFunc(theirs.Holds, func(x, y *api.Hold) int { return cmp.Or(cmp.Compare(x.Placed, y.Placed), cmp.Compare(x.Name, y.Name)) })
+		theirs.History = theirs.History.with(other.count+1, (own.mark+other.mark+2)|1)
 	}
 	if in := GetIntent(m, b.ID()); in != nil {
 		m.dropCopy(in)
