@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/audit"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // AuditEvent is one entry of the audit trail.
@@ -55,29 +56,86 @@ type trailReader struct {
 	end    *api.TrailReply // the first page: later entries are left out
 	event  *audit.Event
 	fork   *audit.Event // the last record of a rewrite that verify has met
+
+	at         vault.Site // that gave the first page
+	uncompared bool       // some page came from a cell that had yet to compare itself with its twin
+}
+
+// difference is the error for two parts or copies of a trail that do not fit together. Old disks cause that too,
+// until their cell has compared itself with its twin (R16).
+func (t *trailReader) difference(format string, args ...any) error {
+	found := fmt.Sprintf("cell %d of %s: %s", t.cell, t.site, fmt.Sprintf(format, args...))
+	if t.uncompared {
+		return vault.Errorf(Unavailable, "%s, which proves nothing while a site has yet to catch up with the other", found)
+	}
+	return vault.Errorf(Damaged, "%s", found)
+}
+
+// turnPage reads on at the site that gave the first page, or else at the other, whose copy may be shorter.
+func (t *trailReader) turnPage(ctx context.Context) error {
+	var reply *api.TrailReply
+	err := t.route.With(remote.Query).Do(ctx, func(at vault.Site, node wire.Caller) (err error) {
+		if reply, err = api.ReadTrail.Call(ctx, node, &api.TrailRequest{Origin: uint32(t.origin), After: t.Length}); err != nil {
+			return err
+		}
+		if t.end == nil {
+			t.at = at
+		} else if at != t.at && len(reply.Entries) == 0 {
+			return vault.Errorf(Unavailable, "cell %d of %s: the other site has yet to copy the end of the audit trail", t.cell, t.site)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if t.page, t.uncompared = reply.Entries, t.uncompared || reply.Uncompared; t.end != nil {
+		return nil
+	}
+	if t.end = reply; reply.Uncompared && t.at == t.origin {
+		return t.preferCurrent(ctx)
+	}
+	return nil
+}
+
+// preferCurrent turns to the other site's copy if that has entries which the site that wrote them has lost.
+// The reader fails if it may not. With the other site out of reach, the first page stands.
+func (t *trailReader) preferCurrent(ctx context.Context) error {
+	other := t.route.At(t.origin.Other())
+	theirs, err := api.ReadTrail.Call(ctx, other.With(remote.BestEffort), &api.TrailRequest{Origin: uint32(t.origin)})
+	if err != nil || theirs.Length == 0 {
+		return context.Cause(ctx)
+	}
+	own, err := api.ReadTrail.Call(ctx, t.route.At(t.origin).With(remote.Query), &api.TrailRequest{Origin: uint32(t.origin), CheckUpTo: theirs.Length})
+	switch {
+	case err != nil || bytes.Equal(own.Hash, theirs.Hash):
+		return err
+	case !t.route.Reaches(t.origin.Other()):
+		return t.difference("the other site's copy of the audit trail has entries that this one lacks")
+	}
+	t.route, t.at, t.end, t.page = other, t.origin.Other(), theirs, theirs.Entries
+	return nil
 }
 
 // advance moves to the next event, or at the end to nil.
 func (t *trailReader) advance(ctx context.Context) (err error) {
 	t.event = nil
+	turned := len(t.page) == 0 && t.end != nil
 	if len(t.page) == 0 && (t.end == nil || t.Length < t.end.Length) {
-		reply, err := api.ReadTrail.Call(ctx, t.route.With(remote.Query), &api.TrailRequest{Origin: uint32(t.origin), After: t.Length})
-		if err != nil {
+		if err := t.turnPage(ctx); err != nil {
 			return err
-		}
-		if t.page = reply.Entries; t.end == nil {
-			t.end = reply
 		}
 	}
 	switch {
 	case t.Length == t.end.Length && bytes.Equal(t.Hash, t.end.Hash):
+		return nil
 	case t.Length == t.end.Length || len(t.page) == 0:
-		err = vault.Errorf(Damaged, "the audit trail is broken at entry %d, which should be its last", t.Length)
-	default:
-		t.event, err = t.Follow(t.page[0])
-		t.page = t.page[1:]
+		return t.difference("the audit trail is broken at entry %d, which should be its last", t.Length)
 	}
-	if err != nil {
+	t.event, err = t.Follow(t.page[0])
+	switch t.page = t.page[1:]; {
+	case err != nil && turned:
+		return t.difference("%v", err)
+	case err != nil:
 		return fmt.Errorf("cell %d of %s: %w", t.cell, t.site, err)
 	}
 	return nil
@@ -128,10 +186,19 @@ func (c *Client) Audit(ctx context.Context) iter.Seq2[*AuditEvent, error] {
 
 // VerifyAudit checks every link of every trail, and that the sites' copies agree, on each node that answers. Only someone
 // who rewrote both copies could pass that, so it also checks that each trail continues from
-// where an earlier call found it. It fails as Damaged on an edit or a gap.
+// where an earlier call found it. It fails as Damaged on an edit or a gap, and as Unavailable on a difference that a site
+// which is catching up, or a copy that lags, would explain.
 //
 // A trail that records a rewrite fails too, unless the earlier call saw that. Only then do the ends come with the error.
-func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (ends []AuditTrail, forks error) {
+func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) ([]AuditTrail, error) {
+	ends, err := c.verifyAudit(ctx, earlier)
+	if ends == nil && KindOf(err) == Damaged { // a site may have gone back and caught up between two reads
+		return c.verifyAudit(ctx, earlier)
+	}
+	return ends, err
+}
+
+func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail) (ends []AuditTrail, forks error) {
 	trails, err := c.trails(ctx)
 	if err != nil {
 		return nil, err
@@ -158,7 +225,7 @@ func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (ends []
 			if err != nil {
 				return nil, fmt.Errorf("the other site's copy: %w", err)
 			}
-			known = append(known, *copied)
+			known, t.uncompared = append(known, *copied), other.uncompared
 		}
 		end, err := t.verify(ctx, known)
 		if err == nil && t.route.Reaches(t.origin) {
@@ -191,7 +258,8 @@ func (c *Client) compareNodes(ctx context.Context, t *trailReader, at vault.Site
 		all.Go(func() error {
 			reply, err := api.ReadTrail.Call(ctx, c.pool.At(node.Address, node.NodeID()), &api.TrailRequest{Origin: uint32(t.origin), CheckUpTo: t.Length})
 			if KindOf(err) == Damaged || err == nil && (reply.Length != t.Length || !bytes.Equal(reply.Hash, t.Hash)) {
-				return vault.Errorf(Damaged, "cell %d of %s: the copy of the audit trail on %s differs from another node's", t.cell, t.site, node.Name)
+				seen := trailReader{site: t.site, cell: t.cell, uncompared: err == nil && (t.uncompared || reply.Uncompared)}
+				return seen.difference("the copy of the audit trail on %s differs from another node's", node.Name)
 			}
 			return context.Cause(ctx)
 		})
@@ -212,9 +280,13 @@ func (t *trailReader) verify(ctx context.Context, known []AuditTrail) (*AuditTra
 			t.fork = t.event
 		}
 	}
+	for _, k := range known {
+		if t.at == t.origin || t.Length >= k.Entries || t.Length+k.Uncopied < k.Entries {
+			return nil, t.difference("the audit trail's first %d entries differ from another record of them", k.Entries)
+		}
+	}
 	if len(known) > 0 {
-		return nil, vault.Errorf(Damaged, "cell %d of %s: the audit trail's first %d entries differ from another record of them",
-			t.cell, t.site, known[0].Entries)
+		return nil, vault.Errorf(Unavailable, "cell %d of %s: the other site has yet to copy the audit trail as far as the earlier check went", t.cell, t.site)
 	}
 	return &AuditTrail{Site: t.site, Cell: t.cell, Entries: t.Length, Hash: hex.EncodeToString(t.Hash)}, nil
 }

@@ -78,7 +78,8 @@ func (a *app) auditVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Check the audit trail for edits and gaps",
-		Long: `Checks every entry's hash at both sites, and that the two copies agree. Exits 1 on an edit or a gap.
+		Long: `Checks every entry's hash at both sites, and that the two copies agree. Exits 1 on an edit or a gap,
+and 5 if the copies differ while a restarted site has yet to catch up with the other.
 Keep what --json prints away from the cluster: with --since, a later check also catches a rewrite at both sites.
 A trail that records a rewrite at one site exits 1, until --since names a check from after that.`,
 		Example: `  lockvault audit verify --json > may.json

@@ -61,30 +61,51 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids
 	return h
 }
 
-// hearOfTwin asks the twin of a cell that has answered alone, and fails if that knows the cell to be replaced.
-func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, cell vault.CellID, ids [][]byte) (*hearsay, error) {
-	known := c.Map()
+// hearOfTwin asks the twin of a node's cell, which has answered alone, and fails if the node has been replaced.
+// Another call may have learnt that first.
+func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller, cell vault.CellID, ids [][]byte) (*hearsay, error) {
 	h := c.hear(ctx, s.Other(), cell, ids)
-	if h.mapVersion > known.Version {
+	if h.mapVersion > c.Map().Version {
 		_ = c.getMap(ctx, h.newestMap) // what the nodes have said holds without it
 	}
-	now := c.Map()
-	if !slices.ContainsFunc(known.Members(s, cell), func(n *site.Node) bool { return now.Node(n.NodeID()) != nil }) {
+	if !slices.ContainsFunc(c.Map().Members(s, cell), func(n *site.Node) bool { return c.pool.At(n.Address, n.NodeID()) == node }) {
 		return h, ErrReplaced
 	}
 	return h, nil
 }
 
 // CheckBackup fails if a site that has offered a backup alone must not be read from.
-func (c *Cluster) CheckBackup(ctx context.Context, s vault.Site, id vault.BackupID, patience time.Duration) error {
+func (c *Cluster) CheckBackup(ctx context.Context, s vault.Site, node wire.Caller, id vault.BackupID, patience time.Duration) error {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	h, err := c.hearOfTwin(asking, s, id.Cell(), [][]byte{id[:]})
+	h, err := c.hearOfTwin(asking, s, node, id.Cell(), [][]byte{id[:]})
 	switch {
 	case len(h.removed) > 0:
 		return vault.Errorf(vault.NotFound, "no such backup: %s", id)
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	}
+	return err
+}
+
+// CallNode makes one call to a node of a site. "No such backup" carries no mark, so it stands only if the other site
+// does not know the node to be replaced.
+func (c *Cluster) CallNode(ctx context.Context, s vault.Site, node wire.Caller, method wire.Spec, request, reply wire.Message) error {
+	err := node.Call(ctx, method, request, reply)
+	about, isAboutOne := request.(interface{ GetBackup() []byte })
+	change, _ := reply.(*api.ChangeReply)
+	if !isAboutOne || vault.KindOf(err) != vault.NotFound && (err != nil || vault.Kind(change.GetRefused()) != vault.NotFound) {
+		return err
+	}
+	id, malformed := vault.ID16[vault.BackupID](about.GetBackup())
+	if malformed != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	if _, replaced := c.hearOfTwin(ctx, s, node, id.Cell(), nil); replaced != nil {
+		reply.Reset()
+		return replaced
 	}
 	return err
 }
@@ -108,12 +129,12 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 	)
 	err := r.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
 		reply.Reset()
-		if err = node.Call(ctx, method, request, reply); err != nil || !reply.GetAlone() {
+		if err = r.cluster.CallNode(ctx, s, node, method, request, reply); err != nil || !reply.GetAlone() {
 			return err
 		}
 		if own, err = api.AskNode.Call(ctx, node, &api.BackupIDs{}); err == nil {
 			from = s
-			other, err = r.cluster.hearOfTwin(ctx, s, r.cell, backupsIn(reply))
+			other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply))
 		}
 		return err
 	})

@@ -91,8 +91,8 @@ type doubter struct {
 }
 
 func (d *doubter) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
-	return d.route.Do(ctx, func(_ vault.Site, node wire.Caller) error {
-		err := node.Call(ctx, method, request, reply)
+	return d.route.Do(ctx, func(s vault.Site, node wire.Caller) error {
+		err := d.route.cluster.CallNode(ctx, s, node, method, request, reply)
 		// A node may have logged its command twice, and only the second found the ticket Stale.
 		kind := vault.KindOf(err)
 		d.doubt = d.doubt || kind == vault.Unknown || kind == vault.Stale || err != nil && ctx.Err() != nil

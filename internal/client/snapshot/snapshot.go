@@ -102,10 +102,10 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 }
 
 func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {
-	sent := clock.Boot()
-	reply, err := api.Open.Call(ctx, node, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical})
+	sent, reply := clock.Boot(), new(api.OpenReply)
+	err := s.cluster.CallNode(ctx, site, node, api.Open.Spec, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical}, reply)
 	if err == nil && reply.Alone {
-		err = s.cluster.CheckBackup(ctx, site, s.chunks.ID, remote.ElectionPatience)
+		err = s.cluster.CheckBackup(ctx, site, node, s.chunks.ID, remote.ElectionPatience)
 	}
 	if err == nil {
 		s.granted(site, sent, &lease{reply.Lease, time.Duration(reply.LeaseFor), node})
@@ -183,7 +183,7 @@ func (s *Snapshot) renew() error {
 		id, sent := s.leases[site].Load().id, clock.Boot()
 		reply, err := api.Lease.Call(s.ctx, node, &api.LeaseRequest{Backup: s.chunks.ID[:], Lease: id})
 		if err == nil && reply.Alone {
-			err = s.cluster.CheckBackup(s.ctx, site, s.chunks.ID, time.Duration(reply.LeaseFor)/renewalsPerLease)
+			err = s.cluster.CheckBackup(s.ctx, site, node, s.chunks.ID, time.Duration(reply.LeaseFor)/renewalsPerLease)
 		}
 		if err != nil {
 			return s.noticeErasure(err)

@@ -609,8 +609,10 @@ type TrailReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The whole trail's length, and its last entry's hash.
-	Length        uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Length uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Hash   []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The cell has yet to compare itself with its twin, so it may have lost entries, and may yet move some.
+	Uncompared    bool `protobuf:"varint,160,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *TrailReply) GetHash() []byte {
 	return nil
 }
 
+func (x *TrailReply) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
+	}
+	return false
+}
+
 var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
@@ -715,12 +724,15 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\fTrailRequest\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1f\n" +
-	"\vcheck_up_to\x18\x96\x01 \x01(\x04R\tcheckUpTo\"R\n" +
+	"\vcheck_up_to\x18\x96\x01 \x01(\x04R\tcheckUpTo\"s\n" +
 	"\n" +
 	"TrailReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hashB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1f\n" +
+	"\n" +
+	"uncompared\x18\xa0\x01 \x01(\bR\n" +
+	"uncomparedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_catalog_proto_rawDescOnce sync.Once

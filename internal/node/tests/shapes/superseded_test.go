@@ -22,6 +22,7 @@ func TestR8_AReplacedSiteThatStillRunsRestoresNoErasedBackup(t *testing.T) {
 		ctx, old, west, id := t.Context(), slices.Clone(s.Site(0)), s.Site(1), s.Save("east", "records")
 		reader, admin := s.Client("east"), s.Client("west")
 		require.NoError(t, reader.WriteTar(ctx, io.Discard, id, client.ReadOptions{}, nil))
+		restorer, holder := s.Client("east"), s.Client("east")
 		reading, resume, read := make(chan struct{}), make(chan struct{}), make(chan error)
 		slow, lister, begun := s.Client("east"), s.Client("east"), sync.OnceFunc(func() { close(reading) })
 		go func() {
@@ -58,5 +59,10 @@ func TestR8_AReplacedSiteThatStillRunsRestoresNoErasedBackup(t *testing.T) {
 		require.Error(t, <-read)
 		require.ErrorIs(t, reader.WriteTar(ctx, io.Discard, id, client.ReadOptions{}, nil), client.NotFound)
 		require.Empty(t, nodetest.Collect(t, lister.List(ctx, "")))
+
+		later := s.Save("east", "later") // of which the old site has never heard
+		require.NoError(t, restorer.WriteTar(ctx, io.Discard, later, client.ReadOptions{}, nil))
+		_, err = holder.Hold(ctx, later, "court", "an order")
+		require.NoError(t, err)
 	})
 }
