@@ -345,7 +345,7 @@ func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Se
 
 // Redact swaps a backup, in one change, for a copy without the paths and their hard links, with the same date and
 // retention. It fails as Locked under a lock or a hold, and as NotFound if the backup holds
-// none of the paths. The replacement is nil if it has gone already.
+// none of the paths. Of a symlink it takes the link alone. The replacement is nil if it has gone already.
 func (c *Client) Redact(ctx context.Context, id BackupID, paths []string) (replacement *Listing, erased *Receipt, err error) {
 	return c.RedactCase(ctx, id, &Case{Paths: paths})
 }

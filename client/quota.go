@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -31,6 +33,18 @@ func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
 	}
 	change := &api.QuotaChange{Sources: quota.Sources, Bytes: quota.Bytes}
 	_, err := judged(ctx, c.anywhere(0), mapJudge, api.SetQuota, change, &change.Ticket)
+	return err
+}
+
+// RemoveQuota removes a quota. It fails as NotFound only once no cell has it, so a repeat finishes an earlier removal.
+func (c *Client) RemoveQuota(ctx context.Context, sources string) error {
+	quotas, err := c.Quotas(ctx)
+	if err == nil {
+		err = c.SetQuota(ctx, Quota{Sources: sources})
+	}
+	if err == nil && !slices.ContainsFunc(quotas, func(q Quota) bool { return q.Sources == sources }) {
+		return vault.Errorf(NotFound, "no quota has the pattern %q", sources)
+	}
 	return err
 }
 

@@ -258,7 +258,10 @@ func noteInCase(ctx context.Context, c *client.Client, reference string, id clie
 	if !found.Closed.IsZero() {
 		return nil, vault.Errorf(vault.Failed, "case %q is closed", reference)
 	}
-	return found, c.AddToCase(ctx, reference, id)
+	if err := c.AddToCase(ctx, reference, id); err != nil {
+		return nil, err
+	}
+	return c.Case(ctx, reference) // with the names that the backup has shown
 }
 
 // noteCases says which open cases a restore bears on, and returns them, or nil if it could not tell. It never stops the restore.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -46,14 +45,7 @@ func (a *app) setQuota(ctx context.Context, c *client.Client, args []string) err
 }
 
 func (a *app) removeQuota(ctx context.Context, c *client.Client, args []string) error {
-	quotas, err := c.Quotas(ctx)
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(quotas, func(q client.Quota) bool { return q.Sources == args[0] }) {
-		return vault.Errorf(vault.NotFound, "no quota has the pattern %q", args[0])
-	}
-	if err := c.SetQuota(ctx, client.Quota{Sources: args[0]}); err != nil {
+	if err := c.RemoveQuota(ctx, args[0]); err != nil {
 		return err
 	}
 	a.shown(a.listQuotas(ctx, c, nil))

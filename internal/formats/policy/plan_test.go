@@ -123,3 +123,11 @@ func TestR17_AShrunkBackupFillsASlotLastAndKeepsTheOneBeforeForAMonth(t *testing
 		require.Equal(t, i == 2 || i == 7, fate.Age == ShrinkWindow, i)
 	}
 }
+
+func TestAZoneDoesNotDependOnFoldersThatOnlySomeSystemsHave(t *testing.T) {
+	for _, name := range []string{"posix/Europe/London", "right/Europe/London"} {
+		zone, err := (&Rules{Zone: name}).location()
+		require.NoError(t, err)
+		require.Equal(t, "Europe/London", zone.String())
+	}
+}

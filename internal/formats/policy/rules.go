@@ -52,8 +52,10 @@ func (r *Rules) Check() error {
 }
 
 func (r *Rules) location() (*time.Location, error) {
-	zone, err := time.LoadLocation(r.GetZone())
-	if err != nil || r.GetZone() == "" || r.Zone == "Local" || r.Zone == "localtime" {
+	// Only some systems have these two folders, and every node must know the zone.
+	name := strings.TrimPrefix(strings.TrimPrefix(r.GetZone(), "posix/"), "right/")
+	zone, err := time.LoadLocation(name)
+	if err != nil || name == "" || name == "Local" || name == "localtime" {
 		return nil, vault.Errorf(vault.Invalid, "%q is not a time zone such as UTC or Europe/London", r.GetZone())
 	}
 	return zone, nil

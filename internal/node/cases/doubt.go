@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -10,6 +11,23 @@ import (
 )
 
 // A backup that may hold a case's files, where the paths do not lead, keeps the case open. Only a person redacts it.
+
+// doubt returns a finding for such a backup, or nil.
+func (in scope) doubt(b *catalog.Backup, manifest *api.Manifest, l api.Layout, held holding, request *api.SearchRequest) (*api.Finding, error) {
+	if len(held.places) > 0 && !request.GetElsewhere() && !request.GetSurvey() {
+		return nil, nil
+	}
+	heldAs, err := in.heldElsewhere(l, b.Source, held)
+	if heldAs != "" {
+		return &api.Finding{HeldAs: []byte(heldAs), Unreadable: fmt.Sprintf("its top is another folder, under which it holds %q: redact that path", heldAs)}, nil
+	} else if err != nil || len(held.places) > 0 || request.GetElsewhere() {
+		return nil, err
+	}
+	if lost, err := in.cannotPlace(b, manifest, l); !lost || err != nil {
+		return nil, err
+	}
+	return &api.Finding{Unreadable: "an earlier redaction dropped its record of where its files lay, so absolute paths cannot be looked for in it"}, nil
+}
 
 // heldElsewhere returns the absolute path of what a relative one would have named under another top, if the paths miss it.
 func (in scope) heldElsewhere(l api.Layout, source string, held holding) (string, error) {

@@ -144,7 +144,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	if err != nil {
 		return nil, err
 	}
-	reader, places, files := l.Tree, held.places, false
+	reader, places, files := l.Tree, held.named, false
 	if len(places) == 0 {
 		return nil, errNoSuchPath
 	}
@@ -173,12 +173,12 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	}
 	root := vault.Pointer{Key: s.codec.Key(plain), Size: uint32(len(plain))}
 	manifest.Root = root.Append(nil)
-	gone := slices.Concat(in.paths, held.led)
+	gone := slices.Clone(in.paths)
+	for _, place := range places {
+		gone = append(gone, l.Name(place))
+	}
 	if !files {
 		manifest.Labels = nil // they may name the person, and describe nothing that is left
-		for _, place := range places {
-			gone = append(gone, l.Name(place))
-		}
 	}
 	forget(manifest, slices.DeleteFunc(gone, func(path string) bool { return path == "" || path == "/" }))
 	return &api.CommitRequest{

@@ -9,6 +9,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -201,6 +203,7 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 	for _, f := range page.Findings {
 		share.Links = append(share.Links, f.Links...)
 		switch {
+		case f.OnlyLinks:
 		case len(f.Backup.Holds) > 0:
 			share.Held++
 		case f.Protected != "" && f.Backup.LockedUntil != 0:
@@ -210,8 +213,22 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 		}
 	}
 	share.Links = without(share.Links, search.Links)
-	share.After, share.Passed = page.Next, len(page.Next) == 0
+	if share.After, share.Passed = page.Next, len(page.Next) == 0; share.Passed {
+		share.Due += s.heldBack(search.Sources)
+	}
 	return share, nil
+}
+
+// heldBack counts the sources' backups whose removal this site has held back. None can be searched, and each may be reinstated.
+func (s *service) heldBack(sources []string) (count uint32) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	for id := range catalog.HeldBack(state) {
+		if policy.Matches(sources, catalog.GetTombstone(state, id).GetHeldBack().GetSource()) {
+			count++
+		}
+	}
+	return count
 }
 
 // reviewRetained is a leader's job. What fails is tried again at the next look.

@@ -134,9 +134,12 @@ func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.Quo
 	if change.Bytes == 0 {
 		detail = fmt.Sprintf("%q: removed", change.Sources)
 	}
-	request.Events = []*catalog.Event{{Action: "quota", By: from.Name, Detail: detail}}
 	_, err = s.config.UpdateMap(ctx, request, func(m *site.Map) error {
+		before := len(m.Quotas)
 		m.Quotas = slices.DeleteFunc(m.Quotas, func(q *site.Quota) bool { return q.Sources == change.Sources })
+		if request.Events = nil; change.Bytes > 0 || len(m.Quotas) < before {
+			request.Events = []*catalog.Event{{Action: "quota", By: from.Name, Detail: detail}}
+		}
 		if change.Bytes == 0 {
 			return nil
 		}

@@ -801,8 +801,10 @@ type Finding struct {
 	// For elsewhere: the absolute path that it holds.
 	HeldAs []byte `protobuf:"bytes,4,opt,name=held_as,json=heldAs,proto3" json:"held_as,omitempty"`
 	// For a survey: those of the paths that it holds, and its other names for their files.
-	Held          [][]byte `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
-	Links         []*Link  `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
+	Held  [][]byte `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	Links []*Link  `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
+	// It holds none of the paths, but its symlinks show where they lead. Only if links were asked for.
+	OnlyLinks     bool `protobuf:"varint,170,opt,name=only_links,json=onlyLinks,proto3" json:"only_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +879,13 @@ func (x *Finding) GetLinks() []*Link {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *Finding) GetOnlyLinks() bool {
+	if x != nil {
+		return x.OnlyLinks
+	}
+	return false
 }
 
 // RedactRequest replaces a backup by one without some paths, and erases it. Any node takes it.
@@ -1711,7 +1720,7 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05names\x18\x82\x01 \x01(\bR\x05names\"U\n" +
 	"\vSearchReply\x122\n" +
 	"\bfindings\x18\x01 \x03(\v2\x16.lockvault.api.FindingR\bfindings\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xce\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xee\x01\n" +
 	"\aFinding\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1c\n" +
 	"\tprotected\x18\x02 \x01(\tR\tprotected\x12\x1e\n" +
@@ -1720,7 +1729,9 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"unreadable\x12\x17\n" +
 	"\aheld_as\x18\x04 \x01(\fR\x06heldAs\x12\x12\n" +
 	"\x04held\x18\x05 \x03(\fR\x04held\x12)\n" +
-	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\xd4\x01\n" +
+	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x1e\n" +
+	"\n" +
+	"only_links\x18\xaa\x01 \x01(\bR\tonlyLinks\"\xd4\x01\n" +
 	"\rRedactRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12.\n" +

@@ -79,34 +79,75 @@ func (l Layout) Select(name string) (string, error) {
 	return CleanPath(name), nil
 }
 
-// Follow returns the places that a path would lead to in a restore: its own, and those behind the backup's symlinks.
-// A symlink is not followed to a folder that it lies in.
-func (l Layout) Follow(name string) (places []string, _ error) {
-	for range maxSymlinks {
-		place, possible := l.Place(name)
+// Way is where a path would lead in a restore.
+type Way struct {
+	// Places begin with the entry that the path names. Each further one is what the one before, a symlink, points to.
+	Places []string
+	// Beyond is set if symlinks lead to a path that the backup lacks. Another backup may have it.
+	Beyond string
+}
+
+// Follow takes a path through the backup's symlinks. None is followed to a folder that it lies in.
+func (l Layout) Follow(name string) (Way, error) {
+	walk := &walker{l, maxSymlinks}
+	places, end, err := walk.follow(name)
+	way := Way{Places: places}
+	if end != name && tree.ValidPath(strings.TrimPrefix(end, "/")) && !slices.ContainsFunc(places, func(place string) bool { return l.Name(place) == end }) {
+		way.Beyond = end
+	}
+	return way, err
+}
+
+type walker struct {
+	Layout
+	symlinksLeft int
+}
+
+// follow also returns the path at which the way ends, or "" if it goes round or astray.
+func (w *walker) follow(name string) (places []string, end string, _ error) {
+	for ; w.symlinksLeft > 0; w.symlinksLeft-- {
+		place, possible := w.Place(name)
 		if !possible {
-			break
+			return places, name, nil
 		}
-		at, entry, err := l.nearest(place)
+		at, entry, err := w.nearest(place)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		if at == place {
 			places = append(places, place)
 		}
 		if entry.Kind != tree.Symlink {
-			break
+			return places, name, nil
 		}
-		link := l.Name(at)
-		if name = Slashed([]byte(entry.Target)); !path.IsAbs(name) {
-			name = path.Join(path.Dir(link), name)
+		link := w.Name(at)
+		if name, err = w.target(link, Slashed([]byte(entry.Target))); name == "" {
+			return places, "", err
 		}
 		name = path.Join(name, place[len(at):])
 		if name == "/" || name == "." || name == ".." || strings.HasPrefix(name, "../") || tree.Within(link, name) {
 			break
 		}
 	}
-	return places, nil
+	return places, "", nil
+}
+
+// target returns the path that a symlink points to, or "". A ".." climbs from where the names before it have led.
+func (w *walker) target(link, text string) (name string, err error) {
+	if name = path.Dir(link); path.IsAbs(text) {
+		name = "/"
+	}
+	descended := false
+	for part := range strings.SplitSeq(text, "/") {
+		if part == ".." && descended {
+			w.symlinksLeft--
+			if _, name, err = w.follow(name); name == "" {
+				return "", err
+			}
+		}
+		name, descended = path.Join(name, part), part != ".." && (descended || tree.ValidName(part))
+	}
+	return name, nil
 }
 
 // nearest returns the entry at a place, or else the last one on the way to it.

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,6 +56,21 @@ func TestR17_APolicyWhoseRemovalIsWaitingExpiresNothing(t *testing.T) {
 		ids := []vault.BackupID{r.backup(east, laptop()), r.backup(east, laptop())}
 		time.Sleep(2 * time.Hour)
 		require.Equal(r, []int{0, 1}, r.surviving(ids))
+	})
+}
+
+func TestR20_ACellThatCanExpireNothingStillLocksEverySourcesBackups(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.propose("records", time.Second, site.Year)
+		r.mapAway.Store(true)
+		var last vault.BackupID
+		for i := range 520 { // more than a page of sources, the first of which has a backup to expire
+			request := laptop()
+			request.Source = fmt.Sprintf("db-%03d", max(i-2, 0))
+			last = r.backup(east, request)
+		}
+		time.Sleep(time.Hour + 5*time.Minute)
+		require.NotNil(r, r.stored(last).Lock)
 	})
 }
 

@@ -48,6 +48,8 @@ type rig struct {
 	mapRequests rsm.Mem
 	// slewed makes package time run a tenth faster than the nodes' raw clock.
 	slewed atomic.Bool
+	// mapAway keeps the policies from being confirmed.
+	mapAway atomic.Bool
 	// lose, if set, decides which replies between nodes are lost.
 	lose atomic.Pointer[func(method string) bool]
 }
@@ -74,8 +76,13 @@ type lossy struct {
 
 func (n lossy) Map() *site.Map { return n.rig.siteMap.Load() }
 
-// confirmMap has nothing to do, since all the rig's nodes share one map.
-func confirmMap(context.Context) error { return nil }
+// confirmMap has nothing to fetch, since all the rig's nodes share one map.
+func (r *rig) confirmMap(context.Context) error {
+	if r.mapAway.Load() {
+		return vault.Errorf(vault.Unavailable, "cell 0 is away")
+	}
+	return nil
+}
 
 func (r *rig) updateMap(_ context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 	r.updating.Lock()
@@ -121,14 +128,14 @@ func simulate(t *testing.T, test func(*rig)) {
 			require.NoError(t, err)
 			s, err := New(Config{
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
-				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: confirmMap,
+				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: r.confirmMap,
 				Stranded: func(context.Context) bool { return false },
 				Compared: func() bool { return true },
 			})
 			require.NoError(t, err)
 			r.services = append(r.services, s)
 			keeper := retention.New(retention.Config{
-				Peers: s.config.Peers, Server: s.config.Server, Log: node.Log, Logger: s.config.Logger, Catalog: s, ConfirmMap: confirmMap, UpdateMap: r.updateMap,
+				Peers: s.config.Peers, Server: s.config.Server, Log: node.Log, Logger: s.config.Logger, Catalog: s, ConfirmMap: r.confirmMap, UpdateMap: r.updateMap,
 			})
 			if len(r.services) == nodesPerCell {
 				r.retention = keeper

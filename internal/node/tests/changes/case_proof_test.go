@@ -79,6 +79,31 @@ func TestACaseClosesOnlyOnceItsFileIsGoneByEveryWay(t *testing.T) {
 			c.backUp("s", "records")
 			c.Opened("DSR", c.at("etc/ana"))
 		},
+		"a symlink into another backup": func(c clinic) {
+			require.NoError(c, os.Symlink("../records", c.at("etc/current")))
+			c.backUp("s", "etc/current")
+			c.backUp("s", "etc")
+			c.backUp("s", "records")
+			c.Opened("DSR", c.at("etc/current/patients/9"))
+		},
+		"two symlinks that come later": func(c clinic) {
+			c.backUp("s", "records")
+			_, err := c.OpenCaseAllowing(c.Ctx, client.AnyMayBeAbsent, "DSR", []string{c.at("etc/current/9")}, []string{"*"}, time.Time{})
+			require.NoError(c, err)
+			require.NoError(c, os.Mkdir(c.at("mnt"), 0o700))
+			require.NoError(c, os.Symlink("../mnt/disk/patients", c.at("etc/current")))
+			require.NoError(c, os.Symlink("../records", c.at("mnt/disk")))
+			c.backUp("s", "etc")
+			c.backUp("s", "mnt")
+			require.ErrorIs(c, c.CloseCase(c.Ctx, &client.Case{Reference: "DSR"}), client.Failed)
+		},
+		"a symlink that climbs out of another": func(c clinic) {
+			require.NoError(c, os.Symlink("../records/records", c.at("etc/lists")))
+			require.NoError(c, os.Symlink("lists/../patients", c.at("etc/people")))
+			require.FileExists(c, c.at("etc/people/9/chart"))
+			c.backUp("s", ".")
+			c.Opened("DSR", c.at("etc/people/9"))
+		},
 		"a later hard link": func(c clinic) {
 			c.backUp("s", ".")
 			c.Opened("DSR", c.at("records/patients/9"))
@@ -113,8 +138,38 @@ func TestABackupThatMayHoldARelativePathUnderAnotherTopKeepsTheCaseOpen(t *testi
 		o.Opened("DSR", "patients/9")
 		id := c.backUp("s", "records", "etc")
 		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		for path, want := range map[string][]string{"records": {"DSR"}, "etc": nil} {
+			references, err := o.OpenCasesIn(o.Ctx, id, path)
+			require.NoError(o, err)
+			require.Equal(o, want, references, path)
+		}
 		_, _, err = o.Redact(o.Ctx, id, []string{c.at("records/patients/9")})
 		require.NoError(o, err)
+		require.NoError(o, answer(o, "DSR"))
+	})
+}
+
+func TestARedactionOfASymlinkLeavesWhatItPointsTo(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "templates/letter", "patients/9/chart")
+		require.NoError(o, os.Symlink("../../templates", c.at("patients/9/forms")))
+		_, _, err := o.Redact(o.Ctx, c.backUp("s", "."), []string{"patients/9/forms"})
+		require.NoError(o, err)
+		require.Empty(o, found(o, "forms", "s"))
+		require.Equal(o, []string{"templates/letter"}, found(o, "letter", "s"))
+	})
+}
+
+func TestACaseClosesThoughTwoBackupsSymlinksPointIntoEachOther(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "a/other", "b/other")
+		require.NoError(o, os.Symlink("../b/there/x", c.at("a/here")))
+		require.NoError(o, os.Symlink("../a/here/y", c.at("b/there")))
+		c.backUp("s", "a")
+		c.backUp("s", "b")
+		open, err := o.OpenCaseAllowing(o.Ctx, client.AnyMayBeAbsent, "DSR", []string{c.at("a/here/9")}, []string{"*"}, time.Time{})
+		require.NoError(o, err)
+		require.Less(o, len(open.OtherNames), 32)
 		require.NoError(o, answer(o, "DSR"))
 	})
 }

@@ -56,6 +56,18 @@ func TestABackupIsShownAsLockedWhileEitherSiteCountsItDown(t *testing.T) {
 	})
 }
 
+func TestASiteThatHasStartedAloneStillReports(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		o.Save(nodetest.Text("chart"), client.BackupOptions{Source: "a", Lock: client.Span{Duration: time.Hour}})
+		o.Opened("DSR", "chart")
+		o.Cluster.CutPower(o.Cluster.Machines, 100, rand.New(rand.NewPCG(1, 1)))
+		o.Cluster.StartAndSettle(o.Cluster.Site(1))
+		made := reportAt(o, "")
+		require.Equal(o, 1, made.Locks.Locked)
+		require.Equal(o, []any{"retained", true}, []any{made.Erasures[0].State, made.Erasures[0].Unchecked})
+	})
+}
+
 func TestTheReportFollowsACaseThroughEveryChange(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		first, err := o.Describe(o.Ctx, o.Save(nodetest.Text("chart"), client.BackupOptions{Source: "a", Lock: client.Span{Duration: time.Hour}}))

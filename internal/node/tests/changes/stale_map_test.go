@@ -71,6 +71,29 @@ func TestR20_AHoldThatHasNotReachedACellStopsItsRemovalsAndARepeatFinishesIt(t *
 	})
 }
 
+func TestR20_ARepeatSaysThatThereIsNoHoldOrQuotaOnlyOnceEveryCellKnows(t *testing.T) {
+	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+		ctx, id := t.Context(), c.Save("east", c.Source)
+		release := func() error { _, err := c.Admin.ReleaseSources(ctx, c.Source, "inquest", "over"); return err }
+		require.ErrorIs(t, release(), client.NotFound)
+		_, err := c.Admin.HoldSources(ctx, c.Source, "inquest", "the coroner")
+		require.NoError(t, err)
+		require.NoError(t, c.Admin.SetQuota(ctx, client.Quota{Sources: "*", Bytes: 1 << 30}))
+		nodetest.Split(c.First, c.Second)
+		for try := range 2 {
+			require.ErrorIs(t, release(), client.Unknown, try)
+			require.ErrorIs(t, c.Admin.RemoveQuota(ctx, "*"), client.Unknown, try)
+		}
+		nodetest.Join(c.First, c.Second)
+		c.Await("a repeat ends", func() bool { return client.KindOf(release()) == client.NotFound })
+		_, err = c.Admin.Erase(ctx, id)
+		require.NoError(t, err)
+		require.ErrorIs(t, c.Admin.RemoveQuota(ctx, "*"), client.NotFound)
+		require.Equal(t, 1, c.Recorded("east", "release"))
+		require.Equal(t, 2, c.Recorded("east", "quota"))
+	})
+}
+
 func TestR20_ARevocationOrAQuotaIsAcknowledgedOnlyOnceEveryCellHasIt(t *testing.T) {
 	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
 		ctx, id := t.Context(), c.Save("east", c.Source)

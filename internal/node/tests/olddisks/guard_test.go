@@ -36,6 +36,10 @@ func TestR13_ALockedBackupSurvivesAnErasureInAnotherHistory(t *testing.T) {
 		_, err = admin.Receipt(ctx, id)
 		require.ErrorIs(t, err, client.Unavailable)
 
+		open, err := admin.OpenCase(ctx, "DSR", []string{"data"}, []string{"*"}, time.Time{})
+		require.NoError(t, err)
+		require.ErrorIs(t, admin.CloseCase(ctx, open), client.Failed, "the backup may come back")
+
 		require.NoError(t, s.Client("west").Reinstate(ctx, id, "images"))
 		s.Healthy()
 		_, err = admin.Erase(ctx, id)

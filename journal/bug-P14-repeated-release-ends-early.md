@@ -1,0 +1,13 @@
+# P14: A repeated release or removal of a quota exited 4 too soon
+
+Fixed. Each says that there is nothing to remove only once every cell knows.
+
+**How it showed.** With a cell cut from cell 0, `release --source` and `quota remove` exited 6. A repeat exited 4 at once, while that cell still refused erasures and backups.
+
+**Cause.** Both looked only at the map.
+
+**Fix.** A repeated release takes the unfinished one over, as a hold does. `quota remove` always waits for every cell. Neither adds to the trail.
+
+**Test.** `TestR20_ARepeatSaysThatThereIsNoHoldOrQuotaOnlyOnceEveryCellKnows`.
+
+**Cost.** While a cell is away, a mistyped name exits 6 and not 4.

@@ -1,0 +1,14 @@
+# P15: One failure stopped the policies for other sources
+
+Fixed. Each page of sources is tried whatever became of the last, and a zone's name no longer depends on the system's folders.
+
+**How it showed.** A cell that could not reach cell 0, and had a backup to expire among its first 512 sources, locked no backup of the others.
+By reading, a zone such as `posix/Europe/London` stopped all policies, erasures and expiries on a node whose system lacks that folder.
+
+**Cause.** A pass ended at its first error, and the fix of P1 made that error common. Go looks a zone up in the system's files before its own.
+
+**Fix.** The pass goes on. `posix/` and `right/` are dropped from the name.
+
+**Tests.** `TestR20_ACellThatCanExpireNothingStillLocksEverySourcesBackups` and `TestAZoneDoesNotDependOnFoldersThatOnlySomeSystemsHave`.
+
+**Cost.** None. A zone that is newer than the program, and that only some nodes' systems know, still has the others refuse every removal, and say why.
