@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -92,8 +93,9 @@ func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) 
 						saved = b
 					}
 				}
-				c.CutPower(east, 100, rand.New(rand.NewPCG(1, 1)))
+				c.CutPower(slices.Concat(east, west), 0, rand.New(rand.NewPCG(1, 1))) // or a copy under way could still end
 				slow.Store(false)
+				c.Start(west)
 				require.NoError(t, c.Client(nodetest.SiteNames[1]).WriteTar(t.Context(), io.Discard, saved.ID, client.ReadOptions{}, nil))
 			})
 		})
