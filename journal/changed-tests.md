@@ -1,0 +1,40 @@
+# Tests that the fixes changed
+
+Every test, checker and rig of 45713c4 that has changed since was read by someone who did not write the change. No test was deleted,
+and the models are as they were. Changes that only add cases or follow a new signature are left out.
+
+## Made strict again
+
+| Test or checker | What had loosened | Now |
+| --- | --- | --- |
+| `TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching` | It waited for a listing that the home now withholds. Rewritten, it passed one time in three with its fix removed. | Both sites lose power at the end. Without the fix it failed 16 times of 16. |
+| The twin's rig, `states` | A withheld commit counted as absent. | It is told apart. |
+| The history check, `missing` and `offeredAlone` | Any loss of a log, at any time, excused a commit that vanished. | Only a loss during the backup's life does. |
+
+## As strict, with another expectation
+
+| Test or checker | Change | Why it stands |
+| --- | --- | --- |
+| `TestR5_TheLeaderRollsACommitForwardAfterAHeal`, and the history check's phases | The twin, not the home, lists a commit in doubt. | The old listing could show a backup that was never saved. Three excuses left the check, and the scripts that they allowed must now fail. |
+| Two tests of a small backup that outlasts a case | It fails, where it read again. | Its source may be a snapshot. Both also demand that nothing was saved. |
+| `TestR8_AHistoryIsGivenUpOnlyIfItCanNeverHaveALeader` | Voters that all went back keep the history. | `TestR16_VotersOnOldDisksCopyACurrentLearner` shows that the cell comes back. |
+| `TestR16_ASiteThatIsRolledBackOrEmptiedCatchesUpFromItsTwin` | A row may say `copying`. | Only for the backups that the site missed, which must still restore there. |
+| `TestR17_AShrunkBackup...` | Two more backups are kept. | The list is still exact. |
+| `TestR17_ABackupHasShrunkUnderHalfTheLastThatHadNot` | The countdown runs as well as the date. | The limit is still tried to the millisecond. |
+| `TestDeleteEndsEqualToTheBackup...` | An empty `lost+found` below a volume's top is deleted. | It is no volume's own, and another test spares the one that is. |
+| `TestPatternFilesAsEditorsSaveThem` | UTF-16 without a mark is refused. | Guessing misread other files. The refusal is demanded. |
+| `TestOneFindIsOneEntryInTheTrail` | Reads are in the trail too. | The counts are exact, before and after. |
+| Tests that open cases | They give `--allow-absent`. | They reach the same refusals as before. |
+| The alerts' test of a healthy node | It has six nodes. | One alone is now rightly critical. |
+
+## As strict, with another workload or limit
+
+| Test | Change | Why it stands |
+| --- | --- | --- |
+| `TestErasedChunksLeaveLivePacksWithNoOperator` | A `gc --wait` comes before the erasure. | The test was wrong: it measures free space, and the deadline promises only a wipe, which frees none. Its limit and its faults are the same. |
+| `TestLaterBackupsConvergeOnOneCopy...` | The standby index is off. | With it the fault makes too few duplicates to converge. A new test has it on. |
+| `TestAChunkThatTheTwinHasIsNotLostWithTheRestOfItsPack` | A chunk is really lost, where a flag was set. | No release sets that flag now. A whole-node test opens a store that has it. |
+| `TestBackupsSideBySideCannotHideFromTheSumForLong` | Its commits come from the twin. | The home's log now refuses them, which a new test demands. |
+| `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` | A locked backup's tombstone may have 33 bytes, not 25. | It holds the lock that the removal was judged against. That is a cost of the [last guard](bug-D1-last-guard-for-locks.md). |
+| The planted bug `TwinLetsGo` | It also has the commit matched by number. | The product now refuses the first half. The bug must still be caught. |
+| The simulation's watcher | It skips nodes that may have a history which the cell has left, and a redacted copy that waits for its key. | The first applies only to the new kinds of fault. The second is what it always did for commits. |
