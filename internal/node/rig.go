@@ -42,6 +42,7 @@ type Cell interface {
 	Run(context.Context) error
 	CaughtUp() <-chan struct{}
 	Confirm() error
+	EndLife()
 	Depose(slow vault.NodeID)
 	HandOver(heirs []vault.NodeID)
 	Report(*api.NodeReport)

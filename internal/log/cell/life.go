@@ -153,6 +153,14 @@ func (r *replica) watchLife() {
 	}
 }
 
+// EndLife ends the present life at all the nodes within reach. The next one compares itself with its twin.
+func (c *Cell) EndLife() {
+	if r := c.running(); r != nil {
+		r.poll(Farewell_ENDING_ALL)
+		r.stop(ErrLifeOver)
+	}
+}
+
 func (r *replica) isOver(answers []*Standing, v verdict) bool {
 	switch {
 	case v.lives != 0:

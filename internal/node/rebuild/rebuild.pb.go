@@ -734,6 +734,60 @@ func (x *CycleReply) GetBegun() uint64 {
 	return 0
 }
 
+// Progress is how far a serving cell is.
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fence uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	// As in api.Hearsay.
+	Decided       uint64 `protobuf:"varint,2,opt,name=decided,proto3" json:"decided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Progress) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Progress) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
 var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
@@ -778,7 +832,10 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\asettled\x18\x01 \x01(\bR\asettled\"\"\n" +
 	"\n" +
 	"CycleReply\x12\x14\n" +
-	"\x05begun\x18\x01 \x01(\x04R\x05begun*7\n" +
+	"\x05begun\x18\x01 \x01(\x04R\x05begun\":\n" +
+	"\bProgress\x12\x14\n" +
+	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x18\n" +
+	"\adecided\x18\x02 \x01(\x04R\adecided*7\n" +
 	"\x05Stage\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x00\x12\v\n" +
@@ -799,7 +856,7 @@ func file_internal_node_rebuild_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_rebuild_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(Stage)(0),              // 0: lockvault.rebuild.Stage
 	(*Nothing)(nil),         // 1: lockvault.rebuild.Nothing
@@ -814,12 +871,13 @@ var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(*RegistryReply)(nil),   // 10: lockvault.rebuild.RegistryReply
 	(*CycleRequest)(nil),    // 11: lockvault.rebuild.CycleRequest
 	(*CycleReply)(nil),      // 12: lockvault.rebuild.CycleReply
-	(*catalog.Command)(nil), // 13: lockvault.catalog.Command
+	(*Progress)(nil),        // 13: lockvault.rebuild.Progress
+	(*catalog.Command)(nil), // 14: lockvault.catalog.Command
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
-	13, // 2: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	14, // 2: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -839,7 +897,7 @@ func file_internal_node_rebuild_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_rebuild_proto_rawDesc), len(file_internal_node_rebuild_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,6 +96,7 @@ func New(config Config) *Service {
 		}
 	})
 	s.logFrom(Stage_OPEN).Lead(s.backfill)
+	s.logFrom(Stage_OPEN).Lead(s.watchTwin)
 	return s
 }
 

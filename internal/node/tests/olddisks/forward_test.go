@@ -1,0 +1,101 @@
+package olddisks_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// Both sites go back to images of whole machines and serve. Then one gets its own disks again, and the other keeps running.
+func TestR16_ARunningSiteLearnsWhatItsTwinsNewerDisksHave(t *testing.T) {
+	changes := map[string]func(s *nodetest.Steered, id client.BackupID) (holdsAt func(site string)){
+		"backup": func(s *nodetest.Steered, _ client.BackupID) func(string) {
+			later := s.Save("east", "later")
+			return func(site string) { require.NoError(s.T, s.ReadAt(site, later)) }
+		},
+		"erasure": func(s *nodetest.Steered, id client.BackupID) func(string) {
+			_, err := s.Client("").Erase(s.T.Context(), id)
+			require.NoError(s.T, err)
+			return func(site string) { require.ErrorIs(s.T, s.ReadAt(site, id), client.NotFound) }
+		},
+		"hold": func(s *nodetest.Steered, id client.BackupID) func(string) {
+			_, err := s.Client("").Hold(s.T.Context(), id, "court", "an order")
+			require.NoError(s.T, err)
+			return func(site string) {
+				listing, err := s.Client(site).Describe(s.T.Context(), id)
+				require.NoError(s.T, err)
+				require.Len(s.T, listing.Holds, 1)
+			}
+		},
+	}
+	for name, change := range changes {
+		for forward, forwardName := range nodetest.SiteNames {
+			t.Run(name+" returns at "+forwardName, func(t *testing.T) {
+				t.Parallel()
+				nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
+					id := s.Save("east", "records")
+					old := s.CopyDisks(s.Machines)
+					holdsAt := change(s, id)
+					own := s.CopyDisks(s.Site(forward))
+					s.PutBack(s.Machines, old)
+					s.Boot(s.Machines)
+					s.Healthy()
+					s.PutBack(s.Site(forward), own)
+					s.Boot(s.Site(forward))
+					time.Sleep(10 * time.Second)
+					s.Healthy()
+					s.Halt(s.Site(forward))
+					holdsAt(nodetest.SiteNames[1-forward])
+				})
+			})
+		}
+	}
+}
+
+// Half of a large cell returns on disks whose roster makes them its voters, out of reach of those that vote now.
+func TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, random := nodetest.NewClusterOf(t, nodetest.Shape{SpareNodes: 6}), rand.New(rand.NewPCG(1, 1))
+		defer c.Close()
+		ctx, east := t.Context(), c.Site(0)
+		require.NoError(t, c.Client("").WaitHealthy(ctx, nodetest.Patience))
+		images := c.TakeImages()
+		for i := range 5 { // each gives its vote up to a learner
+			c.CutPower(east[i:i+1], 100, random)
+			time.Sleep(5 * time.Second)
+		}
+		returning, running := slices.Concat(east[:5], east[12:]), east[5:12]
+		c.CutPower(east[12:], 100, random)
+		time.Sleep(5 * time.Second)
+		for _, m := range returning {
+			m.Disk = images[m]
+		}
+		c.Prepare(returning)
+		nodetest.Split(returning, running)
+		c.Run(returning)
+		time.Sleep(30 * time.Second)
+
+		within := func(half, other []*nodetest.Machine) *client.Client {
+			host := &nodetest.Machine{Config: half[0].Config, Process: &nodetest.Process{Network: &c.Network}}
+			nodetest.Split([]*nodetest.Machine{host}, other)
+			return c.ClientOn("east", host.Process)
+		}
+		saved, err := within(returning, running).Backup(ctx, nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		_, err = within(running, returning).Describe(ctx, saved.ID)
+		require.NotErrorIs(t, err, client.NotFound)
+
+		c.CutPower(returning, 100, random)
+		time.Sleep(time.Minute)
+		_, err = c.Client("east").Describe(ctx, saved.ID)
+		require.NoError(t, err)
+	})
+}
