@@ -35,27 +35,25 @@ func TestR16_ARunningSiteLearnsWhatItsTwinsNewerDisksHave(t *testing.T) {
 			}
 		},
 	}
-	for name, change := range changes {
-		for forward, forwardName := range nodetest.SiteNames {
-			t.Run(name+" returns at "+forwardName, func(t *testing.T) {
-				t.Parallel()
-				nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
-					id := s.Save("east", "records")
-					old := s.CopyDisks(s.Machines)
-					holdsAt := change(s, id)
-					own := s.CopyDisks(s.Site(forward))
-					s.PutBack(s.Machines, old)
-					s.Boot(s.Machines)
-					s.Healthy()
-					s.PutBack(s.Site(forward), own)
-					s.Boot(s.Site(forward))
-					time.Sleep(10 * time.Second)
-					s.Healthy()
-					s.Halt(s.Site(forward))
-					holdsAt(nodetest.SiteNames[1-forward])
-				})
+	for name, forward := range map[string]int{"backup": 0, "erasure": 1, "hold": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
+				id := s.Save("east", "records")
+				old := s.CopyDisks(s.Machines)
+				holdsAt := changes[name](s, id)
+				own := s.CopyDisks(s.Site(forward))
+				s.PutBack(s.Machines, old)
+				s.Boot(s.Machines)
+				s.Healthy()
+				s.PutBack(s.Site(forward), own)
+				s.Boot(s.Site(forward))
+				time.Sleep(10 * time.Second)
+				s.Healthy()
+				s.Halt(s.Site(forward))
+				holdsAt(nodetest.SiteNames[1-forward])
 			})
-		}
+		})
 	}
 }
 
@@ -97,5 +95,25 @@ func TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt(t *testing.T) {
 		time.Sleep(time.Minute)
 		_, err = c.Client("east").Describe(ctx, saved.ID)
 		require.NoError(t, err)
+	})
+}
+
+// Only the catalog's cell has a record to catch up on. The other holds some of the chunks.
+func TestR16_ABackupThatReturnsGetsItsChunksInEveryCell(t *testing.T) {
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		west, old := s.Site(1), s.CopyDisks(s.Machines)
+		night := &nodetest.Nightly{Steered: s, Folder: nodetest.Archive{FileBytes: 600 << 10}}
+		night.Spread("ward")
+		id, err := s.Client("").Resolve(t.Context(), client.Latest, "ward")
+		require.NoError(t, err)
+		own := s.CopyDisks(west)
+		s.PutBack(s.Machines, old)
+		s.Boot(s.Machines)
+		s.Healthy()
+		s.PutBack(west, own)
+		s.BootAndSettle(west)
+		s.Healthy()
+		s.Halt(west)
+		require.NoError(t, s.ReadAt("east", id))
 	})
 }

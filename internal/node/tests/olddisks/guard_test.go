@@ -56,3 +56,33 @@ func TestR13_ALockedBackupSurvivesAnErasureInAnotherHistory(t *testing.T) {
 		}
 	})
 }
+
+// The backup shares its pack with one that stays, so cleanup at west takes only some of the slots.
+func TestR13_AReinstatedBackupGetsBackWhatCleanupHasTaken(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, east, admin := t.Context(), s.Site(0), s.Client("")
+		save := func(files int) client.BackupID {
+			saved, err := admin.Backup(ctx, client.FromFS(nodetest.Archive{Files: files, FileBytes: 9 << 10}), client.BackupOptions{Source: "ward"})
+			require.NoError(t, err)
+			return saved.ID
+		}
+		id, _ := save(4), save(2)
+		before := s.CopyDisks(s.Machines)
+		_, err := admin.Lock(ctx, id, client.Span{Years: 7})
+		require.NoError(t, err)
+		locked := s.CopyDisks(east)
+		s.PutBack(s.Machines, before)
+		s.Boot(s.Machines)
+		s.Healthy()
+		_, err = admin.Erase(ctx, id)
+		require.NoError(t, err)
+		_, err = admin.GC(ctx)
+		require.NoError(t, err)
+
+		s.PutBack(east, locked)
+		s.BootAndSettle(east)
+		require.NoError(t, admin.Reinstate(ctx, id, "images"))
+		s.Halt(east)
+		require.NoError(t, s.ReadAt("west", id))
+	})
+}
