@@ -41,5 +41,8 @@ compares itself with its twin: with the twin away it then only reads. A failed a
 That leaves a vote in flight: a read can make a node sure without touching any log, so the candidate still wins. And nodes that restart because of the new life
 could take away its majority, and so cause the next. Leaving before the new life begins avoids both.
 
-**What remains.** Old disks also hold an old roster. In a cell of more than eight nodes, or by a forced start, its voters could begin a life while four voters of the newest roster go on out of their reach.
-If a poll sees two confirmed lives, both end. If one has died by then, the other learns of its changes only at its next comparison.
+**Attacked.** Old disks also hold an old roster. In a cell of fourteen, five former voters began a life while the seven of the newest roster went on out of their reach, and
+those denied a backup that the others had committed. Now a life [ends once its twin is ahead](bug-D30-twin-ahead-of-running-cell.md): within a second or two of a commit, and two minutes of a lock or hold.
+`TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt` shows it. Neither life can lose or erase anything meanwhile: the twin decides each change, and an erasure needs all but two of the cell's nodes.
+A life that is cut off from the twin too lists what it has, until it is not.
+Demanding so many answers that no rival could exist was rejected: a cell of sixteen would then not start with four nodes down.
