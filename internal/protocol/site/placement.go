@@ -9,12 +9,19 @@ import (
 // Placement returns the nodes of a cell that may take new shards, best first: live ones before the
 // rest and quick ones before slow, then spread over racks, then at random in proportion to free
 // space. One whose space is not known comes first, so that it becomes known. With no free, all are alike.
-func Placement(p Peers, free func(*Node) int64) []*Node {
+func Placement(p Peers, free func(*Node) int64) []*Node { return placement(p, free, nil, nil) }
+
+// Replacement is Placement for shards that take the place of others. The holders that still had theirs come
+// first, and the other former holders last, as far as the racks allow.
+func Replacement(p Peers, former, sound []uint32) []*Node { return placement(p, nil, former, sound) }
+
+func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node {
 	type candidate struct {
-		node      *Node
-		condition Condition
-		crowd     int
-		draw      float64
+		node             *Node
+		condition        Condition
+		unproved, failed int // 0 or 1
+		crowd            int
+		draw             float64
 	}
 	members := p.Members()
 	all := make([]candidate, 0, len(members))
@@ -23,6 +30,11 @@ func Placement(p Peers, free func(*Node) int64) []*Node {
 			continue
 		}
 		one, known := candidate{node: node, condition: ConditionOf(p, node.NodeID())}, int64(1)
+		if !slices.Contains(sound, node.Id) {
+			if one.unproved = 1; slices.Contains(former, node.Id) {
+				one.failed = 1
+			}
+		}
 		if free != nil {
 			known = free(node)
 		}
@@ -32,7 +44,10 @@ func Placement(p Peers, free func(*Node) int64) []*Node {
 		all = append(all, one)
 	}
 	order := func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.condition, b.condition), cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.draw, b.draw))
+		return cmp.Or(
+			cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition), cmp.Compare(a.crowd, b.crowd),
+			cmp.Compare(a.failed, b.failed), cmp.Compare(a.draw, b.draw),
+		)
 	}
 	slices.SortFunc(all, order)
 	for i := range all {

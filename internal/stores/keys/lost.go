@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // A key is lost once, at each site, so many of its holders say that they lack it that the silent ones could not
@@ -92,9 +93,21 @@ func (s *Service) reveal(ctx context.Context, id vault.BackupID) (key vault.Back
 	return key, err
 }
 
+// TwinOpens reports whether the twin can rebuild a backup's key now.
+func (s *Service) TwinOpens(ctx context.Context, id vault.BackupID) bool {
+	if wire.Down(site.Twin(s.Peers)) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
+	defer cancel()
+	_, err := s.reveal(ctx, id)
+	return err == nil
+}
+
 // recoverKey returns a backup's key from whichever site can rebuild it. If neither can, it logs the loss.
-func (s *Service) recoverKey(ctx context.Context, b *catalog.Backup) (vault.BackupKey, error) {
-	key, ours := s.StartRead(b).here(ctx)
+func (s *Service) recoverKey(ctx context.Context, read Reading) (vault.BackupKey, error) {
+	b := read.backup
+	key, ours := read.here(ctx)
 	if ours == nil {
 		return key, nil
 	}

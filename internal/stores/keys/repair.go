@@ -181,7 +181,8 @@ func (s *Service) urgent() bool {
 func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
-	key, err := s.recoverKey(ctx, b)
+	read := s.StartRead(b)
+	key, err := s.recoverKey(ctx, read)
 	if err != nil {
 		return err
 	}
@@ -197,7 +198,8 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 		return err
 	}
 	if wrap == nil {
-		if wrap, err = s.rewrites.Do(ctx, namedKey{b.ID(), key, secret}, 1); err != nil {
+		got, _ := read.shards.Wait(ctx) // after an error no holder has given any
+		if wrap, err = s.rewrites.Do(ctx, rewrapped{namedKey{b.ID(), key, secret}, holdersOf(s.wrapIn(b), &got.shards)}, 1); err != nil {
 			return err
 		}
 	}

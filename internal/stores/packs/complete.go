@@ -12,10 +12,13 @@ import (
 // urgentPulls bounds the packs that one call copies at once, ahead of the backfill.
 const urgentPulls = 16
 
+// Whole reports whether the directory is known to list every pack of the twin's.
+func (s *Service) Whole() bool { return s.config.Whole == nil || s.config.Whole() }
+
 // Complete makes sure that those of the packs which the directory lacks are really gone. While a
 // rebuild is under way it copies them from the twin, and is Unavailable if it cannot (R8).
 func (s *Service) Complete(ctx context.Context, ids iter.Seq[vault.PackID]) error {
-	if s.config.Whole == nil || s.config.Whole() {
+	if s.Whole() {
 		return nil
 	}
 	all, ctx := errgroup.WithContext(ctx)

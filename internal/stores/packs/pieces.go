@@ -50,9 +50,6 @@ func (s *Service) servePieces(ctx context.Context, _ *vault.Identity, request *P
 	if err := s.Gather(ctx, []*shard.Want{w}, shard.Enough); err != nil {
 		return nil, err
 	}
-	if !w.Complete() && w.Silent > 0 {
-		return nil, vault.Errorf(vault.Unavailable, "reading pack %s: some of its nodes do not answer", ref.Pack)
-	}
 	return &PiecesReply{Shards: bytesOf(&w.Shards)}, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -14,6 +15,7 @@ const (
 	AuditIdle   = auditIdle
 	OrphanAge   = orphanAge
 	LeastMerged = leastMerged
+	LapseMemory = lapseMemory
 )
 
 func (s *Service) CompactDisk(ctx context.Context, effort shard.Effort) (time.Duration, error) {
@@ -23,3 +25,5 @@ func (s *Service) CompactDisk(ctx context.Context, effort shard.Effort) (time.Du
 func (s *Service) ServeMend(ctx context.Context, from *vault.Identity, request *MendRequest) (*Empty, error) {
 	return s.serveMend(ctx, from, request)
 }
+
+func (s *Service) Clock() *clock.Wall { return s.config.Clock }

@@ -1,10 +1,14 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -78,28 +82,45 @@ func (s *Service) fetchInBackground(ctx context.Context, wants []*shard.Want) er
 	return err
 }
 
-// judgeMissing logs which missing slots backups reach. None counts as unneeded unless every catalog has answered.
+// verdict sorts some slots of a stored pack by whether backups reach them.
+type verdict struct{ reached, unneeded refset.Slots }
+
+// judge asks the catalogs about slots of stored packs. None counts as unneeded unless every catalog has answered.
+func (s *Service) judge(ctx context.Context, slots refset.Set) (_ map[vault.PackID]verdict, unheard error) {
+	names, among := map[vault.PackID][]vault.Ref{}, refset.Set{}
+	for id := range slots {
+		names[id] = s.packs.RefsOf(id, slots[id])
+		among.Merge(refset.Of(slices.DeleteFunc(slices.Clone(names[id]), vault.Ref.IsZero)...))
+	}
+	reached, unheard := s.config.Reached(ctx, among)
+	verdicts := map[vault.PackID]verdict{}
+	for id := range slots {
+		var v verdict
+		for at, slot := range slices.Collect(slots[id].All()) {
+			if reached.Has(names[id][at]) {
+				v.reached = v.reached.With(slot)
+			} else if unheard == nil {
+				v.unneeded = v.unneeded.With(slot)
+			}
+		}
+		verdicts[id] = v
+	}
+	return verdicts, unheard
+}
+
+// judgeMissing logs which missing slots backups reach.
 func (s *Service) judgeMissing(ctx context.Context) error {
-	records, among := s.withMissing(), refset.Set{}
+	records, missing := s.withMissing(), refset.Set{}
 	if len(records) == 0 {
 		return nil
 	}
-	names := make([][]vault.Ref, len(records))
-	for i, p := range records {
-		names[i] = s.packs.RefsOf(p.PackID(), p.MissingSlots())
-		among.Merge(refset.Of(slices.DeleteFunc(slices.Clone(names[i]), vault.Ref.IsZero)...))
+	for _, p := range records {
+		missing[p.PackID()] = p.MissingSlots()
 	}
-	reached, unheard := s.config.Reached(ctx, among)
-	for i, p := range records {
-		var lost, unneeded refset.Slots
-		for at, slot := range slices.Collect(p.MissingSlots().All()) {
-			if reached.Has(names[i][at]) {
-				lost = lost.With(slot)
-			} else if unheard == nil {
-				unneeded = unneeded.With(slot)
-			}
-		}
-		lost, unneeded = lost.AndNot(p.ReachedSlots()), unneeded.AndNot(p.UnneededSlots())
+	verdicts, unheard := s.judge(ctx, missing)
+	for _, p := range records {
+		v := verdicts[p.PackID()]
+		lost, unneeded := v.reached.AndNot(p.ReachedSlots()), v.unneeded.AndNot(p.UnneededSlots())
 		if !lost.Empty() {
 			s.config.Logger.Error("backups need chunks that neither site can read", "pack", p.PackID().String(), "chunks", lost.Len())
 		} else if unneeded.Empty() {
@@ -110,6 +131,40 @@ func (s *Service) judgeMissing(ctx context.Context) error {
 		}
 	}
 	return unheard
+}
+
+// awaited are the slots that repairs could not get, and that silent nodes may yet give.
+type awaited struct {
+	mu    sync.Mutex
+	slots refset.Set
+	rest  time.Time // the catalogs are not asked before it
+}
+
+func (a *awaited) add(id vault.PackID, slots refset.Slots) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.slots[id] = slots
+}
+
+// giveUpUnneeded follows a round of repairs. It logs as missing the awaited slots that no backup reaches, so that
+// the next round goes on without them: the twin has reclaimed those, and the nodes may never return.
+func (s *Service) giveUpUnneeded(ctx context.Context) error {
+	slots, start := s.awaited.slots, time.Now()
+	if s.awaited.slots = (refset.Set{}); len(slots) == 0 || start.Before(s.awaited.rest) {
+		return nil
+	}
+	verdicts, err := s.judge(ctx, slots)
+	s.awaited.rest = time.Now().Add(min(restFactor*time.Since(start), auditIdle))
+	var all errgroup.Group
+	all.SetLimit(rebuilders)
+	for id, v := range verdicts {
+		if unneeded := packdir.EncodeSlots(v.unneeded); unneeded != nil {
+			all.Go(func() error {
+				return s.markMissing(ctx, &packdir.MarkMissing{Pack: id[:], Missing: unneeded, Unneeded: unneeded})
+			})
+		}
+	}
+	return cmp.Or(all.Wait(), err)
 }
 
 // slotsOf returns the slots that this node's copy of a shard has, or none if its table cannot be read.

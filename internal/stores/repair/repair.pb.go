@@ -341,8 +341,10 @@ type HealthReply struct {
 	// False until it has compared its disk with the directory.
 	Audited           bool  `protobuf:"varint,3,opt,name=audited,proto3" json:"audited,omitempty"`
 	OldestDeadByteAge int64 `protobuf:"varint,4,opt,name=oldest_dead_byte_age,json=oldestDeadByteAge,proto3" json:"oldest_dead_byte_age,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// It has lately lacked shards that were its own, so it may be running on the wrong disk.
+	Lapsed        bool `protobuf:"varint,5,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthReply) Reset() {
@@ -403,6 +405,13 @@ func (x *HealthReply) GetOldestDeadByteAge() int64 {
 	return 0
 }
 
+func (x *HealthReply) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -460,12 +469,13 @@ const file_internal_stores_repair_repair_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\x0e\n" +
 	"\fCompactReply\")\n" +
 	"\rHealthRequest\x12\x18\n" +
-	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\x8e\x01\n" +
+	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\xa6\x01\n" +
 	"\vHealthReply\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\fR\amissing\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12\x18\n" +
 	"\aaudited\x18\x03 \x01(\bR\aaudited\x12/\n" +
-	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\"\a\n" +
+	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\x12\x16\n" +
+	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\a\n" +
 	"\x05EmptyB7Z5github.com/lockvault/lockvault/internal/stores/repairb\x06proto3"
 
 var (

@@ -167,6 +167,7 @@ func (m *HealthReply) CloneVT() *HealthReply {
 	r.Unlisted = m.Unlisted
 	r.Audited = m.Audited
 	r.OldestDeadByteAge = m.OldestDeadByteAge
+	r.Lapsed = m.Lapsed
 	if rhs := m.Missing; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -504,6 +505,16 @@ func (m *HealthReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lapsed {
+		i--
+		if m.Lapsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OldestDeadByteAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDeadByteAge))
 		i--
@@ -687,6 +698,9 @@ func (m *HealthReply) SizeVT() (n int) {
 	}
 	if m.OldestDeadByteAge != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestDeadByteAge))
+	}
+	if m.Lapsed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1433,6 +1447,26 @@ func (m *HealthReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lapsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2215,6 +2249,26 @@ func (m *HealthReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lapsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

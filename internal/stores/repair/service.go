@@ -60,7 +60,9 @@ type Service struct {
 	missingChanged               pace.Bell
 	placed                       atomic.Bool // a pack was registered or moved since the last audit
 	health                       health
-	dead                         deadClock
+	dead                         sinceFile // it has held dead bytes that are due
+	lapse                        sinceFile // it has lacked shards that were its own
+	awaited                      awaited
 }
 
 // New registers the service's methods and the leader's jobs.
@@ -68,10 +70,11 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Peers.Self(), packs: config.Packs, store: config.Packs.Disk(), clients: config.Packs.Disk().Clients,
 		rescanWanted: pace.NewBell(), swept: pace.NewBell(), trimmed: pace.NewBell(), lossChanged: pace.NewBell(), thinned: pace.NewBell(),
-		missingChanged: pace.NewBell(),
+		missingChanged: pace.NewBell(), awaited: awaited{slots: refset.Set{}},
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
-	s.dead.load(s.store.FS, s.store.Dir, config.Clock)
+	s.dead.load(s.store.FS, s.store.FS.PathJoin(s.store.Dir, "dead-since"), config.Clock)
+	s.lapse.load(s.store.FS, s.store.FS.PathJoin(s.store.Dir, "lapsed-since"), config.Clock)
 	s.packs.OnDamage(s.rescan)
 	s.rescan()
 	config.Log.Watch(rsm.Packdir, s.see)
@@ -116,6 +119,9 @@ func (s *Service) see(event []byte) {
 	case event[0] == packdir.MissingChanged:
 		s.rescan()
 		s.missingChanged.Ring()
+		s.trimmed.Ring() // orphans may have pieces to hand over
+	case event[0] == packdir.LackChanged:
+		s.trimmed.Ring()
 	case event[0] == packdir.SlotsTrimmed:
 		s.thinned.Ring()
 		s.trimmed.Ring()

@@ -74,7 +74,7 @@ func (s *Store) Remove(held []Held) {
 	}
 	_ = s.update(func(t *txn) { // it has told Stop, and Compact fails too
 		for _, h := range held {
-			if p, ok := t.shard(h.Key); ok && p.begun == h.Begun {
+			if p, ok := t.shard(h.Key); ok && p.begun == h.Begun && p.stored == h.at.stored {
 				t.disown(h.Key, p)
 			}
 		}

@@ -79,7 +79,7 @@ func (n *Node) Hang() (resume func()) {
 	return sync.OnceFunc(func() { close(n.hung) })
 }
 
-// laggingLog gives snapshots of an old state, once it has one, until the next Barrier.
+// laggingLog gives snapshots of an old state, once it has one, until the next Barrier or Propose.
 type laggingLog struct {
 	rsm.Log
 	Old atomic.Pointer[rsm.Reader]
@@ -95,6 +95,11 @@ func (l *laggingLog) Snapshot() (rsm.Reader, func()) {
 func (l *laggingLog) Barrier(ctx context.Context) error {
 	l.Old.Store(nil)
 	return l.Log.Barrier(ctx)
+}
+
+func (l *laggingLog) Propose(ctx context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
+	l.Old.Store(nil)
+	return l.Log.Propose(ctx, machine, command)
 }
 
 type fakeIndex struct{ Dropped sync.Map }

@@ -32,8 +32,11 @@ func (c *Cluster) Reclaim(marked ...vault.Ref) {
 }
 
 // SweepTwice runs two cycles in east's first cell.
-func (c *Cluster) SweepTwice(marks packdir.Marks) {
-	log := c.Nodes[0].Peer.Log
+func (c *Cluster) SweepTwice(marks packdir.Marks) { c.SweepTwiceAt(0, marks) }
+
+// SweepTwiceAt runs two cycles in the cell of node via.
+func (c *Cluster) SweepTwiceAt(via int, marks packdir.Marks) {
+	log := c.Nodes[via].Peer.Log
 	for range 2 {
 		state, release := log.Snapshot()
 		for command := range packdir.Sweeps(state, packdir.Cycle(state)+1, marks, time.Now().UnixMilli()) {

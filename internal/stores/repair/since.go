@@ -12,20 +12,19 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 )
 
-// deadClock knows since when this disk has held dead bytes that are due. A file keeps the date, so that
-// restarts cannot put off the deadline.
-type deadClock struct {
+// sinceFile knows since when something has been amiss on this disk. A file keeps the date through restarts.
+type sinceFile struct {
 	fs    vfs.FS
 	path  string
 	clock *clock.Wall
 
 	mu    sync.Mutex
-	since time.Time // zero if there are none
+	since time.Time // zero if nothing is
 }
 
-// load leaves the date zero if the file is absent or spoilt; the first compaction then wipes them.
-func (d *deadClock) load(files vfs.FS, dir string, wall *clock.Wall) {
-	d.fs, d.path, d.clock = files, files.PathJoin(dir, "dead-since"), wall
+// load leaves the date zero if the file is absent or spoilt.
+func (d *sinceFile) load(files vfs.FS, path string, wall *clock.Wall) {
+	d.fs, d.path, d.clock = files, path, wall
 	if file, err := d.fs.Open(d.path); err == nil {
 		raw, _ := io.ReadAll(io.LimitReader(file, 64))
 		d.since, _ = time.Parse(time.RFC3339Nano, string(raw))
@@ -33,8 +32,8 @@ func (d *deadClock) load(files vfs.FS, dir string, wall *clock.Wall) {
 	}
 }
 
-// age is above zero if there are dead bytes. A clock that jumps either way only hastens compaction.
-func (d *deadClock) age() time.Duration {
+// age is above zero if something is amiss. A clock that jumps either way only makes it greater.
+func (d *sinceFile) age() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.since.IsZero() {
@@ -43,7 +42,7 @@ func (d *deadClock) age() time.Duration {
 	return max(d.clock.Now().Sub(d.since).Abs(), 1)
 }
 
-func (d *deadClock) note(clean bool) error {
+func (d *sinceFile) note(clean bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if clean == d.since.IsZero() {
