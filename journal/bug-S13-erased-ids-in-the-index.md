@@ -18,8 +18,8 @@ saved the refill, and would have confirmed a guess in any small index.
 ## Test
 `TestTheIndexsFilesConfirmNoGuess` in `internal/node/tests`, which fails without the fix.
 
-The script that first showed it proved its search by finding a kept chunk's whole ID, which only the index had. Its replacement searches for any quarter of an ID,
-as shards hold them. That fails on 0.4.0 and passes now.
+The script that first showed it proved its search by finding a kept chunk's whole ID, which only the index had. It can no longer tell. `TestNoFileConfirmsAGuessAboutErasedData` replaces it: after an erasure and `gc`, it searches
+every file of every node for any quarter of the ID, as shards hold them, and must find a kept chunk's.
 
 ## Cost
 The index's format is version 2. After the upgrade every node refills its part from the packs' tables. Until `status` is healthy, a chunk that is not in a backup's parent may be stored again.

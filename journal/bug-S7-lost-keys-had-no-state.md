@@ -1,6 +1,6 @@
 # S7: Lost keys had no state
 
-Partly fixed. A lost key is logged, shown and named, and holds up no check or rebuild; `cat --by-name` still cannot search past it.
+Fixed. A lost key is logged, shown and named, and holds up no check, rebuild or search by name.
 
 ## How it showed
 With three key folders gone at each site, `status` said that no data was at risk. `check` exited 5 for ever, and a rebuild never ended.
@@ -16,13 +16,12 @@ Any failure to read a key was "unavailable". A cell's figures counted only shard
 - An undecided commit whose key is lost is settled after an hour, as damaged, so that it can be erased. Before that, a client might take it for saved.
 - Shards on hosts that are gone count as silent until `node remove --accept-loss`, which is audited. A timeout was rejected: it would let a node that was only
   switched off leave the cluster with the last copy.
-
-## Open
-- `cat --by-name` exits 5 for a name that is not found in a backup newer than one with a lost key. That backup may have had the name, so an older one could be the wrong answer.
+- A record has a 16-bit tag of its backup's name, keyed by the master secret and the ID. `cat --by-name` passes over an unreadable backup whose tag rules the name out.
+  Otherwise it exits 1 and names that backup, since an older one could be the wrong answer. That is always so for a backup of 0.4.0: its name was only under the lost key, so nothing can tell.
 
 ## Tests
-`TestR21_ALostKeyIsNamedAndHoldsUpNothingElse`, `TestR21_WhatOnlyDeadHostsHadIsLostOnTheOperatorsWord`, `TestKeysThatAwaitTheTwinCountAsMissingShards`, `TestR8_ABackfillEndsThoughAKeyIsLostAtBothSites` and
+`TestR21_ASearchByNamePassesALostKey`, `TestR21_ALostKeyIsNamedAndHoldsUpNothingElse`, `TestR21_WhatOnlyDeadHostsHadIsLostOnTheOperatorsWord`, `TestKeysThatAwaitTheTwinCountAsMissingShards`, `TestR8_ABackfillEndsThoughAKeyIsLostAtBothSites` and
 `TestR21_ARebuiltSiteFetchesWhatItsTwinCouldNotGiveAtFirst` in `internal/node/tests`. All fail without the fix.
 
 ## Cost
-A new table in the catalog. A leader's report asks each node one more question, and waits half a second at most.
+A new table in the catalog, and five bytes in each record. With the master secret, old log files can confirm a guess at an erased backup's name, wrongly once in 65,535. A leader's report asks each node one more question, and waits half a second at most.

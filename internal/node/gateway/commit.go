@@ -141,7 +141,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
 		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
-		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain),
+		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameTag: g.Keys.NameTag(u.id, keys.NameOf(manifest)),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
 	}, err
 }

@@ -150,9 +150,6 @@ func (s *Service) Report(report *api.NodeReport) {
 	if report.Cell != nil && !view(s, s.complete) && !s.spare.Load() {
 		report.Cell.WorstMissingShards = vault.TotalShards
 	}
-	if report.Cell != nil {
-		report.Cell.Alone = stage == Stage_READING
-	}
 	switch {
 	case stage == Stage_CLOSED:
 		report.CaughtUp, report.Cell = false, nil

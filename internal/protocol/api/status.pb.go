@@ -257,8 +257,6 @@ type CellReport struct {
 	// Packs with chunks that backups need, and backup keys, that neither site can read.
 	LostPacks uint64 `protobuf:"varint,8,opt,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
 	LostKeys  uint64 `protobuf:"varint,140,opt,name=lost_keys,json=lostKeys,proto3" json:"lost_keys,omitempty"`
-	// It has not reached its twin since it started, and so exchanges nothing with the other site.
-	Alone bool `protobuf:"varint,141,opt,name=alone,proto3" json:"alone,omitempty"`
 	// The most shards that any pack or secret lacks.
 	WorstMissingShards uint32 `protobuf:"varint,9,opt,name=worst_missing_shards,json=worstMissingShards,proto3" json:"worst_missing_shards,omitempty"`
 	LiveVoters         uint32 `protobuf:"varint,10,opt,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
@@ -374,13 +372,6 @@ func (x *CellReport) GetLostKeys() uint64 {
 	return 0
 }
 
-func (x *CellReport) GetAlone() bool {
-	if x != nil {
-		return x.Alone
-	}
-	return false
-}
-
 func (x *CellReport) GetWorstMissingShards() uint32 {
 	if x != nil {
 		return x.WorstMissingShards
@@ -492,7 +483,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
 	"slow_nodes\x18< \x03(\rR\tslowNodes\x12\x1a\n" +
 	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1c\n" +
-	"\tsurveying\x18x \x01(\bR\tsurveying\"\xe2\x05\n" +
+	"\tsurveying\x18x \x01(\bR\tsurveying\"\xcb\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -505,8 +496,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\rdegraded_keys\x18\a \x01(\x04R\fdegradedKeys\x12\x1d\n" +
 	"\n" +
 	"lost_packs\x18\b \x01(\x04R\tlostPacks\x12\x1c\n" +
-	"\tlost_keys\x18\x8c\x01 \x01(\x04R\blostKeys\x12\x15\n" +
-	"\x05alone\x18\x8d\x01 \x01(\bR\x05alone\x120\n" +
+	"\tlost_keys\x18\x8c\x01 \x01(\x04R\blostKeys\x120\n" +
 	"\x14worst_missing_shards\x18\t \x01(\rR\x12worstMissingShards\x12\x1f\n" +
 	"\vlive_voters\x18\n" +
 	" \x01(\rR\n" +

@@ -84,7 +84,6 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.DegradedKeys = m.DegradedKeys
 	r.LostPacks = m.LostPacks
 	r.LostKeys = m.LostKeys
-	r.Alone = m.Alone
 	r.WorstMissingShards = m.WorstMissingShards
 	r.LiveVoters = m.LiveVoters
 	r.Cycle = m.Cycle
@@ -341,18 +340,6 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Alone {
-		i--
-		if m.Alone {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xe8
 	}
 	if m.LostKeys != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostKeys))
@@ -630,9 +617,6 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.LostKeys != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostKeys))
-	}
-	if m.Alone {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1638,26 +1622,6 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 141:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Alone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2688,26 +2652,6 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 141:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Alone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -95,7 +95,7 @@ func (j *judge) works() string {
 		restores = "Backups whose keys are lost do not restore, and any that need lost chunks only in part."
 	} else if j.Verdict == DataLost {
 		restores = "Backups that need the lost chunks restore only in part."
-	} else if !j.allReadable() || j.alone && !j.anySite(func(s Site) bool { return s.FailuresTolerated >= 0 }) {
+	} else if !j.allReadable() {
 		restores = "Some backups cannot be restored for now."
 	}
 	switch {

@@ -26,7 +26,6 @@ type judge struct {
 	trueTime     int64 // Unix milliseconds
 	clockSlack   time.Duration
 	cutOff       bool // some cell does not reach its twin
-	alone        bool // some cell exchanges nothing with the other site
 	nodeProblems []string
 	readable     map[int]bool // the cells whose data some site can read
 }
@@ -95,7 +94,6 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		s.addCell(lead)
-		j.alone = j.alone || lead.Alone
 		tolerated := failuresTolerated(lead, len(cell.Nodes))
 		if s.FailuresTolerated = min(s.FailuresTolerated, tolerated); tolerated >= 0 {
 			j.readable[id] = true

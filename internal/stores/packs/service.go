@@ -30,10 +30,12 @@ import (
 
 // Config is what a Service needs.
 type Config struct {
-	Peers  site.Peers
-	Server wire.Registrar
-	Log    rsm.Log
-	FS     vfs.FS
+	Peers site.Peers
+	// Lenders reaches the other site even before this cell has compared itself with its twin. Only ReadInto needs it.
+	Lenders site.Peers
+	Server  wire.Registrar
+	Log     rsm.Log
+	FS      vfs.FS
 	// Dir is a folder for this service alone.
 	Dir    string
 	Clock  *clock.Wall
@@ -94,6 +96,7 @@ func New(config Config) (*Service, error) {
 	s.store.Serve(config.Server)
 	storeMethod.Borrow(config.Server, s.serveStore)
 	readMethod.Handle(config.Server, s.serveRead)
+	lendMethod.Handle(config.Server, s.serveRead)
 	pauseMethod.Handle(config.Server, s.servePause)
 	s.sizes = batch.New(sizeLimits, s.measure)
 	sizeMethod.Handle(config.Server, s.serveSize)

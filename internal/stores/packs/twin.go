@@ -18,17 +18,6 @@ var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.descri
 // TwinIsDown reports whether the twin is known to be out of reach.
 func (s *Service) TwinIsDown() bool { return wire.Down(site.Twin(s.config.Peers)) }
 
-// twinServes reports whether the twin answers with its quorum.
-func (s *Service) twinServes(ctx context.Context) bool {
-	if s.TwinIsDown() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
-	defer cancel()
-	_, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: make([]byte, len(vault.PackID{}))})
-	return vault.KindOf(err) == vault.NotFound
-}
-
 // RecoverChunks returns those of the sought slots that can be had. It joins what was fetched, and asks the twin for the rest.
 func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want, sought refset.Slots) (slots refset.Slots, chunks []pack.Chunk, err error) {
 	found := make(map[uint16]pack.Chunk, w.Slots.Len())

@@ -312,3 +312,39 @@ func TestChunksThatGoMissingDuringACheckAreNotDamage(t *testing.T) {
 		require.Empty(t, listedDamaged(s, "east"))
 	})
 }
+
+func TestR21_ASearchByNamePassesALostKey(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		save := func(name string) client.BackupID {
+			saved, err := s.Client("").Backup(t.Context(), client.Stream(name, strings.NewReader(name)), client.BackupOptions{Source: "wal"})
+			require.NoError(t, err)
+			return saved.ID
+		}
+		older, lost := save("segment-1"), save("segment-2")
+		time.Sleep(time.Second)
+		for _, m := range s.Machines {
+			rig, _ := s.Rigs.Load(m)
+			require.NoError(t, rig.(*nodetest.SteeringRig).Keys.Load().Drop([]client.BackupID{lost}))
+		}
+		s.Halt(s.Machines)
+		s.Boot(s.Machines)
+		awaitVerdict(s, health.DataLost)
+		require.NoError(t, s.ReadAt("", older))
+		find := func(name string) (*client.Listing, error) {
+			return s.Client("").Newest(t.Context(), client.NewestOptions{Source: "wal", Stream: name})
+		}
+		// One name in 65,535 has the lost backup's tag.
+		rig, _ := s.Rigs.Load(s.Machines[0])
+		tag := func(name string) uint32 { return rig.(*nodetest.SteeringRig).Keys.Load().NameTag(lost, []byte(name)) }
+		if found, err := find("segment-1"); tag("segment-1") != tag("segment-2") {
+			require.NoError(t, err)
+			require.Equal(t, older, found.ID)
+		}
+		if _, err := find("segment-3"); tag("segment-3") != tag("segment-2") {
+			require.ErrorIs(t, err, client.NotFound)
+		}
+		_, err := find("segment-2")
+		require.ErrorIs(t, err, client.Damaged)
+		require.ErrorContains(t, err, lost.String())
+	})
+}

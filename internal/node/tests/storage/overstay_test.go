@@ -3,16 +3,21 @@ package storage_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -116,5 +121,49 @@ func TestTheIndexsFilesConfirmNoGuess(t *testing.T) {
 			}
 		}
 		require.NotZero(o, tables)
+	})
+}
+
+// filesWith returns the files under a folder that hold any quarter of a chunk's ID, as a data shard does.
+func filesWith(t *testing.T, disk vfs.FS, path string, id vault.ChunkID) (found []string) {
+	if info, err := disk.Stat(path); err == nil && info.IsDir() {
+		names, _ := disk.List(path)
+		for _, name := range names {
+			found = append(found, filesWith(t, disk, disk.PathJoin(path, name), id)...)
+		}
+		return found
+	}
+	file, err := disk.Open(path)
+	require.NoError(t, err)
+	raw, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	for quarter := range slices.Chunk(id[:], len(id)/vault.DataShards) {
+		if bytes.Contains(raw, quarter) {
+			return []string{path}
+		}
+	}
+	return nil
+}
+
+func TestNoFileConfirmsAGuessAboutErasedData(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		kept, erased := "patient 4711: result negative", "patient 4711: result positive"
+		o.Save(client.Stream("note", strings.NewReader(kept)), client.BackupOptions{Source: "other"})
+		id := o.Save(client.Stream("note", strings.NewReader(erased)), client.BackupOptions{Source: "patient"})
+		time.Sleep(time.Minute)
+		_, err := o.Erase(o.Ctx, id)
+		require.NoError(o.T, err)
+		_, err = o.GC(o.Ctx)
+		require.NoError(o.T, err)
+		holders := func(text string) (files []string) {
+			key := chunk.NewCodec(o.Cluster.Machines[0].Config.DedupSecret).Key([]byte(text))
+			for _, m := range o.Cluster.Machines {
+				files = append(files, filesWith(o.T, m.Disk, "/", key.ID())...)
+			}
+			return files
+		}
+		o.Cluster.CutPower(o.Cluster.Machines, 100, rand.New(rand.NewPCG(1, 1)))
+		require.NotEmpty(o.T, holders(kept), "the search finds nothing")
+		require.Empty(o.T, holders(erased))
 	})
 }
