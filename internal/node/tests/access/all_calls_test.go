@@ -30,7 +30,7 @@ var declaration = regexp.MustCompile(`wire\.NewMethod\[([\w.]+), [\w.]+\]\(\s*"(
 
 // allCalls reads the methods from the source, so that a new one cannot be left out.
 func allCalls(t *testing.T) (calls []call) {
-	internal := os.DirFS("..")
+	internal := os.DirFS("../../..")
 	require.NoError(t, fs.WalkDir(internal, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") || strings.HasPrefix(path, "tools/") {
 			return err
