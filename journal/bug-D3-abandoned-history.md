@@ -18,7 +18,7 @@ Envelopes of another life are dropped, and make their receiver poll.
 | What if it has more than a life that is not confirmed? | That life ends, and the next begins from this log | Such a life has acknowledged nothing. Otherwise an operator who puts the right disks back one at a time would have each overwritten. |
 | Logs of 0.4.0 | Compared by checksums of their last 1,024 entries; in doubt the node copies | Their terms prove nothing. |
 
-A node that 0.4.0 had let back in, and that has since applied more than those 1,024 entries on top of its own state, cannot be told from its log. Emptying its `cell` folder mends it.
+A node that 0.4.0 had let back in, and that has since applied more than those 1,024 entries on top of its own state, cannot be told from its log. [D38](bug-D38-stray-state-outlived-upgrade.md) tells it by its state.
 
 **Tests.** `TestR16_ANodeThatStartsLateTakesTheHistoryThatItsCellWentOnWith` has whole nodes. In the cell, `TestR16_ANodeWithAHistoryThatTheCellHasLeftCopiesTheCells` has
 twelve cases: longer and shorter branches, late or together, named terms or not. `TestR16_ARunningNodeGivesUpAHistoryThatTheCellHasLeft`,

@@ -99,6 +99,7 @@ func (n *node) openCell() (err error) {
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
 		Uses:               catalog.Uses(),
+		Fingerprint:        catalog.Fingerprint,
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: status.ApplyRehearsal,

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -48,6 +51,19 @@ func (m *meta) append(raw []byte) []byte {
 		raw = binary.BigEndian.AppendUint64(raw, *field)
 	}
 	return raw
+}
+
+// Fingerprint tells one history of a cell from another, by the counters, the ends of the trails and the packs' totals.
+// Replicas compare what they have worked out at different times, so it may never change.
+func Fingerprint(r rsm.Reader) uint64 {
+	m, packs := readMeta(r), packdir.Sum(r)
+	facts := key(m.append(nil)[1:]).u64(packs.RegisteredPacks).u64(packs.Chunks)
+	for s := range vault.Site(vault.Sites) {
+		_, hash := TrailEnd(r, s)
+		facts = append(facts, hash...)
+	}
+	digest := sha256.Sum256(facts)
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // Totals returns how many backups the cell holds, and how many it has ever erased or expired.

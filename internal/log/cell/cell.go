@@ -49,6 +49,8 @@ type Config struct {
 	Machines map[rsm.Machine]rsm.Apply
 	// Uses says how the machines read their tables.
 	Uses []rsm.Use
+	// Fingerprint, if set, reads a few keys that tell one history of the state from another.
+	Fingerprint func(rsm.Reader) uint64
 
 	// WatchDisk, if set, is called as a write to the log begins, and its result when that ends.
 	WatchDisk func() (done func())

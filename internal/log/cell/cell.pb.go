@@ -191,8 +191,10 @@ type Charter struct {
 	Terms []*Position `protobuf:"bytes,100,rep,name=terms,proto3" json:"terms,omitempty"`
 	// Present while the newest lives are not confirmed: the last entry before them.
 	UnconfirmedAfter *Position `protobuf:"bytes,101,opt,name=unconfirmed_after,json=unconfirmedAfter,proto3" json:"unconfirmed_after,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A fingerprint of the state after the last entry of 0.4.0 or earlier, if there was one.
+	Inherited     uint64 `protobuf:"fixed64,120,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Charter) Reset() {
@@ -258,6 +260,13 @@ func (x *Charter) GetUnconfirmedAfter() *Position {
 		return x.UnconfirmedAfter
 	}
 	return nil
+}
+
+func (x *Charter) GetInherited() uint64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
 }
 
 // Life is a span in which a cell never lacks a majority of sure voters (R16).
@@ -1174,13 +1183,14 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"<\n" +
 	"\x06Roster\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\x06R\blearners\"\xfe\x01\n" +
+	"\blearners\x18\x02 \x03(\x06R\blearners\"\x9c\x02\n" +
 	"\aCharter\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x122\n" +
 	"\bfounders\x18\x02 \x01(\v2\x16.lockvault.cell.RosterR\bfounders\x12.\n" +
 	"\x06roster\x18\x03 \x01(\v2\x16.lockvault.cell.RosterR\x06roster\x12.\n" +
 	"\x05terms\x18d \x03(\v2\x18.lockvault.cell.PositionR\x05terms\x12E\n" +
-	"\x11unconfirmed_after\x18e \x01(\v2\x18.lockvault.cell.PositionR\x10unconfirmedAfter\"f\n" +
+	"\x11unconfirmed_after\x18e \x01(\v2\x18.lockvault.cell.PositionR\x10unconfirmedAfter\x12\x1c\n" +
+	"\tinherited\x18x \x01(\x06R\tinherited\"f\n" +
 	"\x04Life\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12.\n" +
 	"\x05floor\x18\x02 \x01(\v2\x18.lockvault.cell.PositionR\x05floor\x12\x1a\n" +

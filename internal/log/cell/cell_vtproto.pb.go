@@ -73,6 +73,7 @@ func (m *Charter) CloneVT() *Charter {
 	r.Founders = m.Founders.CloneVT()
 	r.Roster = m.Roster.CloneVT()
 	r.UnconfirmedAfter = m.UnconfirmedAfter.CloneVT()
+	r.Inherited = m.Inherited
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -510,6 +511,14 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Inherited != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Inherited))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.UnconfirmedAfter != nil {
 		size, err := m.UnconfirmedAfter.MarshalToSizedBufferVT(dAtA[:i])
@@ -1463,6 +1472,9 @@ func (m *Charter) SizeVT() (n int) {
 		l = m.UnconfirmedAfter.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Inherited != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2217,6 +2229,16 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			m.Inherited = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Inherited = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4627,6 +4649,16 @@ func (m *Charter) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			m.Inherited = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Inherited = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,12 +71,16 @@ func livingOf(life *Life, answers []*Standing) *living {
 	if !slices.ContainsFunc(l.settled, (*Standing).stands) {
 		return nil
 	}
-	l.best = slices.MaxFunc(l.settled, func(a, b *Standing) int { return cmp.Or(a.Commit.compare(b.Commit), a.Last.compare(b.Last)) })
+	l.best = furthestOf(l.settled)
 	roster := l.best.Charter.Roster
 	if l.sure = roster.seated(sure); l.sure+roster.seated(invited) < roster.quorum() {
 		return nil
 	}
 	return l
+}
+
+func furthestOf(runs []*Standing) *Standing {
+	return slices.MaxFunc(runs, func(a, b *Standing) int { return cmp.Or(a.Commit.compare(b.Commit), a.Last.compare(b.Last)) })
 }
 
 func (l *living) confirmed() bool {
@@ -102,8 +106,10 @@ func (l *living) admit(self *Standing) verdict {
 	} else if l.sure < l.best.Charter.Roster.quorum() {
 		return verdict{why: "the cell is starting", enough: true, lives: l.Term}
 	}
-	if outranks || !slices.ContainsFunc(l.settled, func(a *Standing) bool { return a.mends(self) }) {
-		v.source, v.costly = l.best, !l.confirmed() && l.lacksWorthOf(self)
+	witness := l.witness()
+	v.witnessed, v.strays = witness != nil, self.straysFrom(witness)
+	if v.strays || outranks || !slices.ContainsFunc(l.settled, func(a *Standing) bool { return a.mends(self) }) {
+		v.source, v.costly = cmp.Or(witness, l.best), !l.confirmed() && l.lacksWorthOf(self)
 	}
 	return v
 }
@@ -124,6 +130,9 @@ func (r *replica) catchUp() {
 			r.linkTo(nodeOf(r.lead)).open().LeaderMissed = true // so that it hears at once
 		}
 	})
+	if !r.awaitWitness() {
+		return
+	}
 	close(r.caughtUp)
 	if err := r.disk.heal(); err != nil {
 		r.config.Logger.Warn("cannot remove the cell's damaged state", "error", err)
@@ -164,7 +173,7 @@ func (c *Cell) EndLife() {
 func (r *replica) isOver(answers []*Standing, v verdict) bool {
 	switch {
 	case v.lives != 0:
-		return v.lives != r.life.Term
+		return v.lives != r.life.Term || v.strays
 	case v.action == endAll || v.action == forget || v.outdone || r.abandons(answers):
 		return true
 	case answers[0].Sure && !v.renews: // to wait loses nothing, and the others may return
