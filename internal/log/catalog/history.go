@@ -216,7 +216,7 @@ func (b *Backup) decides(in *Intent) bool {
 	case b.Sequence != in.Sequence || b.LastRefusal != nil:
 		return false
 	case b.Gone == nil:
-		return in.Action == Action_LOCK && b.Lock.GetUntil() == in.Lock.Until
+		return b.shows(in)
 	case erasure == nil:
 		return in.Action == Action_EXPIRE
 	default:

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/lockvault/lockvault/internal/base/vault"
+import (
+	"bytes"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
 
 // Releases up to 0.4.0 matched decisions and records by their sequence numbers, which is unsafe (see history.go).
 // Their log entries must replay as they did, or a cell's replicas would differ. No driver makes such entries now.
@@ -58,4 +62,16 @@ func behindByNumber(mine, theirs *Backup) bool {
 		return !aborted
 	}
 	return theirs.Sequence > mine.Sequence
+}
+
+// shows reports whether a live record without names is as an intent would have left it.
+func (b *Backup) shows(in *Intent) bool {
+	switch held := b.holdNamed(in.Hold.GetName()); in.Action {
+	case Action_LOCK:
+		return b.Lock.GetUntil() == in.Lock.Until
+	case Action_HOLD:
+		return held >= 0 && bytes.Equal(encode(b.Holds[held]), encode(in.Hold))
+	default:
+		return in.Action == Action_RELEASE && held < 0
+	}
 }

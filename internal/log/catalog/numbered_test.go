@@ -69,3 +69,29 @@ func TestRecordsOfAnEarlierReleaseThatAgreeAreNotCopied(t *testing.T) {
 	require.Zero(t, w.change(id, w.hold(Action_RELEASE, "court")))
 	w.requireHolds(id)
 }
+
+// The twin of 0.3.0 kept no audit event, so only the home's intent can give one.
+func TestR5_AHoldThatAnEarlierReleaseLeftHalfMadeIsAudited(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		w := newWorld(t)
+		id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+		for i, action := range []Action{Action_HOLD, Action_RELEASE} {
+			in := w.hold(action, "court")
+			w.intend(id, in)
+			if cancel := cancelled && action == Action_RELEASE; cancel {
+				old := w.state[east].Clone()
+				w.do(east, w.decideAs(false, id, true))
+				w.state[west] = rsm.Mem{} // its copy forgets the refusal
+				w.byNumber(west, ToAdopt(w.at(east), id)...)
+				w.mount(east, old)
+				w.requireHolds(id, "court")
+				continue
+			}
+			w.decideAs(false, id, false) // and the answer is lost
+			w.catchUp(east)
+			events, _ := TrailEnd(w.at(east), east)
+			require.EqualValues(t, i+1, events)
+			require.Len(t, GetBackup(w.at(east), id).Holds, 1-i)
+		}
+	}
+}
