@@ -1,6 +1,6 @@
 # L13: Holds on sources, cases and policies changed with no audit entry, or at one site only
 
-Partly fixed. The first site records a change in the entry that makes it, and its leader takes both to the second; the entry can still be destroyed with that site.
+Fixed. The first site records a change in the entry that makes it, and the second has both in escrow before that.
 
 ## How it showed
 
@@ -15,14 +15,20 @@ The caller's node wrote the audit entry after both sites had the change, and nob
 - The state machines of the map, the cases and the credentials add a request's events to the trail as they carry it out. So does a policy's coming into force.
 - The first site keeps each change to a case until its leader has seen the second log it. The map already spread by itself.
 - `credential list` goes by the map, so it shows a revocation that was interrupted before it marked the records.
+- Before the first site logs anything, the second takes the change and its entries as a deposit (`escrow`). If the entries then arrive, its leader makes the change. If the change arrives, it hands the entries back to a first site that has lost them.
 
-One gap is left. If the second site has fetched a new map but not yet the trail's entry, and the first is destroyed before the link mends, the entry is lost with it.
-Closing that needs the events inside the map, which every client can read, or at the second site ahead of the change. That has not been tried. `TestKnownBug_L13_*` shows it.
+**Attacked.** Without the deposit, the change and its entry crossed the link one by one, and the first site could be destroyed in between. A hold then stood with no entry, as was known.
+The reverse was not known, and is the usual order: the trail said that a hold was placed, or a case opened, and none was. A credential could be handed out with no entry too.
+
+Putting the entries in the map was rejected, since every client reads it, and that would not have mended the reverse.
 
 ## Test
 
 `TestAnInterruptedChangeReachesBothSitesAndTheirTrails` in `node`. It fails when the leader forwards no cases.
+`TestAChangeAndItsEntryOutliveTheFirstSiteTogether` lets only one half cross, for a hold, an opening, a closing and a credential. Both ways fail without the deposit.
 
 ## Cost
 
 Each change to a case takes two more entries of the logs, in the background. These events are now in the trail of the first site's cell 0, whichever node was asked.
+Each such change costs one more crossing of the link and an entry of the second site's log, which for the map holds all of it. There is a new state machine, and the map has one more field.
+An entry that is handed back is listed only once the first site has been rebuilt or replaced, as for a backup's.

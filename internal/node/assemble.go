@@ -26,6 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -103,7 +104,7 @@ func (n *node) openCell() (err error) {
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: status.ApplyRehearsal,
-			rsm.Requests: requests.Apply,
+			rsm.Requests: requests.Apply, rsm.Escrow: escrow.Apply,
 		},
 	})
 	if err == nil {
@@ -121,6 +122,7 @@ func (t trailOf) OwnDate() int64                { return t.twin.OwnDate() }
 func (t trailOf) CopyTrail(ctx context.Context) { t.twin.CopyTrail(ctx) }
 
 func (n *node) openSettings() (err error) {
+	escrow.Register(n.peers, n.server, n.cell, n.logger)
 	n.settings, err = settings.New(settings.Config{
 		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
 		Trail: trailOf{n},

@@ -5,6 +5,7 @@ package audit
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -45,4 +46,15 @@ func (e *Event) Clip() {
 			*text = strings.ToValidUTF8((*text)[:MaxTextBytes], "")
 		}
 	}
+}
+
+// SetNonce names an event that is about no one backup, so that a site can tell whether its trail has it.
+func (e *Event) SetNonce(nonce uint64) { e.Request = binary.BigEndian.AppendUint64(nil, nonce) }
+
+// Nonce returns what SetNonce was given, or 0.
+func (e *Event) Nonce() uint64 {
+	if len(e.Backup) > 0 || len(e.Request) != 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(e.Request)
 }

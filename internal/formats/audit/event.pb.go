@@ -38,6 +38,7 @@ type Event struct {
 	// Why it was refused, if it was.
 	Refused string `protobuf:"bytes,9,opt,name=refused,proto3" json:"refused,omitempty"`
 	// For a change that was made: the ID of its request, or the backup's for a lock that came with the commit.
+	// Without a backup, it is a nonce of 8 bytes.
 	Request       []byte `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

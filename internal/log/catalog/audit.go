@@ -75,8 +75,23 @@ func (m *machine) record(event *Event) {
 	length, hash := TrailEnd(m, m.at.Site)
 	event.Number, event.Previous = length+1, hash
 	m.extendTrail(m.at.Site, event.Number, encode(event))
+	m.useNonce(event)
 	m.at.Emit(workEvent)
 }
+
+// useNonce notes that a trail has gained an event, and reports whether that has a nonce.
+func (m *machine) useNonce(event *Event) bool {
+	nonce := event.Nonce()
+	if nonce != 0 {
+		m.Set(nonceTable.key().u64(nonce), present)
+	}
+	return nonce != 0
+}
+
+var nonceEvent = []byte{'n'}
+
+// CopiesNonce reports whether the catalog's event says that an entry with a nonce has come from the twin.
+func CopiesNonce(event []byte) bool { return bytes.Equal(event, nonceEvent) }
 
 func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
 	event := &Event{
@@ -146,8 +161,10 @@ func (m *machine) mirror(entries [][]byte) ([]byte, error) {
 	chain.Length, chain.Hash = TrailEnd(m, origin)
 	for _, entry := range entries {
 		// An entry that does not follow is a repeat, or comes after a gap that the result shows.
-		if _, err := chain.Follow(entry); err == nil {
-			m.extendTrail(origin, chain.Length, entry)
+		if event, err := chain.Follow(entry); err == nil {
+			if m.extendTrail(origin, chain.Length, entry); m.useNonce(event) {
+				m.at.Emit(nonceEvent)
+			}
 		}
 	}
 	return number(chain.Length), nil

@@ -45,14 +45,19 @@ type Trail interface {
 	CopyTrail(context.Context)
 }
 
-// Propose logs the command that encode makes once the request, which may be nil, is complete.
-// It returns when the request's events are at both sites, or the other is found to be away.
-func (q *Request) Propose(ctx context.Context, log rsm.Log, trail Trail, machine rsm.Machine, encode func() ([]byte, error)) ([]byte, error) {
+// Complete makes the request's events fit to be logged.
+func (q *Request) Complete(trail Trail) {
 	for _, event := range q.GetEvents() {
 		if event.Clip(); event.Date == 0 {
 			event.Date = trail.OwnDate()
 		}
 	}
+}
+
+// Propose logs the command that encode makes once the request, which may be nil, is complete.
+// It returns when the request's events are at both sites, or the other is found to be away.
+func (q *Request) Propose(ctx context.Context, log rsm.Log, trail Trail, machine rsm.Machine, encode func() ([]byte, error)) ([]byte, error) {
+	q.Complete(trail)
 	command, err := encode()
 	if err != nil {
 		return nil, err

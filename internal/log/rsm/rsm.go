@@ -25,15 +25,17 @@ const (
 	Rebuild  Machine = 'r'
 	Rehearse Machine = 'h'
 	Requests Machine = 'q'
+	Escrow   Machine = 'd'
 )
 
 // MaxCommandBytes bounds a command.
 const MaxCommandBytes = 1 << 20
 
 // MaxCommand bounds a machine's commands. The cluster's map is logged whole, and must have room
-// for its nodes, policies, quotas, holds and revocations when all are at their limits.
+// for its nodes, policies, quotas, holds and revocations when all are at their limits. It is deposited
+// whole too, and a batch of credentials comes with its events.
 func (m Machine) MaxCommand() int {
-	if m == Settings {
+	if m == Settings || m == Escrow || m == Enrol {
 		return 6 << 20
 	}
 	return MaxCommandBytes

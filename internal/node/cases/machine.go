@@ -5,6 +5,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 // The first byte of a stored case, which is also a command that merges it, and that of a Command.
@@ -77,6 +78,9 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if sent.Deadline != 0 || sent.Closed != 0 {
+		escrow.Redeem(store, escrowKey(sent))
+	}
 	if merged.Closed == 0 && sent.Closed != 0 {
 		merged.Closed, merged.ClosedBy, merged.SealedPaths = sent.Closed, sent.ClosedBy, nil
 	}
@@ -97,6 +101,14 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 		keepForTwin(store, at, merged, sent)
 	}
 	return raw, nil
+}
+
+// escrowKey names a case's closing or else its opening, whose sealed paths are like no other's.
+func escrowKey(c *api.Case) uint64 {
+	if c.Closed != 0 {
+		return escrow.KeyOf(c.Reference, c.Closed, c.ClosedBy)
+	}
+	return escrow.KeyOf(c.Reference, string(c.SealedPaths))
 }
 
 func get(r rsm.Reader, reference string) (*api.Case, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
@@ -68,7 +69,7 @@ func newFixture(t *testing.T) *fixture { return newFixtureFor(t.Context(), t) }
 
 // newFixtureFor has leaders whose reigns end with ctx.
 func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
-	f := &fixture{T: t, net: testnet.New(ctx, 2, 1, map[rsm.Machine]rsm.Apply{rsm.Enrol: Apply})}
+	f := &fixture{T: t, net: testnet.New(ctx, 2, 1, map[rsm.Machine]rsm.Apply{rsm.Enrol: Apply, rsm.Escrow: escrow.Apply})}
 	f.net.Map.Credentials = &site.Credentials{Date: time.Now().Unix()}
 	f.current.Store(f.net.Map)
 	trust, err := pki.NewTrust(nil, [32]byte{1}, [32]byte{2})
@@ -76,6 +77,7 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 	issuer, err := trust.Issuer([32]byte{2})
 	require.NoError(t, err)
 	for _, node := range f.net.Nodes {
+		escrow.Register(node, node, node.Log, slog.Default())
 		service, err := New(Config{
 			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer, Trail: uncopied{},
 			Audit: func(_ context.Context, event *catalog.Event) error {

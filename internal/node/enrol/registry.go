@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 // The first byte of a record, and of a command. Earlier releases logged commands with formatVersion.
@@ -87,6 +88,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		if counted[i] && !bytes.Equal(store.Get(recordKey(update.Serial)), values[i]) {
 			noteChange(store, update.Serial)
 			entry.Emit([]byte(update.Serial))
+		}
+		if store.Get(recordKey(update.Serial)) == nil {
+			escrow.Redeem(store, escrow.KeyOf(update.Serial))
 		}
 		store.Set(recordKey(update.Serial), values[i])
 		if running[i] {

@@ -44,6 +44,8 @@ type Map struct {
 	// The legal holds on whole sources, sealed since clients get the map, and how often they have changed.
 	SealedHolds   []byte `protobuf:"bytes,40,opt,name=sealed_holds,json=sealedHolds,proto3" json:"sealed_holds,omitempty"`
 	HoldsRevision uint64 `protobuf:"varint,41,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
+	// Random. It tells the change that made this version from its rivals.
+	Change        uint64 `protobuf:"fixed64,42,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *Map) GetSealedHolds() []byte {
 func (x *Map) GetHoldsRevision() uint64 {
 	if x != nil {
 		return x.HoldsRevision
+	}
+	return 0
+}
+
+func (x *Map) GetChange() uint64 {
+	if x != nil {
+		return x.Change
 	}
 	return 0
 }
@@ -666,7 +675,7 @@ var File_internal_protocol_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/site/map.proto\x12\x0elockvault.site\x1a$internal/formats/policy/policy.proto\"\x84\x04\n" +
+	" internal/protocol/site/map.proto\x12\x0elockvault.site\x1a$internal/formats/policy/policy.proto\"\x9c\x04\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -680,7 +689,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\vcredentials\x18\x0e \x01(\v2\x1b.lockvault.site.CredentialsR\vcredentials\x12\x1b\n" +
 	"\tlast_node\x18\x14 \x01(\rR\blastNode\x12!\n" +
 	"\fsealed_holds\x18( \x01(\fR\vsealedHolds\x12%\n" +
-	"\x0eholds_revision\x18) \x01(\x04R\rholdsRevision\"@\n" +
+	"\x0eholds_revision\x18) \x01(\x04R\rholdsRevision\x12\x16\n" +
+	"\x06change\x18* \x01(\x06R\x06change\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"Y\n" +

@@ -5,6 +5,7 @@
 package site
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	policy "github.com/lockvault/lockvault/internal/formats/policy"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -31,6 +32,7 @@ func (m *Map) CloneVT() *Map {
 	r.Credentials = m.Credentials.CloneVT()
 	r.LastNode = m.LastNode
 	r.HoldsRevision = m.HoldsRevision
+	r.Change = m.Change
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -262,6 +264,14 @@ func (m *Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Change != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Change))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.HoldsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldsRevision))
@@ -863,6 +873,9 @@ func (m *Map) SizeVT() (n int) {
 	if m.HoldsRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldsRevision))
 	}
+	if m.Change != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1436,6 +1449,16 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Change", wireType)
+			}
+			m.Change = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Change = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2843,6 +2866,16 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Change", wireType)
+			}
+			m.Change = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Change = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 // formatVersion is the first byte of a stored map, in the log's state and in the cache.
@@ -67,6 +68,7 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 		return (&Outcome{Conflict: true}).MarshalVT()
 	}
 	store.Set(mapKey, encoded)
+	escrow.Redeem(store, next.Change)
 	if command.Base != 0 {
 		store.Set(nonceKey(next.Version), nonce)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 const (
@@ -89,6 +90,9 @@ func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *Fe
 	m, used := s.Map(), false
 	if request.Logged {
 		if err = s.config.Log.Barrier(ctx); err == nil {
+			err = escrow.Finish(ctx, s.config.Log) // or the caller's change could take a version that one of those has
+		}
+		if err == nil {
 			s.config.Log.View(func(r rsm.Reader) {
 				if used, err = request.Request.Used(r); err == nil {
 					m, err = logged(r)

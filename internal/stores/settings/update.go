@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 const (
@@ -82,11 +83,16 @@ func (s *Service) swap(
 		if err := change(next); err != nil {
 			return nil, err
 		}
-		next.Version = base.Version + step
+		next.Version, next.Change = base.Version+step, rand.Uint64()
 		if err := checkChange(base, next); err != nil {
 			return nil, err
 		}
-		outcome, err := s.propose(ctx, sites[0], &Command{Map: next, Base: base.Version, Nonce: rand.Uint64(), Request: request})
+		if len(sites) > 1 {
+			if err := s.lodge(ctx, request, next); err != nil {
+				return nil, err
+			}
+		}
+		outcome, err := s.propose(ctx, sites[0], &Command{Map: next, Base: base.Version, Nonce: next.Change, Request: request})
 		if err != nil {
 			return nil, err
 		}
@@ -96,6 +102,14 @@ func (s *Service) swap(
 		}
 	}
 	return nil, vault.Errorf(vault.Busy, "the settings keep being changed by others")
+}
+
+func (s *Service) lodge(ctx context.Context, request *requests.Request, next *site.Map) error {
+	command, err := (&Command{Map: next}).encode()
+	if err != nil {
+		return err
+	}
+	return escrow.Lodge(ctx, s.config.Peers, s.config.Trail, request, &escrow.Deposit{Key: next.Change, Machine: uint32(rsm.Settings), Command: command})
 }
 
 // level makes each site's log hold the newest map, and returns it, and whether the request has acted.

@@ -10,27 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
-
-func TestKnownBug_L13_TheMapCrossesAheadOfItsAuditEntryAndTheFirstSiteIsDestroyed(t *testing.T) {
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		s.Save("east", "ward")
-		s.Steer(func(h *nodetest.HeldCall) error {
-			if h.Method == "twin.relay" {
-				return vault.Unavailable
-			}
-			return h.Send()
-		})
-		_, _ = s.Client("east").HoldSources(t.Context(), "ward", "matter", "court order") // the listing shows what became of it
-		loseEast(s)
-		holds, err := s.Client("").SourceHolds(t.Context())
-		require.NoError(t, err)
-		knowntest.Expect(t, len(holds) == s.Recorded("east", "hold"), "each hold on a source is in the audit trail")
-	})
-}
 
 func TestKnownBug_A4_WholeMachinesGoBackAndTheTwinNeverHeardOfARevocation(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
