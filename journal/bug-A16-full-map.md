@@ -25,3 +25,5 @@ None, until a map is that large: clients fetch all of it.
 ## What was rejected
 
 A budget in bytes for each part: 20,000 revocations alone take 800 KB, so the stated limits would have had to fall.
+
+**Attacked.** An administrator could still fill the map, with a field that no release knows inside a policy, or with a node's rack of megabytes. The first is now dropped ([A3](bug-A3-requests-decode-large.md)), and a node's texts have 512 bytes each.

@@ -23,3 +23,7 @@ method would add nothing, since bytes were always charged.
 ## Cost
 
 One pass over the tags of each client's request. Requests in protobuf's old group encoding are refused.
+
+**Attacked.** Two ways past the weighing were found and closed. A label whose name was sent as a number made the decoder read on into the rest of the request, so that 15 MiB could cost the hashing of 600 GB.
+And fields that no release knows were kept, and went into the map with a policy. A client's request now loses those before any handler sees it, which covers every call.
+`TestALabelCannotReachPastItsOwnBytes` and `TestWhatNoHandlerChecksDoesNotReachTheMap` fail without that. A large backup stays far below the limit, since it hands its grants back every 256 KiB.

@@ -11,6 +11,9 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
+// maxNodeText keeps the nodes from filling the map.
+const maxNodeText = 512
+
 var errRepeat = errors.New("the change has been made already")
 
 func invalid(format string, args ...any) error { return vault.Errorf(vault.Invalid, format, args...) }
@@ -26,6 +29,8 @@ func checkRequest(m *site.Map, request *api.ReshapeRequest) error {
 		switch {
 		case err != nil || n.Name == "" || n.Site >= vault.Sites || n.Leaving:
 			return invalid("a new node needs a name, a site, and an address with a port")
+		case max(len(n.Name), len(n.Address), len(n.Rack)) > maxNodeText:
+			return invalid("a node's name, address and rack have up to %d bytes each", maxNodeText)
 		case int(n.Cell) > len(m.Cells) || request.Lost && int(n.Cell) == len(m.Cells):
 			return invalid("there is no cell %d: the cells are 0 to %d", n.Cell, len(m.Cells)-1)
 		case request.Lost && n.Site != request.Add[0].Site:

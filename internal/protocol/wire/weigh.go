@@ -3,6 +3,8 @@ package wire
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -16,47 +18,67 @@ const (
 	fieldBytes = 256
 )
 
-// weigh returns how much memory decoding a request may take, or refuses it.
-func (r *Route) weigh(body []byte) (bytes int, _ error) {
-	request, described := r.NewRequest().(proto.Message)
-	if !described {
-		return 0, nil
-	}
-	fields := countFields(request.ProtoReflect().Descriptor(), body, maxRequestDepth, maxRequestFields)
-	if fields < 0 {
-		return 0, vault.Errorf(vault.Invalid, "%s: the request is malformed, or has over %d fields or %d levels", r.Name, maxRequestFields, maxRequestDepth)
-	}
-	return fields * fieldBytes, nil
+// scales is what the weighing of a request has found.
+type scales struct {
+	fields  int
+	strange bool // some are unknown to this release
 }
 
-// countFields counts a message's fields, nested ones included. It stops with -1 at a limit, or at what does not parse.
-func countFields(message protoreflect.MessageDescriptor, raw []byte, depth, most int) (count int) {
+// bytes returns how much memory decoding the request may take.
+func (s scales) bytes() int { return s.fields * fieldBytes }
+
+// weigh refuses a request that is past the limits.
+func (r *Route) weigh(body []byte) (s scales, _ error) {
+	if request, described := r.NewRequest().(proto.Message); described && !s.add(request.ProtoReflect().Descriptor(), body, maxRequestDepth) {
+		return scales{}, vault.Errorf(vault.Invalid, "%s: the request is malformed, or has over %d fields or %d levels", r.Name, maxRequestFields, maxRequestDepth)
+	}
+	return s, nil
+}
+
+// add counts a message's fields, nested ones included. It fails at a limit, or at what does not parse.
+func (s *scales) add(message protoreflect.MessageDescriptor, raw []byte, depth int) bool {
 	if depth == 0 {
-		return -1
+		return false
 	}
 	for len(raw) > 0 {
 		number, kind, n := protowire.ConsumeTag(raw)
 		if n < 0 || kind == protowire.StartGroupType {
-			return -1
+			return false
 		}
 		raw = raw[n:]
 		if n = protowire.ConsumeFieldValue(number, kind, raw); n < 0 {
-			return -1
+			return false
 		}
-		inner := 0
-		if field := message.Fields().ByNumber(number); field != nil && kind == protowire.BytesType {
-			switch value, _ := protowire.ConsumeBytes(raw); {
-			case field.Message() != nil:
-				inner = countFields(field.Message(), value, depth-1, most-count)
-			case field.IsPacked():
-				inner = len(value)/packedPerField + 1
+		switch field := message.Fields().ByNumber(number); {
+		case field == nil:
+			s.strange = true
+		case kind != protowire.BytesType:
+			// In a map's entry the decoder would take the number for a length, and read on into what follows.
+			if field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind {
+				return false
 			}
+		case field.Message() != nil:
+			if value, _ := protowire.ConsumeBytes(raw); !s.add(field.Message(), value, depth-1) {
+				return false
+			}
+		case field.IsPacked():
+			s.fields += n/packedPerField + 1
 		}
-		if raw, count = raw[n:], count+1+inner; inner < 0 || count > most {
-			return -1
+		if raw, s.fields = raw[n:], s.fields+1; s.fields > maxRequestFields {
+			return false
 		}
 	}
-	return count
+	return true
+}
+
+// dropUnknown keeps what no handler can check out of all that a request is copied into, such as the log and the map.
+func dropUnknown(request proto.Message) {
+	_ = protorange.Range(request.ProtoReflect(), func(path protopath.Values) error { // no step fails
+		if message, is := path.Index(-1).Value.Interface().(protoreflect.Message); is {
+			message.SetUnknown(nil)
+		}
+		return nil
+	})
 }
 
 // packedPerField is how many bytes of packed numbers count as a field. Each may decode to eight.
