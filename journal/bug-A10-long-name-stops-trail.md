@@ -21,3 +21,5 @@ The name went into the trail unchecked.
 ## Cost
 
 None.
+
+**Attacked.** The cut itself could hide names: see [A7](bug-A7-bulk-credentials-unnamed.md). The longest entry fits in the command that copies it.

@@ -22,6 +22,13 @@ Three rules, since the twin may be away throughout:
 
 With images of whole machines, and a twin that never heard, nothing is left that knows. That is the limit which erasures have too, and `TestKnownBug_A4_*` shows it.
 
+**Why no fix keeps both promises.** Take two pasts. In one, the site loses power at some moment and starts again. In the other its machines are copied at that moment, the credential is revoked while the twin is out of reach, and the copies are started.
+Every disk and every clock that is left, at both sites, is the same in both. The manual promises that the credential works after the first, since it "stands still while that site is off", and a power cut in mid-recovery must not stop every restore.
+So it works after the second. Ending it only at a start without the twin mends less and costs the same, since that is the day for which these credentials exist. Its holder is the one party that knows, and cannot be asked.
+The gap is bounded by the credential's life, of 7 days at most. An ordinary `revoke` of the name, once both sites are up, ends it for good.
+
+**Attacked.** By reading: a node without a mark as leader, a count that catches up with a mark, a repeat of the issue, and a twin that is replaced. Each is caught by one of the three rules. Both scripts passed three times.
+
 ## Test
 
 `TestR16_ARecoveryCredentialThatHasEndedStaysSo` in `node`: each of the three, for an expiry and a revocation. All six fail without the fix.

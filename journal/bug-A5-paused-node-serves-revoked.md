@@ -27,3 +27,6 @@ Once a second, a node's calls wait for one round trip within its cell. While a n
 
 - Asking the leader: a node that wakes may believe that it leads, or be elected with its old map.
 - Having a node notice that it was paused: one that was cut off has the same old map.
+
+**Attacked.** A whole cell that holds only packs went on serving a revoked credential: [A19](bug-A19-cell-of-packs-serves-revoked.md). By reading, the lease also left out the time for which a machine was suspended, and had no margin for a slewed clock.
+It now ends by the date too, and a revocation waits a quarter longer. So do those of recovery credentials. No test can suspend a machine.

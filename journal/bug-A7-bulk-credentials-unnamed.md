@@ -1,6 +1,6 @@
 # A7: Credentials that were made in bulk were missing from the trail
 
-Fixed. The trail names each one with its serial, a hundred to an entry.
+Fixed. The trail names each one with its serial, 81 to an entry.
 
 ## How it showed
 
@@ -20,4 +20,7 @@ Machines shared one entry, which named only the first.
 
 ## Cost
 
-400 entries for 40,000 laptops.
+520 entries for 40,000 laptops.
+
+**Attacked.** A soft hyphen takes three times its bytes when quoted. A hundred names of them passed the 64 KiB at which an entry is cut, and the last names were lost from the trail.
+An entry now has 81, which fit whatever they are. A batch of a thousand such names also outgrew its command, since that now carries the entries, so the registry's may take 6 MiB. `TestNamesThatGrowWhenQuotedPushNoneOutOfTheTrail` shows both.

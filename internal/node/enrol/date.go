@@ -55,7 +55,7 @@ func (s *Service) keepDate(ctx context.Context, _ uint64) {
 		_, err := s.config.UpdateMap(ctx, nil, func(m *site.Map) error {
 			state := m.Credentials
 			state.Date = max(state.Date, date)
-			state.Revoked = slices.DeleteFunc(state.Revoked, func(r *site.Revocation) bool { return r.Until != 0 && r.Until < state.Date })
+			state.Revoked = slices.DeleteFunc(state.Revoked, func(r *site.Revocation) bool { return r.Before == 0 && lapsed(r, state.Date) })
 			return nil
 		})
 		if s.date.noteNewMap(); err != nil {

@@ -3,6 +3,7 @@ package enrol
 import (
 	"context"
 	"crypto/x509"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -195,7 +196,12 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 			}
 			time.Sleep(day)
 		}
-		require.Empty(t, f.current.Load().Credentials.Revoked)
+		full := f.current.Load().CloneVT()
+		for i := range maxRevoked - 1 {
+			full.Credentials.Revoked = append(full.Credentials.Revoked, &site.Revocation{Serial: fmt.Sprintf("z%05d", i)})
+		}
+		require.NoError(t, addRevocation(full, &site.Revocation{Serial: pki.NewSerial()}, true), "it has given up its room")
+		require.Nil(t, full.Credentials.RevocationOf(site.NameKey("laptop")))
 		require.ErrorContains(t, s.Admit(other, wire.Spec{}), "expired")
 	})
 }
@@ -422,5 +428,24 @@ func TestACredentialIsListedAsExpiredOnceItsLastCertificateOrItsTokenHas(t *test
 			require.True(t, expired(at, idle))
 			require.False(t, expired(at, renewed))
 		}
+	})
+}
+
+func TestARevocationEndsWhatWasMadeFromTheSecretsFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		s, likeASerial := f.services[2], pki.NewSerial()
+		f.issue("laptop", 0)
+		bySerial := f.issue("desk", 0)
+		for _, match := range []string{"laptop", likeASerial, bySerial.Serial} {
+			_, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: match})
+			require.NoError(t, err)
+		}
+		time.Sleep(600 * day)
+		for _, name := range []string{likeASerial, "laptop"} {
+			underFastClock := &vault.Identity{Name: name, Serial: pki.NewSerial(), Roles: vault.RoleSource, Source: name, Expires: time.Now().Add(3000 * day).Unix()}
+			require.ErrorIs(t, s.Admit(underFastClock, wire.Spec{}), vault.Denied, name)
+		}
+		require.Nil(t, f.current.Load().Credentials.RevocationOf(bySerial.Serial), "that of a serial has lapsed")
 	})
 }

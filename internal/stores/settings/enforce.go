@@ -103,7 +103,7 @@ func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice 
 	if informed.Load() <= int64(len(voters)/2) {
 		return nil, vault.Errorf(vault.Unavailable, "%s cannot reach most of its cell", peers.Self().Name)
 	}
-	if missed.Load() && !pace.Sleep(ctx, leaseLife) {
+	if missed.Load() && !pace.Sleep(ctx, leaseWait) {
 		return nil, vault.Errorf(vault.Unavailable, "a node of %s's cell may still go by its old map", peers.Self().Name)
 	}
 	if err := s.config.Log.Barrier(ctx); err != nil {

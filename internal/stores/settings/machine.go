@@ -100,8 +100,9 @@ func decodeMap(raw []byte) (*site.Map, error) {
 	return m, nil
 }
 
-// checkChange refuses a map that is malformed, or that undoes what must not be undone. old may be nil.
-func checkChange(old, next *site.Map) error {
+// checkSuccessor refuses a map that is malformed, or that undoes a promise. old may be nil.
+// It may differ in shape: old may be one that a lost cell 0 never passed on to the other site.
+func checkSuccessor(old, next *site.Map) error {
 	if err := next.Check(); err != nil || old == nil {
 		return err
 	}
@@ -115,13 +116,30 @@ func checkChange(old, next *site.Map) error {
 		return refuse("max-skew can only be raised: lowering it would end locks early") // R13
 	case next.Sites[0].Incarnation < old.Sites[0].Incarnation || next.Sites[1].Incarnation < old.Sites[1].Incarnation:
 		return refuse("a site's incarnation can only be raised") // R8
-	case len(next.Cells) < len(old.Cells):
-		return refuse("a cell cannot be removed")
+	}
+	return nil
+}
+
+// checkChange is checkSuccessor for a map that follows one in the log, and so keeps its cells.
+func checkChange(old, next *site.Map) error {
+	if err := checkSuccessor(old, next); err != nil || old == nil {
+		return err
+	}
+	if len(next.Cells) < len(old.Cells) {
+		return vault.Errorf(vault.Invalid, "a cell cannot be removed")
 	}
 	for _, n := range next.Nodes {
-		if was := old.Node(n.NodeID()); was != nil && (was.Site != n.Site || was.Cell != n.Cell) {
-			return vault.Errorf(vault.Invalid, "node %s cannot move to another site or cell", was.Name)
+		if err := checkStays(old.Node(n.NodeID()), n); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkStays takes nil for a node that one of two maps lacks.
+func checkStays(was, is *site.Node) error {
+	if was != nil && is != nil && (was.Site != is.Site || was.Cell != is.Cell) {
+		return vault.Errorf(vault.Invalid, "node %s cannot move to another site or cell", was.Name)
 	}
 	return nil
 }

@@ -72,6 +72,7 @@ func New(config Config) (*Service, error) {
 	confirmMethod.Handle(config.Server, s.serveConfirm)
 	enforceMethod.Handle(config.Server, s.serveEnforce)
 	informMethod.Handle(config.Server, s.serveInform)
+	freshMethod.Handle(config.Server, s.serveFresh)
 	fetchMethod.Handle(config.Server, s.serveFetch)
 	offerMethod.Handle(config.Server, s.serveOffer)
 	noticeMethod.Handle(config.Server, s.serveNotice)
@@ -89,8 +90,15 @@ func (s *Service) take(m *site.Map) error {
 	s.taking.Lock()
 	defer s.taking.Unlock()
 	if m.GetVersion() > s.Map().Version {
-		if err := checkChange(s.Map(), m); err != nil {
+		if err := checkSuccessor(s.Map(), m); err != nil {
 			return err
+		}
+		self := s.config.Peers.Self()
+		if err := checkStays(self, m.Node(self.NodeID())); err != nil {
+			return err
+		}
+		if int(self.Cell) >= len(m.Cells) {
+			return vault.Errorf(vault.Invalid, "the map lacks the cell of %s", self.Name)
 		}
 		alike := alikeForClients(s.Map(), m)
 		if s.current.Store(m); !alike {

@@ -71,6 +71,11 @@ func (s *Steered) Steer(hook func(*HeldCall) error) {
 
 // WithSteered runs a test in simulated time, on a healthy cluster.
 func WithSteered(t *testing.T, cells int, test func(*testing.T, *Steered)) {
+	WithSteeredMap(t, cells, func(*site.Map) {}, test)
+}
+
+// WithSteeredMap is WithSteered for a cluster whose first map has been edited.
+func WithSteeredMap(t *testing.T, cells int, edit func(*site.Map), test func(*testing.T, *Steered)) {
 	synctest.Test(t, func(t *testing.T) {
 		chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: 5 * time.Minute, MaxSkew: time.Second, PolicyDelay: time.Second}
 		m := &site.Map{Version: 1, Settings: chosen.Over(site.DefaultSettings())}
@@ -86,6 +91,7 @@ func WithSteered(t *testing.T, cells int, test func(*testing.T, *Steered)) {
 				})
 			}
 		}
+		edit(m)
 		secrets, err := config.NewCluster(m)
 		require.NoError(t, err)
 		s := &Steered{Cluster: &Cluster{T: t, Secrets: secrets, Shape: Shape{Mount: func(disk vfs.FS) vfs.FS { return disk }}}}

@@ -3,6 +3,7 @@
 package access_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,9 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -43,6 +46,39 @@ func TestANodeThatMissedARevocationServesNothingAsItReturns(t *testing.T) {
 			err = list()
 			return !vault.Transient(err)
 		})
+		require.ErrorIs(t, err, vault.Denied)
+	})
+}
+
+// A revocation does not wait for such a cell, whose nodes pass an administrator's changes on all the same.
+func TestACellOfPacksThatMissedARevocationServesNothingAsItReturns(t *testing.T) {
+	onlyPacks := func(m *site.Map) {
+		m.Cells[1] = &site.Cell{Joining: true, HoldsPacks: true}
+		for i, n := range m.Nodes { // so few hosts need one catalog cell
+			n.Address = fmt.Sprintf("%s-%d:%d", m.Sites[n.Site].Name, i%config.MinCellNodes, n.Cell+1)
+		}
+	}
+	nodetest.WithSteeredMap(t, 2, onlyPacks, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin, far := t.Context(), s.Client(""), s.Machines[len(s.Machines)-1].Config.Self()
+		issued, err := admin.Issue(ctx, []client.Grant{{Name: "leaver", Roles: client.RoleAdmin}})
+		require.NoError(t, err)
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "settings.notice" || h.Method == "leaderless.map" || h.Method == "settings.fetch" && h.ToCell && h.From.Config.Self().Cell == 1 {
+				return vault.Unavailable // it is slow to hear
+			}
+			return h.Send()
+		})
+		_, err = admin.Revoke(ctx, "leaver")
+		require.NoError(t, err)
+
+		pool := wire.NewPool(wire.PoolConfig{Network: &s.Network, TLS: issued[0].ClientTLS(), Identify: pki.Identify})
+		defer pool.Close()
+		to := pool.At(far.Address, far.NodeID())
+		ticket, err := api.GetTicket.Call(ctx, to, &api.TicketRequest{Request: make([]byte, api.RequestIDBytes), Site: new(uint32(0))})
+		if err == nil {
+			another := &api.Credential{Name: "another", Serial: pki.NewSerial(), Roles: uint32(vault.RoleAdmin), PublicKey: pki.PublicKey(pki.NewKey())}
+			_, err = api.IssueCredentials.Call(ctx, to, &api.IssueRequest{Ticket: ticket, Credentials: []*api.Credential{another}})
+		}
 		require.ErrorIs(t, err, vault.Denied)
 	})
 }
