@@ -1,0 +1,64 @@
+//go:build unix
+
+package shapes_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// The first site's cell 0 logs a map that reaches only its own site, and is then destroyed and replaced.
+func TestR8_ACellGivesUpAMapThatItsLostCell0NeverPassedOn(t *testing.T) {
+	for name, change := range map[string]func(context.Context, nodetest.TwoCells) error{
+		"a hold": func(ctx context.Context, c nodetest.TwoCells) error {
+			_, err := c.Client("east").HoldSources(ctx, "*", "stray", "never acknowledged")
+			return err
+		},
+		"a new cell": func(ctx context.Context, c nodetest.TwoCells) error {
+			_, err := c.Client("east").Reshape(ctx, withNodes(c.Steered, withNodes(c.Steered, new(client.Reshaping), 0, 2, config.MinCellNodes), 1, 2, config.MinCellNodes))
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+				ctx, lost, stays := t.Context(), c.First[:config.MinCellNodes], c.Second[:config.MinCellNodes]
+				west := slices.Concat(c.First[config.MinCellNodes:], c.Second[config.MinCellNodes:])
+				c.Save("east", c.Source)
+				c.Steer(func(h *nodetest.HeldCall) error {
+					err := h.Send()
+					if h.Method == "escrow.take" {
+						nodetest.Split(slices.Concat(lost, stays), west)
+					}
+					return err
+				})
+				require.ErrorIs(t, change(ctx, c), client.Unknown)
+				c.Steer(nil)
+				c.Halt(lost)
+				time.Sleep(nodetest.SettleTime)
+				fresh := reshape(c.Steered, withNodes(c.Steered, &client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes))
+				nodetest.Join(stays, west)
+				c.Boot(fresh)
+				c.Healthy()
+
+				_, err := c.Client("").HoldSources(ctx, c.Source, "order", "Order of 4 May")
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				c.View(stays[0], func(r rsm.Reader) {
+					holds := catalog.GetSourceHolds(r).GetHolds()
+					require.Len(t, holds, 1)
+					require.Equal(t, "order", holds[0].Name)
+				})
+			})
+		})
+	}
+}
