@@ -12,4 +12,5 @@ Fixed. A report reads at most 65,536 packs, and otherwise uses counts that the b
 
 **Cost.** In a large cell the figures are as old as the last audit, which starts again whenever a member comes or goes. Before the first, every pack counts as degraded while a member is absent.
 
-**Not done.** Two limits of the same kind, known only by reading, remain: a retired node has 30 s for all its key slots, and `announce` has 5 s for all parts of a list.
+**Attacked.** Two limits of the same kind were proved, and now apply to each call. A retired node had 30 s for all its key slots, and then kept the shards of erased backups.
+A list of lost or duplicate chunks had 5 s for all its parts, so its end never reached the other cells. See `TestR8_ARetiredNodeTakesAsLongAsItNeedsOverErasures` and `TestAListOfManyPartsIsAnnouncedToItsEnd`.

@@ -14,8 +14,6 @@ const (
 	// mapCheck is how often a node that is out of touch asks whether the cluster has changed shape.
 	mapCheck   = 2 * time.Second
 	mapTimeout = 5 * time.Second
-	// lastErasures is how long a retired node may take over the erasures that it missed.
-	lastErasures = 30 * time.Second
 )
 
 // roll says which nodes a map has shut out for good (R8).
@@ -55,8 +53,6 @@ func (n *node) watchMap(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-n.retired:
-			ctx, cancel := context.WithTimeout(ctx, lastErasures)
-			defer cancel()
 			if err := n.rebuild.CatchUpOnErasures(ctx); err != nil {
 				n.logger.Warn("this node may keep key shards of erased backups", "error", err)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
@@ -27,3 +28,7 @@ func (s *Service) ServeMend(ctx context.Context, from *vault.Identity, request *
 }
 
 func (s *Service) Clock() *clock.Wall { return s.config.Clock }
+
+func (s *Service) Announce(ctx context.Context, parts []*packdir.Listing) error {
+	return s.announce(ctx, parts)
+}

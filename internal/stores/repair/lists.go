@@ -47,13 +47,13 @@ func (s *Service) AnnounceDuplicates(ctx context.Context) error {
 }
 
 func (s *Service) announce(ctx context.Context, parts []*packdir.Listing) error {
-	ctx, cancel := context.WithTimeout(ctx, trimRetry)
-	defer cancel()
 	var all errgroup.Group
 	for cell := range s.config.Peers.Map().Cells {
 		all.Go(func() error {
 			for _, part := range parts {
-				if _, err := listMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), vault.CellID(cell)), part); err != nil {
+				ctx, cancel := context.WithTimeout(ctx, trimRetry)
+				_, err := listMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), vault.CellID(cell)), part)
+				if cancel(); err != nil {
 					return err
 				}
 			}

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,5 +34,16 @@ func TestR3_EveryCellOfTheSiteHearsOfALossAndOfItsEnd(t *testing.T) {
 			requireListed(hit, !mended)
 			requireListed(spared, false)
 		}
+	})
+}
+
+func TestAListOfManyPartsIsAnnouncedToItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 2)
+		for _, n := range c.Nodes {
+			n.Delay.Store(int64(100 * time.Millisecond))
+		}
+		parts := slices.Repeat(packdir.List_DUPLICATE.Listings(nil, 0, 1), 100)
+		require.NoError(t, c.Nodes[0].Repair.Announce(t.Context(), parts))
 	})
 }

@@ -9,11 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -47,6 +49,8 @@ type Node struct {
 	Dir      string
 	Capacity int64
 	Halt     func()
+	// Delay is how long each call waits for its handler.
+	Delay atomic.Int64
 	// hung, while held, stops the node's handlers as a paused process would.
 	mu   sync.Mutex
 	hung chan struct{}
@@ -56,6 +60,9 @@ type Node struct {
 func (n *Node) Register(route wire.Route) {
 	serve := route.Serve
 	route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
+		if delay := time.Duration(n.Delay.Load()); delay > 0 && !pace.Sleep(ctx, delay) {
+			return nil, vault.Errorf(vault.Unknown, "no answer")
+		}
 		n.mu.Lock()
 		hung := n.hung
 		n.mu.Unlock()

@@ -66,3 +66,36 @@ func TestR8_AReplacedSiteThatStillRunsRestoresNoErasedBackup(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// A disk full of key slots takes many calls. One slow call stands for them.
+func TestR8_ARetiredNodeTakesAsLongAsItNeedsOverErasures(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "records")
+		holds := func(m *nodetest.Machine) bool {
+			rig, _ := s.Rigs.Load(m)
+			service := rig.(*nodetest.SteeringRig).Keys.Load()
+			return service == nil || service.InUse()
+		}
+		away := slices.Clone(s.Site(0)[slices.IndexFunc(s.Site(0), holds):][:1])
+		s.Halt(away)
+		_, err := s.Client("").Erase(t.Context(), id)
+		require.NoError(t, err)
+		s.Halt(slices.DeleteFunc(slices.Clone(s.Site(0)), func(m *nodetest.Machine) bool { return m == away[0] }))
+		change := &client.Reshaping{Lost: true, WholeSite: true}
+		for i := range s.Site(0) {
+			name := fmt.Sprint("new-", i)
+			change.Add = append(change.Add, &site.Node{Id: uint32(len(s.Machines) + 1 + i), Name: name, Address: name + ":1"})
+		}
+		_, err = s.Client("west").Reshape(t.Context(), change)
+		require.NoError(t, err)
+
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "rebuild.ended" {
+				time.Sleep(40 * time.Second)
+			}
+			return h.Send()
+		})
+		s.Boot(away)
+		s.Await("the shard has gone", func() bool { return !holds(away[0]) })
+	})
+}
