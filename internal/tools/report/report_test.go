@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -203,4 +204,11 @@ func FuzzNamesStayTextInCSV(f *testing.F) {
 			require.Equal(t, name, back)
 		}
 	})
+}
+
+func TestSumsOfHugeSparseBackupsDoNotWrap(t *testing.T) {
+	f := &fake{status: client.Status{Time: now}, listings: slices.Repeat([]*client.Listing{{Source: "sparse", Created: now.Add(-time.Hour), LogicalBytes: 1 << 62}}, 4)}
+	r, err := Make(t.Context(), f, LastDay, time.UTC)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, min(r.Space.LogicalBytes, r.Window.LogicalBytes), uint64(1<<62))
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -93,7 +94,7 @@ func (t *tally) add(b Backup) {
 	}
 	h := t.source(l.Source)
 	t.Space.Backups++
-	t.Space.LogicalBytes += l.LogicalBytes
+	t.Space.LogicalBytes = plus(t.Space.LogicalBytes, l.LogicalBytes)
 	t.Locks.add(b, t.Made)
 	if h.backups++; t.Catalogue != nil {
 		t.Catalogue.add(b, h.name)
@@ -109,7 +110,7 @@ func (t *tally) add(b Backup) {
 	h.saw(l.Created)
 	if day := sort.Search(len(t.dayStarts), func(i int) bool { return t.dayStarts[i].After(l.Created) }) - 1; day >= 0 && day < growthDays {
 		t.Days[day].Backups++
-		t.Days[day].LogicalBytes += l.LogicalBytes
+		t.Days[day].LogicalBytes = plus(t.Days[day].LogicalBytes, l.LogicalBytes)
 	}
 	if l.Created.Before(t.Window.From) {
 		h.before = later(h.before, l)
@@ -135,7 +136,7 @@ func (w *Window) add(l *client.Listing) {
 		w.Last = l.Created
 	}
 	w.Backups++
-	w.LogicalBytes += l.LogicalBytes
+	w.LogicalBytes = plus(w.LogicalBytes, l.LogicalBytes)
 	w.Slices[min(l.Created.Sub(w.From)/w.Slice(), windowSlices-1)]++
 }
 
@@ -239,3 +240,6 @@ func (t *tally) judge(r *Report, h *history, s *Source) string {
 	}
 	return "ok"
 }
+
+// plus stops at the largest size that every reader of a report takes: a few sparse files can add up to more.
+func plus(sum, bytes uint64) uint64 { return min(sum+min(bytes, math.MaxInt64), math.MaxInt64) }
