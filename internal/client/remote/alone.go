@@ -20,6 +20,9 @@ import (
 // hearsayPatience is how long a node that answers pings is given to look at its own disk.
 const hearsayPatience = 10 * time.Second
 
+// tellPatience is how long a restore waits for the other site to record it.
+const tellPatience = time.Second
+
 // ErrReplaced says that an answer came from a cell that is no longer the cluster's. The map now has its successor.
 var ErrReplaced = vault.Errorf(vault.Unavailable, "the nodes that answered have been replaced")
 
@@ -76,16 +79,33 @@ func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller
 
 // CheckBackup fails if a site that has offered a backup alone must not be read from.
 func (c *Cluster) CheckBackup(ctx context.Context, s vault.Site, node wire.Caller, id vault.BackupID, patience time.Duration) error {
+	_, err := c.checkBackup(ctx, s, node, id, patience)
+	return err
+}
+
+// CheckOpening is CheckBackup for the start of a restore. It also has the other site record the restore, if that is in reach,
+// since the first may be destroyed before it can copy its entry.
+func (c *Cluster) CheckOpening(ctx context.Context, s vault.Site, node wire.Caller, id vault.BackupID) error {
+	h, err := c.checkBackup(ctx, s, node, id, ElectionPatience)
+	if err == nil && h.newestMap != nil {
+		ctx, cancel := context.WithTimeout(ctx, tellPatience)
+		defer cancel()
+		_, _ = api.Open.Call(ctx, h.newestMap, &api.OpenRequest{Backup: id[:], Elsewhere: true}) // a restore needs only one site
+	}
+	return err
+}
+
+func (c *Cluster) checkBackup(ctx context.Context, s vault.Site, node wire.Caller, id vault.BackupID, patience time.Duration) (*hearsay, error) {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	h, err := c.hearOfTwin(asking, s, node, id.Cell(), [][]byte{id[:]})
 	switch {
 	case len(h.removed) > 0:
-		return vault.Errorf(vault.NotFound, "no such backup: %s", id)
+		return h, vault.Errorf(vault.NotFound, "no such backup: %s", id)
 	case ctx.Err() != nil:
-		return context.Cause(ctx)
+		return h, context.Cause(ctx)
 	}
-	return err
+	return h, err
 }
 
 // CallNode makes one call to a node of a site. "No such backup" carries no mark, so it stands only if the other site

@@ -105,7 +105,7 @@ func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) 
 	sent, reply := clock.Boot(), new(api.OpenReply)
 	err := s.cluster.CallNode(ctx, site, node, api.Open.Spec, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical}, reply)
 	if err == nil && reply.Alone {
-		err = s.cluster.CheckBackup(ctx, site, node, s.chunks.ID, remote.ElectionPatience)
+		err = s.cluster.CheckOpening(ctx, site, node, s.chunks.ID)
 	}
 	if err == nil {
 		s.granted(site, sent, &lease{reply.Lease, time.Duration(reply.LeaseFor), node})

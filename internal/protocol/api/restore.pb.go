@@ -25,7 +25,9 @@ type OpenRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Has other restores make way before the first read.
-	Critical      bool `protobuf:"varint,2,opt,name=critical,proto3" json:"critical,omitempty"`
+	Critical bool `protobuf:"varint,2,opt,name=critical,proto3" json:"critical,omitempty"`
+	// Opens nothing, and only records that the caller restores it at the other site, which may not be able to copy its own entry.
+	Elsewhere     bool `protobuf:"varint,160,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *OpenRequest) GetCritical() bool {
 	return false
 }
 
+func (x *OpenRequest) GetElsewhere() bool {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return false
+}
+
 type OpenReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Backup   *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
@@ -81,7 +90,7 @@ type OpenReply struct {
 	Lease    uint64                 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The lease lasts this many nanoseconds from when the request was sent.
 	LeaseFor int64 `protobuf:"varint,4,opt,name=lease_for,json=leaseFor,proto3" json:"lease_for,omitempty"`
-	// The cell has not heard from its twin lately, or since it started, so the client asks the other site too (R8, R16).
+	// The cell has not heard from its twin lately, or since it started, or could not copy the restore's audit entry, so the client asks the other site too (R8, R16).
 	Alone         bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -814,10 +823,11 @@ var File_internal_protocol_api_restore_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"A\n" +
+	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"`\n" +
 	"\vOpenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x1a\n" +
-	"\bcritical\x18\x02 \x01(\bR\bcritical\"\xb8\x01\n" +
+	"\bcritical\x18\x02 \x01(\bR\bcritical\x12\x1d\n" +
+	"\telsewhere\x18\xa0\x01 \x01(\bR\telsewhere\"\xb8\x01\n" +
 	"\tOpenReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x123\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x14\n" +

@@ -143,3 +143,21 @@ func TestAnExportIsValidOnlyAsBothSitesSignedIt(t *testing.T) {
 		require.ErrorIs(o, err, client.Invalid, "another erasure is no part of the case")
 	})
 }
+
+func TestARestoreAtASiteThatIsCutOffIsRecordedAtTheOtherIfTheClientReachesThat(t *testing.T) {
+	for name, since := range map[string]time.Duration{"just now": 0, "long ago": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				id := s.Save("east", "records")
+				require.NoError(t, s.ReadAt("east", id))
+				require.Equal(t, 1, s.Recorded("west", "restore"), "with the link whole")
+				nodetest.Split(s.Site(0), s.Site(1))
+				time.Sleep(since)
+				require.NoError(t, s.ReadAt("east", id))
+				s.Halt(s.Site(0))
+				time.Sleep(nodetest.SettleTime)
+				require.Equal(t, 2, s.Recorded("west", "restore"))
+			})
+		})
+	}
+}

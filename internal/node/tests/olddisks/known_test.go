@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,10 +78,10 @@ func TestKnownBug_X3_AMachineGuessesAnothersShortFile(t *testing.T) {
 func TestKnownBug_X4_ASiteThatRestoredWhileCutOffIsDestroyed(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		id := s.Save("east", "records")
-		nodetest.Split(s.Site(0), s.Site(1))
+		s.Halt(s.Site(1)) // neither the first site nor the client reaches it
 		require.NoError(t, s.ReadAt("east", id))
 		s.Halt(s.Site(0))
-		time.Sleep(nodetest.SettleTime)
+		s.BootAndSettle(s.Site(1))
 		recorded := slices.ContainsFunc(nodetest.Collect(t, s.Client("west").Audit(t.Context())), func(e *client.AuditEvent) bool { return e.Action == "restore" })
 		knowntest.Expect(t, recorded, "each restore is in the audit trail at both sites")
 	})
