@@ -15,3 +15,5 @@ search and `check`. State machines do not, and still stop the node.
 **Tests.** `TestASaveThatHasKeysAndNoChunksKillsNoNode` (`e2e/storage`) and `TestAPanicOverOneMemberFailsNoOther` (`group`). Both fail without the fix.
 
 **Cost.** None that can be measured: one deferred call for each member and worker.
+
+**Attacked.** The fuzzer of requests ran with new seeds, under a cap of 4 GiB. Each goroutine that the newer calls start was read. Nothing killed a node.

@@ -24,3 +24,6 @@ backups that are stored already. A commit refuses a named path of over 4,096 byt
 ## Cost
 
 While it names the files of a damaged backup, `check` reads nodes of extents one at a time. A path that is given to `backup` has at most 4,096 bytes; those under it may be longer.
+
+**Attacked.** A symlink in a machine's backup could lead a case through 32,000 folders, each looked up in turn. The search now goes by halves, and follows no link of over 4,096 bytes (`TestASymlinkThroughThousandsOfFoldersTakesFewLookups`).
+Finding a file's other names took the square of the entries that share an inode's number, and kept 25,000 paths of any length. It now uses sets, and stops at 4 MiB.

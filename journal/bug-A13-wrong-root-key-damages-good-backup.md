@@ -18,3 +18,5 @@ disputed, and only the backups whose keys fail on it are named.
 ## Test
 
 `TestAWrongKeyForTheParentsRootDamagesThatBackupAlone`. The fix costs nothing.
+
+**Attacked.** By reading only. It held.

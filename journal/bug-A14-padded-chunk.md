@@ -14,3 +14,5 @@ client keeps to. Chunks that were stored padded stay as they are, and restore. A
 ## Test
 
 `TestR1_APaddedChunkDoesNotUseUpAnotherSourcesQuota`. The fix costs nothing.
+
+**Attacked.** By reading: a Put, a Save and a commit's root all pass the one check, and drafts are sealed by the gateway. It held.

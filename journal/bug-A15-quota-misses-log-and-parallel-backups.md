@@ -29,3 +29,5 @@ A Begin logged the client's spans whole. A record cost 4 KiB whatever it held, a
 
 A source with a quota pays a scan of its newest records in each commit, and near its quota parallel backups may commit twice over.
 Past half of its quota a commit costs a trip across the link, an entry in the twin's log, and a second measuring. `Charge` has two more fields, and the catalog a command and a table.
+
+**Attacked.** By reading: a reservation ends with its upload, and every call of a source that logs is counted, but for its restores and renewals, which only add to the trail. Its script passed three times. It held.

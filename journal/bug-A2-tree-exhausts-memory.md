@@ -31,3 +31,5 @@ Inner nodes, about one in 500, are read one at a time. A credential that commits
 The tree format has one more limit, which no release's client has reached.
 
 Checking order at each level, the first idea, mends only overlapping nodes.
+
+**Attacked.** By reading: understated sizes, repeated refs, long paths and many leaves at once are each bounded, and a builder's largest node is far below the limit. It held.

@@ -24,3 +24,5 @@ The first takes the place of the two tests that showed the bug, whose field is g
 ## Cost
 
 None beyond L1's.
+
+**Attacked.** By reading: every nonce that the trail still goes by is random, or a hash that includes the caller's serial. A repeated `find` with one nonce hides only its own repeats, for a day. It held.

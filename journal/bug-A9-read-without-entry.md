@@ -25,3 +25,5 @@ A backup that has lost its cache, and a restore that moves to the other site, ea
 ## What was rejected
 
 Recording only reads beyond the tree's nodes: a gateway would have to walk the whole tree to tell them apart, and listing a backup counts as a restore anyway.
+
+**Attacked.** By reading: reads under an open upload, at the other site and with no refs are each recorded. It held.

@@ -283,7 +283,7 @@ func (a *app) noteCases(ctx context.Context, c *client.Client, id client.BackupI
 
 func (a *app) noteOpenCases(from string, references []string) {
 	for _, reference := range references {
-		a.note("the open erasure request %s covers files in this restore of %s: tell the compliance officer", human.Name(reference), from)
+		a.note("the open erasure request %s covers, or may cover, files in this restore of %s: tell the compliance officer", human.Name(reference), from)
 	}
 }
 

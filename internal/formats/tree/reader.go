@@ -119,6 +119,21 @@ func (r *Reader) Under(path string) iter.Seq2[*Entry, error] {
 	}
 }
 
+// FirstChunk returns the key of the first chunk of one of the tree's files, which is zero if it has none.
+func (r *Reader) FirstChunk(e *Entry) (key vault.ChunkKey, err error) {
+	for content := e.Content; err == nil; {
+		at := slices.IndexFunc(content.Extents, func(x Extent) bool { return !x.IsHole() })
+		if at < 0 {
+			break
+		}
+		if content.Level == 0 {
+			return content.Extents[at].Key, nil
+		}
+		content, err = content.Below(r.ctx, r.fetch, content.Extents[at])
+	}
+	return key, err
+}
+
 func (r *Reader) seek(path string) (err error) {
 	if r.top == nil {
 		if r.top, err = loadRoot(r.ctx, r.fetch, r.root); err != nil {

@@ -1,6 +1,9 @@
 package cases
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"iter"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -10,61 +13,116 @@ import (
 
 type inode struct{ device, number uint64 }
 
-// links holds some of one backup's entries that have several names.
-type links map[inode][]*tree.Entry
+// links holds what tells some of one backup's entries that have several names from all others.
+type links struct {
+	keys   map[tree.LinkKey]bool
+	chunks map[inodeChunk]bool
+}
+
+type inodeChunk struct {
+	inode
+	key vault.ChunkKey
+}
 
 // linksUnder returns the entries that have several names, at or under some places that the tree has.
 func linksUnder(reader *tree.Reader, places []string) (links, error) {
-	linked := links{}
+	linked := links{map[tree.LinkKey]bool{}, map[inodeChunk]bool{}}
 	for _, place := range places {
 		for entry, err := range reader.Under(place) {
 			if err != nil {
-				return nil, err
+				return linked, err
 			}
-			if entry.Linked && !linked.has(entry) {
-				at, kept := inode{entry.Device, entry.Inode}, *entry
-				linked[at] = append(linked[at], &kept)
+			if key, isLinked := entry.LinkKey(); isLinked {
+				linked.keys[key] = true
+				for chunk := range chunksOf(entry) {
+					linked.chunks[chunk] = true
+				}
 			}
 		}
 	}
 	return linked, nil
 }
 
-// otherNames returns the names, outside the places, of the files that are inside. Only if some have any does it read the whole tree.
-func otherNames(l api.Layout, places []string) (names []*api.Link, err error) {
-	reader := l.Tree
-	linked, err := linksUnder(reader, places)
-	if err != nil || len(linked) == 0 {
-		return nil, err
-	}
-	for entry, err := range reader.Under("") {
-		if err != nil {
-			return nil, err
-		}
-		if !linked.has(entry) || slices.ContainsFunc(places, func(place string) bool { return tree.Within(entry.Path, place) }) {
-			continue
-		}
-		if names = append(names, &api.Link{Path: []byte(l.Name(entry.Path)), Size: entry.Size, Modified: entry.ModTime.UnixNano()}); len(names) > maxLinks {
-			break // more than a case takes
+// chunksOf leaves out holes, which are common to all.
+func chunksOf(e *tree.Entry) iter.Seq[inodeChunk] {
+	return func(yield func(inodeChunk) bool) {
+		for _, x := range e.Content.Extents {
+			if !x.Ref.IsZero() && !yield(inodeChunk{inode{e.Device, e.Inode}, x.Key}) {
+				return
+			}
 		}
 	}
-	return names, nil
 }
 
 // has reports whether an entry is another name of one of them. The inode's number is not enough: it may have
 // been reused between the reading of two names. But a file that changed meanwhile is known by a chunk that it kept.
 func (l links) has(e *tree.Entry) bool {
 	key, linked := e.LinkKey()
-	return linked && slices.ContainsFunc(l[inode{e.Device, e.Inode}], func(other *tree.Entry) bool {
-		otherKey, _ := other.LinkKey()
-		return key == otherKey || shareContent(e.Content, other.Content)
-	})
+	if !linked || l.keys[key] {
+		return linked
+	}
+	for chunk := range chunksOf(e) {
+		if l.chunks[chunk] {
+			return true
+		}
+	}
+	return false
 }
 
-func shareContent(a, b tree.Content) bool {
-	keys := map[vault.ChunkKey]bool{}
-	for _, x := range a.Extents {
-		keys[x.Key] = !x.Ref.IsZero() // holes are common to all
+// otherNames returns the names, outside the places, of the files that are inside. Only if some have any does it read the whole tree.
+func otherNames(l api.Layout, source string, places []string) (names []*api.Link, err error) {
+	linked, err := linksUnder(l.Tree, places)
+	if err != nil || len(linked.keys) == 0 {
+		return nil, err
 	}
-	return slices.ContainsFunc(b.Extents, func(x tree.Extent) bool { return keys[x.Key] })
+	size := 0
+	for entry, err := range l.Tree.Under("") {
+		if err != nil {
+			return nil, err
+		}
+		if !linked.has(entry) || slices.ContainsFunc(places, func(place string) bool { return tree.Within(entry.Path, place) }) {
+			continue
+		}
+		link := &api.Link{Path: []byte(l.Name(entry.Path)), Size: entry.Size, Modified: entry.ModTime.UnixNano()}
+		if link.Origin, err = originOf(l, source, entry); err != nil {
+			return nil, err
+		}
+		if names, size = append(names, link), size+link.SizeVT(); len(names) > maxLinks || size > maxLinkBytes {
+			break // more than a case takes
+		}
+	}
+	return names, nil
+}
+
+// halfOrigin is the size of each of the two hashes in a link's origin.
+const halfOrigin = 8
+
+func originOf(l api.Layout, source string, e *tree.Entry) ([]byte, error) {
+	first, err := l.Tree.FirstChunk(e)
+	content, seenIn := sha256.Sum256(append([]byte("link "), first[:]...)), sha256.Sum256([]byte(source))
+	return slices.Concat(content[:halfOrigin], seenIn[:halfOrigin]), err
+}
+
+// isOneOf reports whether an entry is a version of a hard link. A machine can give any name, size and time to a link of its own,
+// so one that was seen in another source must begin with the same bytes too.
+func isOneOf(versions []*api.Link, l api.Layout, source string, e *tree.Entry) (bool, error) {
+	var origin []byte
+	for _, link := range versions {
+		if e.Kind == tree.Dir || e.Size != link.Size || e.ModTime.UnixNano() != link.Modified {
+			continue
+		}
+		if len(link.Origin) != 2*halfOrigin {
+			return true, nil
+		}
+		if origin == nil {
+			var err error
+			if origin, err = originOf(l, source, e); err != nil {
+				return false, err
+			}
+		}
+		if bytes.HasPrefix(origin, link.Origin[:halfOrigin]) || bytes.HasSuffix(origin, link.Origin[halfOrigin:]) {
+			return true, nil
+		}
+	}
+	return false, nil
 }

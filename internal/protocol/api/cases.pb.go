@@ -55,6 +55,8 @@ type Case struct {
 	SealedNames []*SealedNames `protobuf:"bytes,130,rep,name=sealed_names,json=sealedNames,proto3" json:"sealed_names,omitempty"`
 	// When someone last asked to close it.
 	Closing int64 `protobuf:"varint,131,opt,name=closing,proto3" json:"closing,omitempty"`
+	// When the servers took it. It is 0 in a case from a release up to 0.4.0.
+	Opened int64 `protobuf:"varint,171,opt,name=opened,proto3" json:"opened,omitempty"`
 	// Only in the request that opens it.
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -224,6 +226,13 @@ func (x *Case) GetClosing() int64 {
 	return 0
 }
 
+func (x *Case) GetOpened() int64 {
+	if x != nil {
+		return x.Opened
+	}
+	return 0
+}
+
 func (x *Case) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
@@ -240,7 +249,9 @@ type Link struct {
 	// Unix nanoseconds.
 	Modified int64 `protobuf:"varint,3,opt,name=modified,proto3" json:"modified,omitempty"`
 	// If set, it is no hard link, but where one of the paths led in a backup of this source. In that source's backups it counts as the path does.
-	Source        string `protobuf:"bytes,130,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,130,opt,name=source,proto3" json:"source,omitempty"`
+	// For a hard link: 8 bytes of a hash of its first chunk, and 8 of the source in which it was seen. Releases up to 0.4.0 kept none.
+	Origin        []byte `protobuf:"bytes,171,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +312,13 @@ func (x *Link) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *Link) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 // SealedNames is a Case with only links.
@@ -1656,7 +1674,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xff\x04\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x98\x05\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1677,13 +1695,15 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\bprogress\x18\x0f \x01(\fR\bprogress\x12\x18\n" +
 	"\auploads\x18\x10 \x01(\rR\auploads\x12>\n" +
 	"\fsealed_names\x18\x82\x01 \x03(\v2\x1a.lockvault.api.SealedNamesR\vsealedNames\x12\x19\n" +
-	"\aclosing\x18\x83\x01 \x01(\x03R\aclosing\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"c\n" +
+	"\aclosing\x18\x83\x01 \x01(\x03R\aclosing\x12\x17\n" +
+	"\x06opened\x18\xab\x01 \x01(\x03R\x06opened\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"|\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bmodified\x18\x03 \x01(\x03R\bmodified\x12\x17\n" +
-	"\x06source\x18\x82\x01 \x01(\tR\x06source\"5\n" +
+	"\x06source\x18\x82\x01 \x01(\tR\x06source\x12\x17\n" +
+	"\x06origin\x18\xab\x01 \x01(\fR\x06origin\"5\n" +
 	"\vSealedNames\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\";\n" +

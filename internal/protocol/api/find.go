@@ -16,6 +16,8 @@ const (
 	maxGlobBytes   = 4096
 	maxChoices     = 256
 	maxDoubleStars = 4
+	// maxMatchSteps is what the worst pattern can take over a path of 4,096 bytes, with names of 255.
+	maxMatchSteps = 4096 * 255 * maxChoices
 )
 
 // Pattern is a glob that matches an entry's name or, if it has a slash, its whole path.
@@ -68,6 +70,21 @@ func (p Pattern) In(o Origin) PlacedPattern {
 	}
 	placed.Bases = slices.CompactFunc(o.Places(paths), func(a, b string) bool { return tree.Within(a, b) || tree.Within(b, a) })
 	return placed
+}
+
+// CheckCost refuses a path over which the pattern could take many seconds, since nothing stops a match.
+func (p Pattern) CheckCost(path string) error {
+	if !p.whole || len(path) <= tree.MaxNameBytes { // the worst of these take a second
+		return nil
+	}
+	longest := 0
+	for name := range strings.SplitSeq(path, "/") {
+		longest = max(longest, len(name))
+	}
+	if int64(len(path))*int64(min(longest, len(p.glob)))*int64(choicesIn(p.glob)) > maxMatchSteps {
+		return vault.Errorf(vault.Invalid, "a backup has a path of %d bytes, over which this pattern would take too long: give fewer {a,b}", len(path))
+	}
+	return nil
 }
 
 // Matches reports whether the entry at path matches.

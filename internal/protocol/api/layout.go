@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"path"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -11,6 +13,9 @@ import (
 
 // maxSymlinks bounds those that one path leads through.
 const maxSymlinks = 40
+
+// maxTargetBytes is the longest symlink that Linux or macOS can make. No longer one is followed.
+const maxTargetBytes = 4096
 
 // Layout says what a path means in one backup. Restores, searches and cases all go by it.
 type Layout struct {
@@ -120,6 +125,9 @@ func (w *walker) follow(name string) (places []string, end string, _ error) {
 		if entry.Kind != tree.Symlink {
 			return places, name, nil
 		}
+		if len(entry.Target) > maxTargetBytes {
+			break
+		}
 		link := w.Name(at)
 		if name, err = w.target(link, Slashed([]byte(entry.Target))); name == "" {
 			return places, "", err
@@ -151,15 +159,25 @@ func (w *walker) target(link, text string) (name string, err error) {
 }
 
 // nearest returns the entry at a place, or else the last one on the way to it.
-func (l Layout) nearest(place string) (string, *tree.Entry, error) {
-	for {
-		entry, err := l.Entry(place)
-		if entry != nil || err != nil {
-			return place, entry, err
-		}
-		if place == "" {
-			return "", nil, vault.Errorf(vault.Damaged, "the backup's tree has no root")
-		}
-		place, _ = tree.Split(place)
+func (l Layout) nearest(place string) (at string, entry *tree.Entry, err error) {
+	if entry, err = l.Entry(place); entry != nil || err != nil {
+		return place, entry, err
 	}
+	// A symlink can lead through thousands of folders, so the first that the tree lacks is found by halves.
+	var folders []string
+	for folder := place; folder != ""; folders = append(folders, folder) {
+		folder, _ = tree.Split(folder)
+	}
+	found := sort.Search(len(folders), func(i int) bool {
+		folder, failure := l.Entry(folders[i])
+		if folder != nil {
+			entry = folder
+		}
+		err = cmp.Or(err, failure)
+		return folder != nil
+	})
+	if err != nil || found == len(folders) {
+		return "", nil, cmp.Or(err, vault.Errorf(vault.Damaged, "the backup's tree has no root"))
+	}
+	return folders[found], entry, nil
 }
