@@ -26,15 +26,15 @@ const (
 
 var takeCall = wire.NewMethod[Deposit, api.Empty]("escrow.take", vault.RoleNode, wire.NeedsLeader)
 
-// Register has a node take deposits, if it is of the cell that does. The log must run Apply as rsm.Escrow.
+// Register has a node take deposits, and finish them as the keeper's leader. The log must run Apply as rsm.Escrow.
 func Register(peers site.Peers, server wire.Registrar, log rsm.Log, logger *slog.Logger) {
-	if self := peers.Self(); self.SiteID() != keeper || self.Cell != 0 {
-		return
-	}
 	takeCall.Handle(server, func(ctx context.Context, _ *vault.Identity, d *Deposit) (*api.Empty, error) {
 		_, err := log.Propose(ctx, rsm.Escrow, encode(&Command{Op: &Command_Take{Take: d}}))
 		return new(api.Empty), err
 	})
+	if self := peers.Self(); self.SiteID() != keeper || self.Cell != 0 {
+		return
+	}
 	tasks := &rsm.Tasks{Logger: logger, LongestSleep: restFor}
 	log.Watch(rsm.Catalog, tasks.Notice)
 	log.Lead(func(ctx context.Context, _ uint64) {
