@@ -1,0 +1,48 @@
+# The recorded check
+
+About 55 clients use the command line while faults strike a cluster whose nodes are separate processes. Every request and answer is recorded, and the record is judged
+against [the 133 promises of 0.4.0](promises-0.4.0.md). Its author wrote none of the product. All 17 of its runs failed on 45713c4.
+
+[recorded-check.patch](recorded-check.patch) turns that checker into the one used here: `patch -p1` in its folder. The checker is kept with the brief, and its README says how to run it.
+
+## What was adapted
+
+| Change | Why |
+| --- | --- |
+| The delay line holds each call of a command in turn. Before the load it finds which call is the change: the first that acts when delivered after its client's death. Each run prints how often that one was held. | A change now begins with a call for a ticket, so holding the first call would prove nothing. |
+| A `copying` row is judged as `committed`, for locks, holds, erasure and agreement. Only a site's duty to restore it alone is less. The last listings may have none. | The state is new. |
+| Cases are opened with `--allow-absent`. | A patient's file may be in no backup yet. |
+| A restore may exit 5 for a backup whose removal was due or asked for, and is logged at that site alone, while the other is away. | The twin no longer takes its own decision for final (L11). The backup's life had ended, so no promise covers it. |
+
+No run gives `site accept-old` or `--accept-loss`: each fault leaves one whole copy, so the cluster must come back without them.
+
+Two mistakes of the judge were corrected. It took a copy's own later redaction for a split listing, which shows now that copies are `unconfirmed` at first.
+And it expected a fresh choice from a `recover` whose `--restart` had been killed before it forgot the last one.
+
+## What was added
+
+| Kind | Additions |
+| --- | --- |
+| Disks | Some of a cell's go back or are emptied, while the others run, are paused or start late, with the link cut or whole. Those that took a change go back beside those that missed it. Old disks are put forward again, all or some, at one site or both. Both sites go back in turn. Disks are unmounted at one site, or in both twins. Keys lie in a `key_dir`, or are lost alone. Three disks are lost while backups inherit chunks. |
+| Network | 17 kinds of cut, by `nft` between the nodes' sockets: one link, a node, half a cell, a cell from cell 0, from its site or from its twin, clients from a site; one way, lossy, or of large packets only; also with kills. |
+| Clients | Policies are set and removed, and nothing may expire after a removal. A policy's lock must refuse erasure at once. A quota must hold once acknowledged. Revoked credentials try to read. |
+| Demands | At the first acknowledgement after a fault, either site must restore that backup alone. When `status` is healthy, a site must restore every backup with the other, and two nodes of each cell, down. No shard of a removed backup's key is left in any file. |
+| Aimed steps | `aimed.py`, for the promises that random faults do not reach. |
+
+## Every run
+
+Violations are as first judged, and no seed was repeated. Nodes and clients shared five cores, with the data in memory.
+
+| Seed | Commit | Options | Faults | Requests | Violations | They were |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6000 | 91225a6 | `--nodes 16 --seconds 240` | 18 | 9,582 | 3 | **The checker's:** it took a later redaction for a split listing. The checker was still unchanged. |
+| 6001 | 0570a5d | `--nodes 32 --catalog-cells 2 --seconds 300 --network --only net_` | 0 | 0 | 0 | **The checker's:** it failed before it started a node. |
+| 6002 | 2edb7d3 | `--nodes 32 --catalog-cells 2 --seconds 300 --network --only net_` | 11 | 7,306 | 16 | duplicates 2 (S16); **the checker's:** 10 as in 6000, and 4 clashes of its own two policy clients |
+| 6003 | 2edb7d3 | `--nodes 16 --seconds 420 --only disks --key-dir` | 20 | 9,326 | 14 | recovery-credential-ended-early 1 (A4's cost); **the checker's:** 8 restores at a lone site that had lost three disks of a cell, and 5 policy clashes |
+| 6004 | b67ca20 | `--nodes 32 --catalog-cells 2 --seconds 420 --only disks` | 18 | 10,923 | 9 | recovery-credential-ended-early 1; **the checker's:** 4 as in 6003, 1 resumed `recover`, and 1 restore of a backup that was expiring |
+| 6005 | e355b40 | `--nodes 16 --seconds 300 --only mild --network` | 23 | 13,820 | 2 | keys-left-on-disk 1 (two shards too many among 1,796); a backup failed by a closing case 1 (L6's cost) |
+| 6006 | 4487f04 | `--nodes 32 --catalog-cells 2 --seconds 400 --overlap 2 --network --chunk-size 16KiB` | 20 | 12,128 | 6 | duplicates 2 (S16); **the checker's:** 4 restores at a lone site that it had also cut in two |
+| All | | | 110 | 63,085 | 50 | |
+
+Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
+Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
