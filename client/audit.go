@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/audit"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -33,6 +34,11 @@ type AuditEvent struct {
 	Detail string    `json:"detail"`
 	// Refused says why the action was refused, and is empty if it was done.
 	Refused string `json:"refused"`
+}
+
+// Concerns reports whether the event is about a source. A hold on a pattern is about each that it covers.
+func (e *AuditEvent) Concerns(source string) bool {
+	return e.Source == source || e.Backup == nil && (e.Action == "hold" || e.Action == "release") && policy.Matches([]string{e.Source}, source)
 }
 
 // AuditTrail is where one trail ended when it was verified. Its hash vouches for all of its entries.

@@ -11,4 +11,4 @@ so it needs no memory of series that have gone.
 
 **Test.** `TestAlertRules`, which fails with the old rules. Its healthy case had one node, and now has six.
 
-**Cost.** Operators must install the new `alerts.yml`. A new cell that waits for its hosts raises these alerts too.
+**Cost.** Operators must install the new `alerts.yml`.

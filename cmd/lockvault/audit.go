@@ -39,7 +39,7 @@ func (a *app) auditListCommand() *cobra.Command {
 				return err
 			}
 			wanted := func(e *client.AuditEvent) bool {
-				return (source == "" || e.Source == source) && (by == "" || e.By == by) && (backup == "" || e.Backup != nil && *e.Backup == id)
+				return (source == "" || e.Concerns(source)) && (by == "" || e.By == by) && (backup == "" || e.Backup != nil && *e.Backup == id)
 			}
 			events := func(yield func(*client.AuditEvent, error) bool) {
 				for event, err := range c.Audit(command.Context()) {

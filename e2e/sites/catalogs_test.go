@@ -38,6 +38,8 @@ func TestR17_ASourceStaysWithItsBackupsWhenACatalogCellIsAdded(t *testing.T) {
 	reshape(c, "cell", "add")
 	require.EqualValues(t, 1, cellOfNext(fresh))
 	e2e.Eventually(t, "the new cell to have the hold", func() bool { return strings.Contains(c.OK("list", "--source", fresh), "inquest") })
+	require.Contains(t, c.OK("audit", "list", "--source", fresh), "the coroner")
+	require.NotContains(t, c.OK("audit", "list", "--source", "server"), "the coroner")
 	c.Fails(3, "erase", "latest", "--source", fresh, "--yes")
 	require.Contains(t, c.Fails(1, "backup", t.TempDir(), "--source", old), "--allow-empty")
 	require.Zero(t, cellOfNext(old))

@@ -78,6 +78,7 @@ func (n *node) assemble() error {
 	var err error
 	n.status, err = status.New(status.Config{
 		Peers: n.peers, Server: n.server, Clock: &n.clock, FS: n.host.FS, Dir: n.config.DataDir, Report: n.report,
+		Stranded: func() bool { return n.strandedFor() > 0 },
 	})
 	n.reporters = append(n.reporters, n.peers.Report)
 	return err

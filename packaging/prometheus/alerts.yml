@@ -1,6 +1,7 @@
 # Alert rules for Lockvault. They expect the nodes to be scraped as the job "lockvault",
 # and "lockvault dashboard --metrics-listen" as any other.
 # Rules on a cell's figures drop the node's labels, so that a new leader does not restart their timers.
+# No backup is refused for the sake of a new cell that is not yet in use.
 groups:
   - name: lockvault
     rules:
@@ -25,22 +26,22 @@ groups:
         labels: {severity: critical}
         annotations: {summary: 'No node answers, so backups and restores are refused.'}
       - alert: LockvaultCellSilent
-        expr: count by (site) (count by (site, cell) (lockvault_node_caught_up)) < max by (site) (lockvault_node_cells)
+        expr: count by (site) (count by (site, cell) (lockvault_node_caught_up) unless min by (site, cell) (lockvault_node_unused) == 1) < max by (site) (lockvault_node_cells)
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'No node answers in some cell of {{ $labels.site }}, so backups are refused. Run lockvault status.'}
       - alert: LockvaultTooFewNodes
-        expr: sum by (site, cell) (lockvault_node_caught_up) < 6
+        expr: sum by (site, cell) (lockvault_node_caught_up) < 6 unless min by (site, cell) (lockvault_node_unused) == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has fewer than six working nodes, so backups are refused.'}
       - alert: LockvaultCellWithoutLeader
-        expr: max by (site, cell) (lockvault_node_leader) == 0
+        expr: max by (site, cell) (lockvault_node_leader) == 0 unless min by (site, cell) (lockvault_node_unused) == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has no leader, so backups are refused.'}
       - alert: LockvaultOtherSiteUnreachable
-        expr: max by (site, cell) (lockvault_cell_twin_reachable) == 0
+        expr: max by (site, cell) (lockvault_cell_twin_reachable) == 0 unless min by (site, cell) (lockvault_node_unused) == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} cannot reach its twin, so backups are refused.'}
@@ -80,7 +81,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.node }} has under 15% of its room left.'}
       - alert: LockvaultCellFull
-        expr: sum by (site, cell) (1 - lockvault_node_full) < 6 and sum by (site, cell) (lockvault_node_full) > 0
+        expr: sum by (site, cell) (lockvault_node_caught_up * (1 - lockvault_node_full)) < 6 and sum by (site, cell) (lockvault_node_full) > 0
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} is full, so backups are refused.'}

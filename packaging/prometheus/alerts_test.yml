@@ -122,3 +122,41 @@ tests:
         exp_samples:
           - {labels: '{alertname="LockvaultTooFewNodes", cell="0"}', value: 1}
           - {labels: '{alertname="LockvaultCellSilent"}', value: 1}
+  - name: a cell in which too few of the working nodes have room is full
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lockvault"}', values: 1+0x10}
+      - {series: 'lockvault_node_caught_up{node="0"}', values: 0+0x10}
+      - {series: 'lockvault_node_full{node="0"}', values: 0+0x10}
+      - {series: 'lockvault_node_caught_up{node="1"}', values: 1+0x10}
+      - {series: 'lockvault_node_full{node="1"}', values: 1+0x10}
+      - {series: 'lockvault_node_caught_up{node="2"}', values: 1+0x10}
+      - {series: 'lockvault_node_full{node="2"}', values: 0+0x10}
+      - {series: 'lockvault_node_caught_up{node="3"}', values: 1+0x10}
+      - {series: 'lockvault_node_full{node="3"}', values: 0+0x10}
+      - {series: 'lockvault_node_caught_up{node="4"}', values: 1+0x10}
+      - {series: 'lockvault_node_full{node="4"}', values: 0+0x10}
+      - {series: 'lockvault_node_caught_up{node="5"}', values: 1+0x10}
+      - {series: 'lockvault_node_full{node="5"}', values: 0+0x10}
+      - {series: 'lockvault_node_caught_up{node="6"}', values: 1+0x10}
+      - {series: 'lockvault_node_full{node="6"}', values: 0+0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="LockvaultCellFull"}', value: 1}]
+  - name: a new cell that waits for its hosts is not critical, and hides no silent one
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lockvault"}', values: 1+0x10}
+      - {series: 'lockvault_node_cells{site="east"}', values: 2+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="0"}', values: 6+0x10}
+      - {series: 'lockvault_node_caught_up{site="east",cell="1"}', values: 6+0x4 stale}
+      - {series: 'lockvault_node_caught_up{site="east",cell="2"}', values: 0+0x10}
+      - {series: 'lockvault_node_leader{site="east",cell="2"}', values: 0+0x10}
+      - {series: 'lockvault_cell_twin_reachable{site="east",cell="2"}', values: 0+0x10}
+      - {series: 'lockvault_node_unused{site="east",cell="2"}', values: 1+0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{severity="critical"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="LockvaultCellSilent"}', value: 1}]

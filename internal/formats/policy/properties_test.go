@@ -173,3 +173,18 @@ func TestR13_ACountdownThatLagsOrWaversChangesNoFate(t *testing.T) {
 		require.Equal(t, want, fatesOf(t, backups, r))
 	})
 }
+
+func TestR17_NoExpiryBringsAnotherBeforeThePreviewsDate(t *testing.T) {
+	forSeeds(t, func(t *testing.T, random *rand.Rand) {
+		backups, r := randomBackups(random), randomRules(random)
+		preview := fatesOf(t, backups, r)
+		for passed := time.Duration(0); passed < 2*ShrinkWindow; passed += day / 2 {
+			for i, fate := range slices.Backward(fatesOf(t, backups, r)) {
+				if age := backups[i].Counted + passed; fate.Expire && age >= fate.Age && len(fate.Locks) == 0 {
+					require.True(t, preview[i].Expire && age >= preview[i].Age, "%+v goes after %s, and the preview gave %+v", backups[i], passed, preview[i])
+					backups, preview = slices.Delete(backups, i, i+1), slices.Delete(preview, i, i+1)
+				}
+			}
+		}
+	})
+}

@@ -62,7 +62,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	c.measure.Do(func() { request.Quick = false })
 	report, s := c.node.Node(ctx, request), scrape{out, c.labels}
 	s.node(report)
-	s.gauge("node_cells", "How many cells the node's site should have.", float64(len(c.peers.Map().Cells)))
+	s.cells(c.peers.Map(), c.peers.Self())
 	if report.Cell != nil {
 		s.cell(report.Cell, c.peers.Map().Settings)
 		s.gauge("cell_twin_reachable", "Whether the cell's twin at the other site answers.", truth(c.node.TwinAnswers(ctx)))
@@ -75,7 +75,7 @@ type scrape struct {
 }
 
 func (s scrape) node(r *api.NodeReport) {
-	s.gauge("node_caught_up", "Whether the node has caught up with its cell, and serves.", truth(r.CaughtUp))
+	s.gauge("node_caught_up", "Whether the node has caught up with its cell, serves, and can write to its disk.", truth(r.Works()))
 	s.gauge("node_leader", "Whether the node leads its cell.", truth(r.Leader))
 	s.gauge("node_voter", "Whether the node votes in its cell.", truth(r.Voter))
 	s.gauge("node_problems", "Problems that lockvault status lists for the node.", float64(len(r.Problems)))
@@ -92,6 +92,15 @@ func (s scrape) node(r *api.NodeReport) {
 	s.counter("node_shard_reads_total", "Reads of shards.", float64(r.ShardReads))
 	s.counter("node_shard_read_bytes_total", "Bytes of shards read from the disk.", float64(r.ShardBytesRead))
 	s.counter("node_other_site_sent_bytes_total", "Bytes sent to the other site.", float64(r.BytesToOtherSite))
+}
+
+func (s scrape) cells(m *site.Map, self *site.Node) {
+	used := 0.0
+	for _, cell := range m.Cells {
+		used += truth(cell.TakesPacks())
+	}
+	s.gauge("node_cells", "How many cells the node's site should have in use.", used)
+	s.gauge("node_unused", "Whether the node's cell is new, so that no backup needs it yet.", truth(!m.Cells[self.Cell].TakesPacks()))
 }
 
 func (s scrape) cell(r *api.CellReport, settings *site.Settings) {

@@ -39,6 +39,8 @@ type Config struct {
 	Dir    string // the node's whole data folder
 	// Report lets the node's other services fill in their parts. On a leader it sets Cell.
 	Report func(*api.NodeReport)
+	// Stranded reports whether cellmates reach the twin, although this node does not.
+	Stranded func() bool
 }
 
 // Service answers status calls.
@@ -112,10 +114,10 @@ func (s *Service) cell(ctx context.Context, request *api.StatusRequest) *api.Cel
 	return cell
 }
 
-// TwinAnswers reports whether a call to this cell's twin is answered.
+// TwinAnswers reports whether this cell's twin answers this node, or its cellmates.
 func (s *Service) TwinAnswers(ctx context.Context) bool {
 	_, err := ping.Call(ctx, site.Twin(s.config.Peers), new(api.Empty))
-	return err == nil
+	return err == nil || s.config.Stranded()
 }
 
 // Cell returns the reports of those of a cell's nodes that answer.
@@ -139,6 +141,8 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 				cell, err := s.Cell(ctx, vault.Site(at), vault.CellID(id), request)
 				if err != nil {
 					cell = unanswered(m.Members(vault.Site(at), vault.CellID(id)))
+				} else if cell.Split() {
+					cell = s.otherSide(ctx, cell, m.Members(vault.Site(at), vault.CellID(id)), request)
 				}
 				cell.Unused = !m.Cells[id].TakesPacks()
 				cells[id], arrived[at*len(cells)+id] = cell, time.Now()
@@ -150,6 +154,30 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 		reply.Sites[i/len(m.Cells)].Cells[i%len(m.Cells)].Age(when)
 	}
 	return reply
+}
+
+// otherSide returns the view of a member that is silent in a first one, if that member sees a leader.
+func (s *Service) otherSide(ctx context.Context, first *api.CellStatus, members []*site.Node, request *api.StatusRequest) *api.CellStatus {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, views, asked := time.Now(), make(chan *api.CellStatus, len(members)), 0
+	for _, member := range members {
+		to := s.config.Peers.Node(member.NodeID())
+		if !wire.Down(to) && !slices.ContainsFunc(first.Nodes, func(n *api.NodeStatus) bool { return n.Report.GetNode() == member.Id }) {
+			asked++
+			go func() {
+				view, _ := askCell.Call(ctx, to, request) // one that is down gives nil
+				views <- view
+			}()
+		}
+	}
+	for range asked {
+		if view := <-views; view.HasLeader() {
+			return view
+		}
+	}
+	first.Age(began)
+	return first
 }
 
 func unanswered(members []*site.Node) *api.CellStatus {

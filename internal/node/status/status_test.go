@@ -25,7 +25,7 @@ func TestStatusNamesWhatIsWrong(t *testing.T) {
 	full := map[int]bool{}
 	clocks, missing := make([]clock.Wall, len(net.Nodes)), uint32(0)
 	for i, node := range net.Nodes {
-		s, err := New(Config{Peers: node, Server: node, Clock: &clocks[i], FS: vfs.Default, Dir: dir, Report: func(r *api.NodeReport) {
+		s, err := New(Config{Peers: node, Server: node, Clock: &clocks[i], FS: vfs.Default, Dir: dir, Stranded: func() bool { return false }, Report: func(r *api.NodeReport) {
 			r.CaughtUp, r.IndexLookups = true, 3
 			if r.FreeBytes = 1 << 30; full[i] {
 				r.FreeBytes = 100

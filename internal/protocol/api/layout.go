@@ -29,7 +29,7 @@ func (m *Manifest) Layout(reader *tree.Reader) (Layout, error) {
 	l := Layout{m.Origin(), reader}
 	// A redacted copy may name a top that is implied.
 	recorded := int(m.GetCoverage().GetTopBytes())
-	if l.Top == "" || !slices.Contains(l.Named, l.Top) || recorded >= len(m.Paths[slices.IndexFunc(m.Paths, isAbsolute)]) {
+	if l.Top == "" || slices.ContainsFunc(l.Named, func(named string) bool { return named != l.Top }) || recorded >= len(m.Paths[slices.IndexFunc(m.Paths, isAbsolute)]) {
 		return l, nil
 	}
 	root, err := l.Entry("")

@@ -53,7 +53,9 @@ type NodeReport struct {
 	// What needs attention but leaves it healthy, each as words that follow the names of such nodes.
 	Warnings []string `protobuf:"bytes,70,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// It has yet to find out which shards it lacks, so its leader may count too few.
-	Surveying     bool `protobuf:"varint,120,opt,name=surveying,proto3" json:"surveying,omitempty"`
+	Surveying bool `protobuf:"varint,120,opt,name=surveying,proto3" json:"surveying,omitempty"`
+	// It can store no shards, or no keys, because writes to their folder fail.
+	Unwritable    bool `protobuf:"varint,170,opt,name=unwritable,proto3" json:"unwritable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *NodeReport) GetWarnings() []string {
 func (x *NodeReport) GetSurveying() bool {
 	if x != nil {
 		return x.Surveying
+	}
+	return false
+}
+
+func (x *NodeReport) GetUnwritable() bool {
+	if x != nil {
+		return x.Unwritable
 	}
 	return false
 }
@@ -453,7 +462,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xd0\x05\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xf1\x05\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -483,7 +492,10 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
 	"slow_nodes\x18< \x03(\rR\tslowNodes\x12\x1a\n" +
 	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1c\n" +
-	"\tsurveying\x18x \x01(\bR\tsurveying\"\xcb\x05\n" +
+	"\tsurveying\x18x \x01(\bR\tsurveying\x12\x1f\n" +
+	"\n" +
+	"unwritable\x18\xaa\x01 \x01(\bR\n" +
+	"unwritable\"\xcb\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

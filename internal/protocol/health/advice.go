@@ -130,6 +130,7 @@ func (j *judge) steps() (steps []string) {
 		step(s.Reachable && s.FailuresTolerated == 0, "Stop no other node at %s until repair has finished.", s.Name)
 	}
 	step(j.anySite(func(s Site) bool { return len(s.FullCells) > 0 }), `Erase what is not needed and run "lockvault gc --wait", or add nodes or a cell.`)
+	step(j.unwritable, "Mend or replace the disks of the nodes that cannot store shards or keys.")
 	step(len(steps) == 0, `Wait: nodes catch up and repair by themselves. If a problem stays, read the log of the node that it names.`)
 	return steps
 }

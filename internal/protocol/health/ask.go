@@ -19,7 +19,7 @@ const (
 )
 
 // Ask gathers the cluster's health through the first of the callers, one for each
-// site that may be used. If that one cannot see both sites, it asks the next too.
+// site that may be used. If that one cannot see most of every cell, it asks the next too.
 func Ask(ctx context.Context, request *api.StatusRequest, sites ...wire.Caller) (*Cluster, error) {
 	var merged *api.StatusReply
 	var arrived time.Time
@@ -36,15 +36,18 @@ func Ask(ctx context.Context, request *api.StatusRequest, sites ...wire.Caller) 
 			return nil, err
 		}
 		for i, earlier := range merged.GetSites() {
-			if !silent(earlier) {
-				for _, cell := range earlier.Cells {
-					cell.Age(arrived)
-				}
-				reply.Sites[i] = earlier
+			if silent(earlier) {
+				continue
 			}
+			for id, cell := range earlier.Cells {
+				if cell.Age(arrived); cell.Split() && id < len(reply.Sites[i].Cells) && reply.Sites[i].Cells[id].HasLeader() {
+					earlier.Cells[id] = reply.Sites[i].Cells[id]
+				}
+			}
+			reply.Sites[i] = earlier
 		}
 		merged, arrived = reply, time.Now()
-		if !slices.ContainsFunc(merged.Sites, silent) {
+		if !slices.ContainsFunc(merged.Sites, partlySeen) {
 			break
 		}
 	}
@@ -52,6 +55,10 @@ func Ask(ctx context.Context, request *api.StatusRequest, sites ...wire.Caller) 
 		return nil, failure
 	}
 	return Judge(merged, arrived), nil
+}
+
+func partlySeen(site *api.SiteStatus) bool {
+	return silent(site) || slices.ContainsFunc(site.Cells, (*api.CellStatus).Split)
 }
 
 func silent(site *api.SiteStatus) bool {

@@ -26,6 +26,7 @@ type judge struct {
 	trueTime     int64 // Unix milliseconds
 	clockSlack   time.Duration
 	cutOff       bool // some cell does not reach its twin
+	unwritable   bool // some node's disk fails its writes
 	nodeProblems []string
 	readable     map[int]bool // the cells whose data some site can read
 }
@@ -66,7 +67,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		ready, full := 0, 0
 		for _, node := range cell.Nodes {
 			j.node(&s, node)
-			if node.Report.GetCaughtUp() {
+			if node.Report.Works() {
 				if ready++; node.Report.Full() {
 					full++
 				}
@@ -118,6 +119,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 		return
 	}
 	s.NodesUp++
+	j.unwritable = j.unwritable || r.Unwritable
 	if !r.CaughtUp {
 		s.NodesCatchingUp = append(s.NodesCatchingUp, node.Name)
 	}

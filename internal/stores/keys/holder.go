@@ -79,7 +79,7 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *Bl
 func (s *Service) storeSlots(requests [][]Slot) ([]struct{}, error) {
 	gained, err := s.slots.store(slices.Concat(requests...))
 	s.noticeStored(gained)
-	if err != nil {
+	if s.slots.trouble.Note(err); err != nil {
 		return nil, vault.Errorf(vault.Unavailable, "store key shards on %s: %v", s.Peers.Self().Name, err)
 	}
 	return make([]struct{}, len(requests)), nil

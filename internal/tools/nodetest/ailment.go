@@ -19,11 +19,13 @@ const (
 	firstResend = 200 * time.Millisecond
 )
 
-// Ailment makes a process slow. A nil one is health.
+// Ailment makes a process slow, or its disk fail. A nil one is health.
 type Ailment struct {
 	Sync  time.Duration // what each sync takes; they queue
 	Delay time.Duration // added to all that it sends
 	Loss  float64       // the share of what it sends that is lost
+	// Broken, if set, is a folder in which all writes fail.
+	Broken string
 }
 
 // Ail gives every node the ailment.
@@ -38,6 +40,9 @@ func (p *Process) diskDelay() errorfs.Injector {
 	var mu sync.Mutex
 	var free time.Time
 	return errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if ailing := p.Ailing.Load(); ailing != nil && ailing.Broken != "" && strings.HasPrefix(op.Path, ailing.Broken+"/") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return errorfs.ErrInjected
+		}
 		// No backup waits for the databases' syncs. They are made under locks, which would stop simulated time.
 		database := strings.HasPrefix(op.Path, "/data/index") || strings.HasPrefix(op.Path, "/data/cell/state")
 		if ailing := p.Ailing.Load(); ailing != nil && !database && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {

@@ -239,6 +239,15 @@ func TestFindAndRestoresPlaceAPathAsACaseDoes(t *testing.T) {
 	})
 }
 
+func TestACopyIsNotTakenForABackupOfOneFile(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "chart/chart", "chart/notes")
+		_, _, err := o.Redact(o.Ctx, c.backUp("s", "chart/chart", "chart/notes"), []string{c.at("chart/notes")})
+		require.NoError(o, err)
+		require.Len(o, nodetest.Collect(t, o.Search(o.Ctx, []string{c.at("chart/chart")}, []string{"*"})), 1)
+	})
+}
+
 func TestAnEmptiedCopyHasNoLabels(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o, "patients/4471/chart")

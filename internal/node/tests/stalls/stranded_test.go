@@ -48,6 +48,34 @@ func TestALeaderThatCannotReachTheTwinStepsAsideAndStatusSaysSo(t *testing.T) {
 	})
 }
 
+func TestStatusSaysThatBackupsWorkThoughItAsksANodeThatIsCutOff(t *testing.T) {
+	for _, from := range []string{"its cell", "the twin"} {
+		t.Run("from "+from, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				for _, lonely := range s.Site(0) {
+					others := s.Site(1)
+					if from == "its cell" {
+						others = slices.DeleteFunc(slices.Clone(s.Site(0)), func(m *nodetest.Machine) bool { return m == lonely })
+					}
+					nodetest.Split([]*nodetest.Machine{lonely}, others)
+					for range 3 { // the first shows the node that it is cut off
+						_, err := s.Client("").Status(t.Context())
+						require.NoError(t, err)
+						time.Sleep(5 * time.Second)
+					}
+					for range 4 {
+						status, err := s.Client("").Status(t.Context())
+						require.NoError(t, err)
+						require.True(t, status.Writable, "%s: %v", lonely.Config.Self().Name, status.Problems)
+					}
+					nodetest.Join([]*nodetest.Machine{lonely}, others)
+					s.Healthy()
+				}
+			})
+		})
+	}
+}
+
 func TestALeaderStaysWhileItsWholeSiteIsCutOff(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		leader := eastsLeader(s)

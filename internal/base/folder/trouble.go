@@ -1,0 +1,40 @@
+package folder
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The file that Check writes and removes.
+const (
+	trialName  = "trial"
+	trialBytes = 64 << 10
+)
+
+// Trouble remembers that a write to a folder has failed.
+type Trouble struct{ suspect atomic.Bool }
+
+// Note takes a write's outcome.
+func (t *Trouble) Note(err error) {
+	if err != nil {
+		t.suspect.Store(true)
+	}
+}
+
+// Check returns why the folder cannot be written to. It touches the disk only from a failure until that has passed.
+func (t *Trouble) Check(fs vfs.FS, dir string) error {
+	if !t.suspect.Load() {
+		return nil
+	}
+	path := fs.PathJoin(dir, trialName)
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(make([]byte, trialBytes))
+		err = errors.Join(err, file.SyncData(), file.Close())
+		_ = fs.Remove(path) // another check may have done so
+	}
+	t.suspect.Store(err != nil)
+	return err
+}

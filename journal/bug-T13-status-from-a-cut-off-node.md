@@ -1,0 +1,13 @@
+# T13: `status` gave a cut-off node's view as the cell's
+
+Fixed. It asks the cell's other side too.
+
+**How it showed.** With one node cut from its cell, some answers said "a cell without a leader" and "7 nodes down". With one cut from the twin, they said that the link between the sites was down. Backups worked throughout.
+
+**Cause.** One node spoke for its cell, whichever was asked.
+
+**Fix.** If most of a cell is silent and no leader shows, those members are asked for their view, and the client asks the other site as well. A node that knows itself stranded reports that its cell reaches the twin.
+
+**Test.** `TestStatusSaysThatBackupsWorkThoughItAsksANodeThatIsCutOff`.
+
+**Cost.** While most of a cell is down, `status` asks both sites. With `--site`, a node that is cut from its cell can still give only its own view.
