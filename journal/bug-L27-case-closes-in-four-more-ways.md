@@ -14,6 +14,7 @@ A restore also named no case for a backup that `case show` called `unreadable`.
 **Cause.** A name was learnt only from a backup that had both the link and the file. `..` was resolved in the text. A search saw only listed backups. A lone file was known by any one named path.
 
 **Fix.** `Layout.Follow` says where a way leaves the backup, and climbs from where a link has led. A lone file must be the only named path. A review counts the held-back backups of the case's sources. Searches and restores share `scope.doubt`.
+`case show` and `case redact` ask for a review before they say that no backup holds the paths (`TestErasureRequests`).
 
 **Tests.** `TestACopyIsNotTakenForABackupOfOneFile`, three more ways in `TestACaseClosesOnlyOnceItsFileIsGoneByEveryWay`, and more checks in `TestR13_ALockedBackupSurvivesAnErasureInAnotherHistory` and `TestABackupThatMayHoldARelativePathUnderAnotherTopKeepsTheCaseOpen`.
 Links in two backups can point into each other, which would make ever longer names: `TestACaseClosesThoughTwoBackupsSymlinksPointIntoEachOther`.

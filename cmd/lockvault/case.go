@@ -154,6 +154,19 @@ func findings(ctx context.Context, c *client.Client, of *client.Case) (all []*cl
 	return all, nil
 }
 
+// surelyFound is findings, but finds none only after a review, from which the case may have learnt other names.
+func surelyFound(ctx context.Context, c *client.Client, of *client.Case) (*client.Case, []*client.Finding, error) {
+	found, err := findings(ctx, c, of)
+	if err != nil || len(found) > 0 || !of.Closed.IsZero() || c.ReviewCase(ctx, of.Reference) != nil { // that needs both sites
+		return of, found, err
+	}
+	now, err := c.Case(ctx, of.Reference)
+	if err == nil && now.KnowsMoreThan(of) {
+		found, err = findings(ctx, c, now)
+	}
+	return now, found, err
+}
+
 func findingStatus(f *client.Finding) string {
 	switch {
 	case len(f.Backup.Holds) > 0:
@@ -182,7 +195,7 @@ func reviewed(ctx context.Context, c *client.Client, of *client.Case, found []*c
 }
 
 func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) error {
-	found, err := findings(ctx, c, of)
+	of, found, err := surelyFound(ctx, c, of)
 	if err == nil {
 		of, err = reviewed(ctx, c, of, found)
 	}

@@ -86,7 +86,7 @@ func (a *app) caseRedactCommand() *cobra.Command {
 		if !of.Closed.IsZero() {
 			return vault.Errorf(vault.Failed, "case %q is closed", of.Reference)
 		}
-		found, err := findings(ctx, c, of)
+		of, found, err := surelyFound(ctx, c, of)
 		if err != nil {
 			return err
 		}

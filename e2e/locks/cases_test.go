@@ -63,8 +63,23 @@ func TestErasureRequests(t *testing.T) {
 	folder := records(t)
 	t.Run("a case from request to export", func(t *testing.T) { answerACase(c.In(t), folder) })
 	t.Run("an absolute path is found under any top", func(t *testing.T) { findUnderAnyTop(c.In(t)) })
+	t.Run("a later symlink is followed before no backup is said to hold the paths", func(t *testing.T) { showThroughALaterLink(c.In(t)) })
 	t.Run("cases that share a backup are all done", func(t *testing.T) { redactForManyCases(c.In(t)) })
 	t.Run("a redaction outlives a leader and a rival", func(t *testing.T) { redactUnderFaults(c.In(t), folder) })
+}
+
+func showThroughALaterLink(c *e2e.Cluster) {
+	disk, err := filepath.EvalSymlinks(c.T.TempDir())
+	require.NoError(c.T, err)
+	e2e.WriteFile(c.T, disk+"/data/9/chart", []byte("chart"))
+	e2e.WriteFile(c.T, disk+"/srv/notes", []byte("notes"))
+	holder := c.Backup(disk+"/data", "linked").ID
+	c.OK("case", "open", "LINK", "--path", disk+"/srv/records/9", "--sources", "linked", "--allow-absent")
+	require.NoError(c.T, os.Symlink("../data", disk+"/srv/records"))
+	c.Backup(disk+"/srv", "linked")
+	require.Equal(c.T, map[string]string{holder: "due"}, caseStatus(c.User, "LINK"))
+	c.OK("case", "redact", "LINK", "--yes")
+	c.OK("case", "close", "LINK")
 }
 
 func findUnderAnyTop(c *e2e.Cluster) {

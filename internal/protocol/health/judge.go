@@ -35,12 +35,25 @@ func clockSlack(maxSkew time.Duration) time.Duration {
 	return min(max(maxSkew, leastClockSlack), mostClockSlack)
 }
 
-// medianClock counts this machine's clock too, which settles it when the sites disagree.
+// medianClock gives each site one say, however many of its nodes answer. This machine's clock settles it when they disagree.
 func medianClock(reply *api.StatusReply, now time.Time) int64 {
-	clocks := []int64{now.UnixMilli()}
-	for report := range reply.Reports() {
-		clocks = append(clocks, report.Clock)
+	var says []int64
+	for _, site := range reply.Sites {
+		var clocks []int64
+		for report := range (&api.StatusReply{Sites: []*api.SiteStatus{site}}).Reports() {
+			clocks = append(clocks, report.Clock)
+		}
+		if len(clocks) > 0 {
+			says = append(says, median(append(clocks, now.UnixMilli())))
+		}
 	}
+	if len(says) != 1 {
+		says = append(says, now.UnixMilli())
+	}
+	return median(says)
+}
+
+func median(clocks []int64) int64 {
 	slices.Sort(clocks)
 	return clocks[len(clocks)/2]
 }
