@@ -1,4 +1,5 @@
-package folder
+// Package trouble tells whether a folder in which a write has failed still fails.
+package trouble
 
 import (
 	"errors"
@@ -13,18 +14,18 @@ const (
 	trialBytes = 64 << 10
 )
 
-// Trouble remembers that a write to a folder has failed.
-type Trouble struct{ suspect atomic.Bool }
+// Folder remembers that a write has failed.
+type Folder struct{ suspect atomic.Bool }
 
 // Note takes a write's outcome.
-func (t *Trouble) Note(err error) {
+func (t *Folder) Note(err error) {
 	if err != nil {
 		t.suspect.Store(true)
 	}
 }
 
 // Check returns why the folder cannot be written to. It touches the disk only from a failure until that has passed.
-func (t *Trouble) Check(fs vfs.FS, dir string) error {
+func (t *Folder) Check(fs vfs.FS, dir string) error {
 	if !t.suspect.Load() {
 		return nil
 	}
