@@ -68,7 +68,7 @@ output is committed only if the command exits 0.`,
 	flags.BoolVar(&f.OneFileSystem, "one-file-system", false, "do not go into other file systems than those of the PATHs")
 	flags.BoolVar(&f.AllowEmpty, "allow-empty", false, "accept that the source has turned empty, or that a mount in it is gone")
 	flags.BoolVar(&f.Reread, "reread", false, "read every file, even those that look unchanged")
-	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed, or its volume keeps no change time; there, an edit that keeps size and time is then missed")
+	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only list what would be backed up")
 	flags.Var((*human.Size)(&f.BytesPerSecond), "limit-rate", "send at most this much a second")
 	return command
@@ -190,7 +190,8 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	if human.IsTerminal(notes) {
 		notes = &lossyWriter{to: bar, patience: outputPatience}
 	}
-	f.Progress, f.Note = func(done uint64) { bar.Set(done, total.Load()) }, summary.noteTo(notes)
+	alive := new(lifeSigns)
+	f.Progress, f.Note = func(done uint64) { bar.Set(done, total.Load()); alive.give() }, summary.noteTo(notes)
 	result, err := c.Backup(ctx, input, f.BackupOptions)
 	if bar.Stop(); result == nil {
 		return err

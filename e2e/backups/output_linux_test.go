@@ -1,11 +1,14 @@
 package backups
 
 import (
+	"crypto/rand"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -66,4 +69,21 @@ func TestNodesFoldersAndKeyShardsAreNotSaved(t *testing.T) {
 	require.Contains(t, r.Stdout, `"files": 1,`)
 	require.Contains(t, r.Stderr, "data folder")
 	require.Contains(t, r.Stderr, "key shards")
+}
+
+func TestABackupThatGetsOnHasSystemdPutOffItsTimeLimit(t *testing.T) {
+	t.Parallel()
+	c, folder, socket := e2e.StartCluster(t), t.TempDir(), "@lockvault-test-"+rand.Text()
+	e2e.WriteFile(t, folder+"/file", []byte("x"))
+	manager, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: socket})
+	require.NoError(t, err)
+	defer manager.Close()
+	command := c.Command("backup", folder, "--source", "s")
+	command.Env = append(command.Environ(), "NOTIFY_SOCKET="+socket)
+	require.NoError(t, command.Run())
+	require.NoError(t, manager.SetReadDeadline(time.Now().Add(time.Minute)))
+	message := make([]byte, 100)
+	n, err := manager.Read(message)
+	require.NoError(t, err)
+	require.Equal(t, "EXTEND_TIMEOUT_USEC=21600000000", string(message[:n]))
 }

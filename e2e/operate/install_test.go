@@ -158,5 +158,16 @@ func TestDebianPackage(t *testing.T) {
 	unit, err = os.ReadFile(filepath.Join(root, "lib/systemd/system/lockvault-backup.service"))
 	require.NoError(t, err)
 	require.Regexp(t, `\nExecStart=.* --exclude /etc/lockvault `, string(unit))
+	for _, line := range []string{"StartLimitIntervalSec=0", "TimeoutStartSec=6h", "NotifyAccess=all"} {
+		require.Contains(t, string(unit), "\n"+line+"\n", "neither failures nor a hang may cost the next night's backup")
+	}
 	require.FileExists(t, filepath.Join(root, "lib/systemd/system/lockvault-backup.timer"))
+
+	enabled := filepath.Join(root, "etc/systemd/system/timers.target.wants/lockvault-backup.timer")
+	require.NoError(t, os.MkdirAll(filepath.Dir(enabled), 0o755))
+	require.NoError(t, os.WriteFile(enabled, nil, 0o644))
+	run("env", "DPKG_ROOT="+root, "../../packaging/debian/postrm", "remove")
+	require.FileExists(t, enabled)
+	run("env", "DPKG_ROOT="+root, "../../packaging/debian/postrm", "purge")
+	require.NoFileExists(t, enabled)
 }
