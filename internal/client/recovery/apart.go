@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
+
 	"github.com/lockvault/lockvault/internal/client/restore"
 )
 
@@ -23,10 +25,49 @@ func Overlap(folders []string) (outer, inner int, found bool) {
 	}
 	for _, paths := range [][]string{folders, resolved, canonical} {
 		if outer, inner, found = overlapByName(paths); found {
-			break
+			return outer, inner, true
 		}
 	}
-	return outer, inner, found
+	mounts, _ := mountinfo.GetMounts(nil) // not every system has a table
+	for inner, path := range resolved {
+		for _, other := range otherWays(path, mounts) {
+			for outer := range resolved {
+				if outer != inner && isUnder(other, resolved[outer]) {
+					return outer, inner, true
+				}
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+func isUnder(path, folder string) bool {
+	return path == folder || strings.HasPrefix(path, strings.TrimSuffix(folder, "/")+"/")
+}
+
+// otherWays returns the other paths to a folder on a mount that shows only a part of its file system, as a bind mount may.
+func otherWays(path string, mounts []*mountinfo.Info) (ways []string) {
+	for _, part := range mounts {
+		if part.Root == "/" || !isUnder(path, part.Mountpoint) {
+			continue
+		}
+		for _, whole := range mounts {
+			if whole.Major != part.Major || whole.Minor != part.Minor || whole.Root == part.Root || !isUnder(part.Root, whole.Root) {
+				continue
+			}
+			// Either may be hidden by another mount.
+			if way := filepath.Join(whole.Mountpoint, part.Root[len(whole.Root):]); sameFolder(way, part.Mountpoint) {
+				ways = append(ways, filepath.Join(way, path[len(part.Mountpoint):]))
+			}
+		}
+	}
+	return ways
+}
+
+func sameFolder(a, b string) bool {
+	first, err := os.Stat(a)
+	second, _ := os.Stat(b)
+	return err == nil && os.SameFile(first, second)
 }
 
 func overlapByName(paths []string) (outer, inner int, found bool) {
