@@ -80,8 +80,7 @@ type BackupOptions struct {
 	AllowEmpty bool
 	// Reread reads even the files whose size, times and inode have not changed.
 	Reread bool
-	// IgnoreInode is for file systems whose inode numbers change with each mount. Where no change time
-	// is kept either, it takes a file for unchanged if its size and modification time are.
+	// IgnoreInode is for file systems whose inode numbers change with each mount.
 	IgnoreInode bool
 	// BytesPerSecond limits what is sent; 0 means no limit.
 	BytesPerSecond int64

@@ -16,3 +16,5 @@ It goes by the manifest's paths, so it holds for older backups too.
 
 **Not taken.** Comparing only with this machine's own folders above the top: from a rescue disk, the system is under `/mnt`, and would still be wiped.
 Restoring to the folder that was probably meant: that would make the meaning of `DEST` depend on what it holds.
+
+**Attacked.** The manual's step, with `delete`, was run in a model root against backups of `/etc /home`, `/home` and `/home/ana`, and held. An absolute path that is not the source's own got through with `--overwrite`: `--path /etc`, from a backup of `/srv/app` that has an `etc`, replaced `/etc/passwd`. Any absolute path now counts.

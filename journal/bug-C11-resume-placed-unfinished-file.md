@@ -11,3 +11,5 @@ Fixed. The staging keeps only what the present try has finished.
 **Test.** `TestAResumeNeverPlacesWhatItDidNotFinish`.
 
 **Cost.** One listing for each staged folder. Discarding the whole staging after a gap was not taken, since it would fetch everything again.
+
+**Attacked.** By over 200 restores that were killed or interrupted in the seeded runs, and then resumed. It held.

@@ -12,3 +12,5 @@ unreadable, as are all of them if the folder cannot be listed: exit 7, and a rol
 **Test.** `TestR17_AFileCountsAsDeletedOnlyOnceItsFolderLacksIt`, which fails without the fix.
 
 **Cost.** None on a quiet night. The paths that vanished stay in memory until the end, and their notes come then.
+
+**Attacked.** By reading, and by the seeded runs on a source that keeps changing. It held.

@@ -9,8 +9,8 @@ Fixed. Such files are read in every backup.
 **Fix.** The rule of [C2](bug-C2-long-write-stays-stale.md): stamps are saved only where they prove something. A change time counts on the file systems that are known to keep one. It never does on FAT and exFAT. On any other, such as
 FUSE, it counts only where it is later than the modification time. Windows lists none, and nor does a Go program's `FS` that leaves `ChangeTime` unset.
 
-**Not covered.** `--ignore-inode` exists to spare just these volumes a full reading, and still does. Its help now says what that gives up. A backup without the flag inherits nothing from one with it.
-
 **Test.** `TestR17_StampsProveNothingWithoutAChangeTimeOrSoonAfterARemoteWrite`, which fails without the fix. The code for macOS and Windows is compiled, and has not run.
 
 **Cost.** Every file on such a volume, and on Windows, is read in each backup. Unchanged chunks are not sent again. NTFS keeps a change time, which only an open handle shows; reading it was left, as it could not be tested.
+
+**Attacked.** `--ignore-inode` brought the bug back, since it also trusted size and time on these volumes. It now ignores only the inode, so it saves no reading there. The test's case for it demands that. With the flag, a file that was moved onto a name behind the walk was missed too, and is now named: `TestR17_AFileMovedOntoANameBehindTheWalkIsNamed`.

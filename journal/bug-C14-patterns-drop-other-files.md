@@ -12,3 +12,5 @@ A rollback reads an older backup's patterns as its own program did, since that d
 **Test.** `TestAPatternLeavesOutOnlyWhatItNames`, which fails without the fix.
 
 **Cost.** One field in the manifest. Backups may hold files that they left out before.
+
+**Attacked.** By random patterns with `/**` and `!`, on backups of both releases. It held.

@@ -11,3 +11,5 @@ Fixed. The recipe stays on the base backup's timeline.
 **Test.** `TestPostgreSQLIsRecoveredToAMomentByTheManual` runs the page's own lines, and now recovers twice. It fails with the old page.
 
 **Cost.** None.
+
+**Attacked.** Its test and script were run on the page as printed. It held.

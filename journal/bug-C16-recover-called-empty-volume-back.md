@@ -13,3 +13,5 @@ Fixed. A source is passed over only if its place has some of the backup's names.
 **Cost.** The backup of each source that is passed over is opened, which the audit trail shows as a restore.
 
 **Not taken.** Noting the folder's device and inode. Device numbers change with a restart, and a source that is in use would then be rolled back.
+
+**Attacked.** By reading. It held.

@@ -11,3 +11,5 @@ Fixed. A pattern in a plan means its matches, and a source of just that name too
 **Tests.** `TestARecoveryTouchesOnlyWhatIsNotBack`, `TestNoSlipPassesInSilence`, and the script `recover-pattern-taken-as-name`.
 
 **Cost.** One more listing for each pattern.
+
+**Attacked.** By 33 variants of a plan, each read rightly or refused with its cause. It held.

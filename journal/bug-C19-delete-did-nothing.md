@@ -11,3 +11,5 @@ Fixed. No error is taken for "not in the backup", and a folder that cannot be li
 **Tests.** `TestDeleteOutlastsAnOutageOrFails`, `TestDeleteReachesIntoAFolderThatCannotBeListed`, and both scripts.
 
 **Cost.** None.
+
+**Attacked.** By 200 random rollbacks without root, over read-only folders. It held.

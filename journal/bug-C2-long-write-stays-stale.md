@@ -19,3 +19,5 @@ A manifest records the rules under which it was made, so the first backup after 
 
 **Cost.** One full reading after the upgrade. Two system calls for each recent file; another program's non-blocking open for writing can fail between them. A changed file is read a second
 time on shares, on macOS, and where the backup runs neither as its owner nor as root.
+
+**Attacked.** By reading: a writer that opens after the lease moves the times, or falls in the tick that is never inherited, and a memory map counts as a writer. It held. Its stand-in for the change time caused [C32](bug-C32-links-with-other-bytes.md) and [C33](bug-C33-rollback-left-an-acl.md).

@@ -10,4 +10,6 @@ Fixed. Such a file is named, with exit 7.
 
 **Test.** `TestR17_AFileMovedFromAnotherMountIsSavedOrNamed`, and the script `move-between-mounts-unnoticed`.
 
-**Cost.** 8 bytes of memory a file. While two mounts change, a file that is copied in with its old time gives exit 7 too.
+**Cost.** 8 bytes of memory a file. A file that is copied in with its old time gives exit 7 too, if a folder on another mount has changed and is listed later. Nothing tells that from a move.
+
+**Attacked.** It called ordinary backups incomplete: a compressed log keeps its time, and any change on a second mount was enough. The folder that a file left must have been listed after the file's birth, or have lost a name meanwhile. That is now demanded: `TestANewFileWithAnOldTimeIsNotNamedIfItCannotHaveLeftAnotherMount`.

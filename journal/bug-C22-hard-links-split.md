@@ -11,3 +11,5 @@ Fixed. Names with the same bytes stay one file, and a name that was written in b
 **Test.** `TestHardLinksStayOneFileOrAreNamed`, and the script `hard-link-split-by-change`.
 
 **Cost.** About 50 bytes of memory for each file with several names.
+
+**Attacked.** See [C32](bug-C32-links-with-other-bytes.md).

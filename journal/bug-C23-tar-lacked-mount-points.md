@@ -11,3 +11,5 @@ Fixed. An archive has every folder, and attributes that do not fit cost only the
 **Tests.** `TestAnArchiveHasTheMountPoints`, `TestAttributesThatNoArchiveCanHoldCostOnlyThemselves`, and both scripts.
 
 **Cost.** Tar gives a mount point the mode 0755 and root as its owner, also if a volume is mounted there.
+
+**Attacked.** By the archives of the seeded runs. It held.

@@ -11,3 +11,5 @@ Fixed. A file that is no longer named is judged again, and key shards are found 
 **Test.** `TestASecretIsSkippedBehindZerosAndAfterItWasNamed`, and both scripts.
 
 **Cost.** A file's first zeros are read twice, unless they are a hole.
+
+**Attacked.** By reading, with hard links and redacted parents. It held.

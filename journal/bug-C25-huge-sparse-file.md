@@ -11,3 +11,5 @@ Fixed. A file for whose size there is no room is named, with exit 7.
 **Test.** `TestHugeSparseFilesCostOnlyThemselves`, and the script `huge-sparse-file-stops-backup`.
 
 **Cost.** None. A file that fits still counts in full, so the backup after its removal is marked as shrunk.
+
+**Attacked.** A backup with a 3 EiB file was compared, rolled back, rehearsed and checked at once. A restore to ext4 names that file and brings the rest. A path of 80 KB cost only itself.

@@ -11,3 +11,5 @@ Fixed. In a skipped folder, the way to a named path is only a way.
 **Test.** `TestAPathNamedInACacheBringsNothingElseOfIt`, and the script `named-path-pulls-in-cache`.
 
 **Cost.** None.
+
+**Attacked.** By the seeded `scopes.py`. It held.

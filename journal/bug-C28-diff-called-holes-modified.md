@@ -11,3 +11,5 @@ Fixed. Where holes lie differently, `diff` compares the bytes.
 **Test.** `TestDiffTakesAHoleForZeros`, and the script `diff-calls-holes-modified`.
 
 **Cost.** `diff` reads some data of sparse files, one chunk at a time.
+
+**Attacked.** By the seeded runs, and by two sparse files of 3 EiB. It held.

@@ -11,3 +11,5 @@ Fixed. One signal ends a command whose output is not read, but on Windows, and `
 **Tests.** `TestOneSignalEndsACommandWhoseOutputIsNotRead`, `TestCloseEndsABackupWhoseStreamIsSilent`, and the script `term-ignored-while-output-stalls`.
 
 **Cost.** None.
+
+**Attacked.** By reading. It held.

@@ -16,8 +16,10 @@ Fixed. A rollback spares all that the record of the backup may stand for, also i
 
 **Tests.** `TestDeleteSparesWhatAFolderAboveANamedPathStandsFor`, `TestAFolderGivesWayOnlyIfTheBackupSpeaksForAllInIt`, `TestDeleteGoesByWhatARedactedCopyStillRecords`, `TestARedactedCopyStillSaysWhatWasLeftOut`,
 `TestAFileKeepsTheAttributesThatItsBackupCouldNotRead`, `TestWhatANamedPathLeftOutIsSparedHoweverShortTheRecord`, and the seeded `TestARollbackChangesNothingOutsideTheBackupsScope`.
-The script `delete-removes-excluded-in-replaced-folder` took a dry run that exits 1 for "could not tell". Its replacement demands that the dry run names the key and exits as the real run does.
+The script `delete-removes-excluded-in-replaced-folder` took a dry run that exits 1 for "could not tell". That is the script's fault. Its replacement also demands that the key stays, that the dry run names it, and that both runs exit 1. It fails on 0.4.0; `TestAFolderGivesWayOnlyIfTheBackupSpeaksForAllInIt` demands the same.
 
 **Cost.** One new field in the manifest. By a backup of 0.4.0, nothing is deleted under a named path in a skipped folder. A copy that 0.4.0 redacted has lost its record for good, so `--delete` still asks first.
 
 **Not taken.** Recording the redacted paths' folders as left out. One redacted file at the top would then make the whole copy useless for a rollback.
+
+**Attacked.** 600 random trees were edited and rolled back after a dry run: as root, without root, and from backups by 0.4.0. No file was lost that the backup lacked, and each dry run matched. Aimed cases found [C31](bug-C31-link-saved-as-folder.md), [C33](bug-C33-rollback-left-an-acl.md), [C34](bug-C34-dry-run-differed.md) and [C35](bug-C35-full-disk-taken-for-refusal.md).

@@ -11,3 +11,5 @@ Fixed. Only file systems on which `syncfs` is known to work are synced as a whol
 **Test.** `TestFilesRestoredThroughFUSEAreOnTheDisk`, which needs bindfs, and the script `restore-to-fuse-is-never-synced`.
 
 **Cost.** One `fsync` for each entry on all other file systems, NFS and SMB among them.
+
+**Attacked.** Files that `--overwrite` keeps were judged before the volume was, so only 64 of those were synced. The survey now asks each folder's volume, and the test covers it.

@@ -15,3 +15,5 @@ and names the backup that was being restored.
 **Tests.** `TestR17_AnUnfinishedRestoreIsNotSaved` and `TestABackupOfAnUnfinishedRestoreDoesNotTakeItsPlace` (`e2e/backups`). Both fail without the fix.
 
 **Cost.** A user's own file with such a name is skipped, and named, unless it is itself a PATH.
+
+**Attacked.** By reading, with the staging at the top, below it and in a backup of 0.4.0. It held.

@@ -12,3 +12,5 @@ A resume builds only on names that the staging lists exactly. A file is kept onl
 **Tests.** `TestDeleteKnowsOtherSpellings` and `TestTwoSpellingsNeverPassForOneFile`, which need root and exfat-fuse, and the three scripts. No Mac or Windows volume was tried.
 
 **Cost.** `--overwrite` and a resume list each folder once more.
+
+**Attacked.** By reading, and by its scripts on exFAT. It held.

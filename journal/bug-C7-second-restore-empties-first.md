@@ -11,3 +11,5 @@ Fixed. A locked staging is never removed, and a restore counts its staging befor
 **Tests.** `TestASecondRestoreLeavesARunningOneAlone`, `TestARestoreNoticesThatItsStagingWasTouched`, and the script `second-restore-empties-first`.
 
 **Cost.** One `stat` for each restored entry.
+
+**Attacked.** By reading, with nested destinations and with `--delete` in the second restore. It held.

@@ -11,3 +11,5 @@ Fixed. A link that the backup may have followed, or that leads to a chosen path,
 **Test.** `TestALinkThatTheBackupMayHaveFollowedIsNeverReplaced`, and the script `overwrite-replaces-linked-parent`.
 
 **Cost.** What lies behind such a link is not rolled back in place. Following the link was not taken: nothing outside the destination may change.
+
+**Attacked.** The seeded `scopes.py links` wants exit 0 from every rollback, which this fix rightly refuses. Its replacement demands exit 1 just where such a link is in the way, with just those links named, and still that nothing changes. A link inside another named path was lost in silence: see [C31](bug-C31-link-saved-as-folder.md).

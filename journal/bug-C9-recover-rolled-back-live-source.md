@@ -12,3 +12,5 @@ If the plan now asks for another backup or other paths, the source fails and not
 **Test.** `TestARecoveryTouchesOnlyWhatIsNotBack`, and the script `recover-forgets-while-in-use`.
 
 **Cost.** Two more lines in the journal for each source, in the same format. Choosing another backup for a source that is back takes `--restart --only NAME`.
+
+**Attacked.** By reading, with `--restart`, `--only` and a second plan. It held.

@@ -14,7 +14,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"hash/maphash"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -125,6 +124,7 @@ type run struct {
 	sender     sender
 	last       lastPut
 	telling    sync.Mutex // held during Progress and Note
+	told       uint64     // to Progress
 	began      time.Time
 	sizes      sizes
 	attributes atomic.Int64 // see holdAttributes
@@ -138,7 +138,6 @@ type run struct {
 	firstLoss Note
 	review    *source.Review           // of a walk of the disk
 	links     map[[2]uint64]linkedFile // by device and inode
-	linkSeed  maphash.Seed
 }
 
 func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -28,7 +27,6 @@ const (
 	// Skipped is not for a backup, such as a socket or another file system.
 	Skipped
 	// Warning is about a pattern to exclude that does not do what it seems meant to. Its Path is the pattern.
-	// Or it is about a top that has too many mounts.
 	Warning
 )
 
@@ -87,13 +85,15 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 // record adds a finished node to the tree, if there is anything to save of it.
 func (r *run) record(n *source.Node) error {
 	saved := *n
-	if (n.XattrErr != nil || n.Unstamped) && n.Kind == tree.File {
-		saved.Unstamp()
+	switch {
+	case n.Kind == tree.File && n.XattrErr != nil:
+		saved.ChangeTime = tree.LacksAttributes
+	case n.Kind == tree.File && n.Unstamped:
+		saved.ChangeTime = tree.Unproved
+	case n.Kind == tree.Dir && n.StartsMount():
+		saved.ChangeTime = tree.MountPoint
 	}
 	n.Torn = r.joinLinks(&saved.Entry, n)
-	if n.Kind == tree.File {
-		n.Xattrs = nil // its batch and its page of the walk may last for long
-	}
 	if note := r.counts.Count(r.Tree, n); note.Kind == Vanished && r.review != nil {
 		r.review.Vanished(n.Path)
 	} else if note.Kind != 0 {
@@ -102,6 +102,7 @@ func (r *run) record(n *source.Node) error {
 	if r.review != nil {
 		r.review.Add(n)
 	}
+	n.Xattrs = nil // its batch and its page of the walk may last for long
 	if n.Kind == 0 {
 		return nil
 	}
@@ -159,7 +160,7 @@ func (r *run) finishReview(manifest *api.Manifest) {
 	r.review.Slips(func(pattern, advice string) { r.tell(Note{Warning, pattern, advice}) })
 	var expected []*api.Mount
 	if !r.AllowEmpty {
-		expected = r.parent.coverage.GetMounts()
+		expected = r.review.WithMountsAt(r.parent.coverage.GetMounts(), r.parent.top, r.parent.mountPoints())
 	}
 	named := map[string]bool{}
 	missed := func(path string, why error) {
@@ -178,7 +179,4 @@ func (r *run) finishReview(manifest *api.Manifest) {
 		missed(path, why)
 	})
 	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), missed)
-	if count := r.review.Unrecorded(); count > 0 {
-		r.tell(Note{Warning, r.Tree.Locate(""), fmt.Sprintf("%d of its mounts are too many to record, so it will not be noticed if they are missing: use several sources", count)})
-	}
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"hash/maphash"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +69,7 @@ func (r *run) claimAttributes(n *source.Node, f *file) {
 // linkedFile is what was saved under the first name of a file that has several.
 type linkedFile struct {
 	changed int64
-	version uint64 // a hash
+	version uint64 // see tree.Entry.Version
 }
 
 // joinLinks keeps a file's names together. A restore knows them by their change time too, which even a further link moves.
@@ -80,21 +79,14 @@ func (r *run) joinLinks(saved *tree.Entry, n *source.Node) (torn bool) {
 		return n.Torn
 	}
 	if r.links == nil {
-		r.links, r.linkSeed = map[[2]uint64]linkedFile{}, maphash.MakeSeed()
+		r.links = map[[2]uint64]linkedFile{}
 	}
-	var hash maphash.Hash
-	hash.SetSeed(r.linkSeed)
-	maphash.WriteComparable(&hash, [...]int64{int64(n.Kind), n.Size, n.ModTime.UnixNano(), int64(n.Major), int64(n.Minor)})
-	maphash.WriteComparable(&hash, n.Target)
-	for i := range n.Content.Extents {
-		maphash.WriteComparable(&hash, n.Content.Extents[i].Key)
-		maphash.WriteComparable(&hash, n.Content.Extents[i].Length)
-	}
+	version := n.Version()
 	key := [2]uint64{n.Device, n.Inode}
 	switch first, seen := r.links[key]; {
 	case !seen:
-		r.links[key] = linkedFile{saved.ChangeTime.UnixNano(), hash.Sum64()}
-	case first.version == hash.Sum64():
+		r.links[key] = linkedFile{saved.ChangeTime.UnixNano(), version}
+	case first.version == version:
 		saved.ChangeTime = time.Unix(0, first.changed)
 	case n.ChangeTime.After(r.began):
 		saved.Torn = true

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -187,4 +188,109 @@ func TestAPathNamedInACacheBringsNothingElseOfIt(t *testing.T) {
 	g.paths(source.Filter{ExcludeCaches: true}, nil, dir, dir+"/cache/app/settings")
 	require.Contains(t, g.files(), "cache/app/settings")
 	require.NotContains(t, g.files(), "cache/app/thumbnails")
+}
+
+func TestR17_AMissingMountIsNoticedThoughTheRecordHadNoRoomForIt(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	home := func(i int) string { return fmt.Sprintf("%s/%04d", dir, i) }
+	var unmounts []func()
+	for i := range 100 {
+		if unmounts = append(unmounts, mountMemory(t, home(i))); i != 97 {
+			writeFiles(t, home(i), map[string]string{"f": "1"})
+		}
+	}
+	notes := func(adjust func(*Job, *source.Disk)) []string {
+		defer func() { // as if it had room only for 10 paths and a digest
+			record := g.backups[len(g.backups)-1].manifest.Coverage
+			record.Mounts, record.MoreMounts = record.Mounts[:10], []uint64{1}
+		}()
+		return g.paths(source.Filter{}, adjust, dir)
+	}
+	require.Empty(t, notes(nil))
+	for _, i := range []int{50, 97, 98, 99} {
+		unmounts[i]()
+	}
+	require.NoError(t, errors.Join(os.Remove(home(50)), os.Remove(home(99)))) // as ZFS does
+	for range 2 {
+		require.ElementsMatch(t, []string{"unreadable " + home(50), "unreadable " + home(98), "unreadable " + home(99)}, notes(nil))
+	}
+	require.Empty(t, notes(accept))
+	require.Empty(t, notes(nil))
+}
+
+// A log that is compressed keeps its time, as does a file that is moved between mounts.
+func TestANewFileWithAnOldTimeIsNotNamedIfItCannotHaveLeftAnotherMount(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	mountMemory(t, dir+"/a")
+	mountMemory(t, dir+"/b")
+	writeFiles(t, dir, map[string]string{"a/f": "1", "b/log": "22", "m/f": "333"})
+	settle()
+	require.Empty(t, g.paths(source.Filter{}, during(t, dir, "touch a/new; sleep 0.05; echo zipped >b/log.gz; touch -r b/log b/log.gz"), dir+"/a", dir+"/b", dir+"/m"))
+}
+
+func TestR17_AFileMovedOntoANameBehindTheWalkIsNamed(t *testing.T) {
+	for _, ignoreInode := range []bool{false, true} {
+		g, dir := newGateway(t, 1024), stampedFolder(t, map[string]string{"a/f": "1", "a/g": "1", "m/f": "22", "z/doc": "333"})
+		g.opened(dir, ignoreInode) // so that a/f is not read again
+		require.Equal(t, []string{"unreadable " + dir + "/a/f"}, g.paths(source.Filter{}, func(job *Job, disk *source.Disk) {
+			disk.IgnoreInode = ignoreInode
+			during(t, dir, "mv z/doc a/f; echo more >>a/g")(job, disk)
+		}, dir))
+	}
+}
+
+func TestALinkOnTheWayToANamedPathIsRecordedAsLeftOut(t *testing.T) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"disk/db/f": "1", "disk/other": "2", "srv/f": "3"})
+	require.NoError(t, os.Symlink("../disk", dir+"/srv/data"))
+	require.Equal(t, []string{"skipped " + dir + "/srv/data"}, g.paths(source.Filter{}, nil, dir+"/srv", dir+"/srv/data/db"))
+	g.requireFiles(map[string]string{"f": "3", "data/db/f": "1"})
+	scope := source.ScopeOf(g.backups[0].manifest)
+	require.True(t, scope.Spares("data/other", false))
+	require.False(t, scope.Spares("data/db/new", false))
+}
+
+// A rollback leaves further attributes on a file that passes for such a one.
+func TestAFileWithUnprovedStampsDoesNotPassForOneThatLacksAttributes(t *testing.T) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"busy": "1"})
+	writer, err := os.OpenFile(dir+"/busy", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	g.paths(source.Filter{}, nil, dir)
+	require.NoError(t, writer.Close())
+	saved := g.entries()["busy"]
+	require.False(t, saved.Stamped())
+	require.False(t, saved.ChangeTime.Equal(tree.LacksAttributes))
+}
+
+// ladenFolders gives each folder a large attribute, and keeps its node as the walk does.
+type ladenFolders struct {
+	source.Tree
+	listed *[]*source.Node
+}
+
+func (ladenFolders) Workers() int { return 0 }
+
+func (l ladenFolders) List(dir *source.Node) (source.Listing, error) {
+	listing, err := l.Tree.List(dir)
+	dir.Xattrs, *l.listed = []tree.Xattr{{Name: "user.fork", Value: "r"}}, append(*l.listed, dir)
+	return listing, err
+}
+
+func TestAFolderLetsGoOfItsAttributesOnceItIsRecorded(t *testing.T) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"a/b/f": "1"})
+	var listed []*source.Node
+	g.paths(source.Filter{}, func(job *Job, disk *source.Disk) { job.Tree = ladenFolders{disk, &listed} }, dir)
+	require.Len(t, listed, 3)
+	for _, n := range listed {
+		require.Empty(t, n.Xattrs)
+		require.Len(t, g.entries()[n.Path].Xattrs, 1)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 // listMeddler acts just before a folder is listed. Nothing is listed ahead.
@@ -208,5 +210,24 @@ func TestAFileWhoseAttributesCannotBeReadIsSavedAndNamedEachTime(t *testing.T) {
 	for range 2 {
 		require.Equal(t, []string{"unreadable " + dir + "/f"}, g.paths(source.Filter{}, func(job *Job, disk *source.Disk) { job.Tree = xattrTrouble{disk} }, dir))
 		g.requireFiles(map[string]string{"f": "precious"})
+	}
+}
+
+func TestABackupRecordsTheNamesInItsACLs(t *testing.T) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	self, err := user.LookupId("0")
+	require.NoError(t, err)
+	writeFiles(t, dir, map[string]string{"f": "1"})
+	const all = "\x06\x00\xff\xff\xff\xff"
+	acl := "\x02\x00\x00\x00\x01\x00" + all + "\x02\x00\x06\x00\x00\x00\x00\x00\x04\x00" + all + "\x10\x00" + all + "\x20\x00" + all
+	if err := unix.Setxattr(dir+"/f", tree.AccessACL, []byte(acl), 0); err != nil {
+		t.Skip("no ACLs here:", err)
+	}
+	settle()
+	for i := range 2 { // the second does not read the file
+		g.paths(source.Filter{}, nil, dir)
+		accounts := g.backups[i].manifest.Coverage.AclAccounts
+		require.Len(t, accounts, 1)
+		require.Equal(t, self.Username, string(accounts[0].Name))
 	}
 }

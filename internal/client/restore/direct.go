@@ -131,6 +131,9 @@ func (d *direct) writeChunks(s *stager, chunks *supply, first, count int, offset
 	if &filled[0] != &blocks[0] {
 		return fmt.Errorf("write at byte %d: the chunks left their buffer", offset)
 	}
+	if err := s.snapshot.EnsureLease(); err != nil {
+		return err
+	}
 	return d.write(blocks, offset-int64(head), head, head+length)
 }
 

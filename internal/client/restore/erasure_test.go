@@ -101,6 +101,38 @@ func TestR15_ABlockedOutputGetsNoByteAfterAnErasure(t *testing.T) {
 	}
 }
 
+func TestR15_ATerminalThatIsNotReadGetsNoByteAfterAnErasure(t *testing.T) {
+	g := newGateways(t)
+	g.leaseFor.Store(int64(shortLease))
+	id := g.save(g.file("big", bytes.Repeat([]byte("patient "), 100_000)))
+	screen, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
+	if err != nil {
+		t.Skip("no terminals here:", err)
+	}
+	defer func() { _ = screen.Close() }()
+	require.NoError(t, unix.IoctlSetPointerInt(int(screen.Fd()), unix.TIOCSPTLCK, 0))
+	number, err := unix.IoctlGetUint32(int(screen.Fd()), unix.TIOCGPTN)
+	require.NoError(t, err)
+	fd, err := unix.Open(fmt.Sprint("/dev/pts/", number), unix.O_WRONLY|unix.O_NOCTTY|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	terminal, ended := os.NewFile(uintptr(fd), "terminal"), make(chan error, 1)
+	defer func() { _ = terminal.Close() }()
+	_, err = terminal.WriteString("a prompt, after which no write ends where the room does")
+	require.NoError(t, err)
+	go func() { ended <- g.client("").WriteFile(t.Context(), terminal, id, "big", client.ReadOptions{}) }()
+	require.Eventually(t, func() bool {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return n == 0 && err == nil
+	}, time.Minute, time.Millisecond)
+	g.erase(id)
+	select { // a write that waits would end only once the terminal is read
+	case err := <-ended:
+		require.ErrorIs(t, err, client.NotFound)
+	case <-time.After(time.Minute):
+		t.Fatal("a write is still waiting")
+	}
+}
+
 func pipe(t *testing.T, named bool) (reader, writer *os.File) {
 	var ends [2]int
 	if named {

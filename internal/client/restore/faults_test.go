@@ -6,19 +6,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -93,7 +96,7 @@ func TestAnyCallOutlastsASlowElection(t *testing.T) {
 func TestARefusedACLOpensAFileToNobody(t *testing.T) {
 	g := newGateways(t)
 	file := g.file("payroll", []byte("secret"))
-	file.Mode, file.Xattrs = 0o664, []tree.Xattr{{Name: snapshot.AccessACL, Value: "no file system takes this"}}
+	file.Mode, file.Xattrs = 0o664, []tree.Xattr{{Name: tree.AccessACL, Value: "no file system takes this"}}
 	dest, err := restoreTo(t, g.client(""), g.save(file), client.RestoreOptions{})
 	require.NoError(t, err)
 	info, err := os.Stat(dest + "/payroll")
@@ -154,4 +157,49 @@ func TestAnAgedFileComesBackFromChunksThatWereFetchedEarly(t *testing.T) {
 	require.True(t, streamed.String() == string(want))
 	_, err = restoreTo(t, g.client("east"), id, client.RestoreOptions{})
 	require.ErrorIs(t, err, client.Damaged)
+}
+
+func TestADiskThatFillsAtAnyPointLeavesTheFolderAsItWas(t *testing.T) {
+	g := newGateways(t)
+	t.Run("with an attribute", func(t *testing.T) {
+		e := g.file("file", nil)
+		e.Xattrs = []tree.Xattr{{Name: "user.own", Value: strings.Repeat("x", 600)}}
+		restoreToEverLessFullDisk(t, g, g.save(e), map[string]string{"file": "mine"})
+	})
+	t.Run("with what is replaced", func(t *testing.T) {
+		entries, mine := []tree.Entry{folder("d", 0o755)}, map[string]string{}
+		for i := range 40 {
+			path := fmt.Sprint("d/", i)
+			entries, mine[path+[]string{"", "/f"}[i%2]] = append(entries, g.file(path, nil)), "mine"
+		}
+		restoreToEverLessFullDisk(t, g, g.save(entries...), mine)
+	})
+}
+
+func restoreToEverLessFullDisk(t *testing.T, g *gateways, id vault.BackupID, mine map[string]string) {
+	dest, image := t.TempDir(), t.TempDir()+"/image"
+	if exec.CommandContext(t.Context(), "sh", "-c", `truncate -s 4M $1 && mkfs.ext4 -q -m0 -b1024 -O^has_journal $1 && mount -o loop $1 $2`, "sh", image, dest).Run() != nil {
+		t.Skip("this needs root and e2fsprogs")
+	}
+	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(dest, 0)) })
+	write(t, dest, mine)
+	filler, err := os.Create(dest + "/filler")
+	require.NoError(t, err)
+	var full int64
+	for syscall.Fallocate(int(filler.Fd()), 0, full, 1024) == nil {
+		full += 1024
+	}
+	require.NoError(t, filler.Close())
+	for size := full; ; size -= 1024 {
+		require.NoError(t, os.Truncate(dest+"/filler", size))
+		before := contents(t, dest)
+		result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+		if err == nil {
+			require.Zero(t, result.Attributes.Count, result.Attributes.Why)
+			require.Less(t, size, full)
+			return
+		}
+		require.Equal(t, client.Full, client.KindOf(err), err)
+		require.True(t, maps.Equal(before, contents(t, dest)), err)
+	}
 }

@@ -48,6 +48,7 @@ func TestADestinationThatDoesNotFitTheTopIsRefused(t *testing.T) {
 		{root, home, remove, []string{home}},
 		{root, home, overwrite, []string{home}},
 		{root, home, overwrite, []string{home + "/ana"}},
+		{root, home, overwrite, []string{"/ana"}}, // it is not the source's own, and would be taken from the top
 		{root, home, remove, nil},
 		{root, home, overwrite, nil},
 		{mounted, mounted + "/home", remove, []string{home}},

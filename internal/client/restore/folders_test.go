@@ -54,3 +54,32 @@ func TestAttributesOfFoldersThatWaitForAMergeAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(value[:size]))
 }
+
+func TestAttributesOfFoldersThatWaitForTheirFilesAreBounded(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // each worker holds a batch
+	fork := make([]tree.Xattr, 15)
+	for i := range fork {
+		fork[i] = tree.Xattr{Name: fmt.Sprintf("user.%02d", i), Value: strings.Repeat("r", 64<<10)}
+	}
+	for _, nested := range []bool{false, true} {
+		g, path := newGateways(t), "d"
+		var entries []tree.Entry
+		for i := range 300 {
+			if path += "/d"; !nested {
+				path = fmt.Sprint("d/", i)
+			}
+			laden := folder(path, 0o755)
+			laden.Xattrs = fork
+			entries = append(entries, laden, g.file(path+"/a", []byte("a")))
+		}
+		id := g.save(append(entries, folder("d", 0o755))...)
+		before, most := liveHeap(), int64(0)
+		_, err := restoreTo(t, g.client(""), id, client.RestoreOptions{Progress: func(done, _ uint64) {
+			if most == 0 || done > 290 {
+				most = max(most, liveHeap())
+			}
+		}})
+		require.NoError(t, err)
+		require.Less(t, most-before, int64(200<<20), "nested: %v", nested)
+	}
+}

@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -83,8 +84,24 @@ func TestFilesRestoredThroughFUSEAreOnTheDisk(t *testing.T) {
 	for i := range 100 {
 		entries = append(entries, g.file(fmt.Sprint(i), random(byte(i), 5000)))
 	}
-	_, err := g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{})
+	id := g.save(entries...)
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
 	require.NoError(t, err)
+	requireWritten(t, disk, entries)
+
+	// Files that are right already are left alone, but whoever wrote them may not have synced them.
+	for i, e := range entries {
+		file, err := os.OpenFile(filepath.Join(dest, e.Path), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.Write(random(byte(i), 5000))
+		require.NoError(t, errors.Join(err, file.Close(), os.Chtimes(file.Name(), savedTime, savedTime)))
+	}
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	requireWritten(t, disk, entries)
+}
+
+func requireWritten(t *testing.T, disk string, entries []tree.Entry) {
 	for _, e := range entries {
 		file, err := os.Open(filepath.Join(disk, e.Path))
 		require.NoError(t, err)

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -326,7 +325,7 @@ func (h handle) lock() error {
 
 // disinherit keeps a folder from passing its ACL on to new entries.
 func (h handle) disinherit() error {
-	return h.removeXattrs(func(name string) bool { return name == snapshot.DefaultACL || name == snapshot.AccessACL })
+	return h.removeXattrs(func(name string) bool { return name == tree.DefaultACL || name == tree.AccessACL })
 }
 
 // xattrNames leaves out the labels that the system itself puts on everything.
@@ -392,9 +391,31 @@ func (t target) setXattr(xattr tree.Xattr) (err error) {
 	} else {
 		err = t.in.at(func(fd int) error { return unix.Lsetxattr(pathTo(fd, t.name), xattr.Name, []byte(xattr.Value), 0) })
 	}
-	if err != nil {
-		// ENOSPC here means that the inode has no room, and not that the disk has none.
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, unix.ENOSPC) && t.in.hasRoom(): // it is the inode that has none
 		return fmt.Errorf("set %s: %s", xattr.Name, err.Error())
 	}
-	return nil
+	return fmt.Errorf("set %s: %w", xattr.Name, err)
+}
+
+// nearlyFullBytes is more than a file system sets aside in order to store one attribute.
+const nearlyFullBytes = 1 << 20
+
+func (h handle) hasRoom() bool {
+	var found unix.Statfs_t
+	if h.at(func(fd int) error { return unix.Fstatfs(fd, &found) }) != nil || found.Blocks == 0 {
+		return true
+	}
+	return found.Bavail*uint64(found.Bsize) >= nearlyFullBytes
+}
+
+// mayChange says why names could not be added to a folder or taken out, even once it is unlocked.
+func (h handle) mayChange(found status) error {
+	err := h.at(func(fd int) error { return unix.Faccessat(fd, ".", unix.W_OK, unix.AT_EACCESS) })
+	if errors.Is(err, unix.EACCES) && found.locked() {
+		return nil
+	}
+	return err
 }

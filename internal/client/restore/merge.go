@@ -143,7 +143,9 @@ func (j *job) displace(m *merged, name, kept string) error {
 		return err
 	}
 	err := move(m.to, name, m.staging, kept)
-	if err != nil {
+	if isFull(err) {
+		err = fmt.Errorf("move aside what is there: %w", err)
+	} else if err != nil { // no other round would do better
 		err = fmt.Errorf("move aside what is there: %v", err)
 	} else if err = move(m.to, aside, m.to, name); err != nil {
 		err = errors.Join(err, j.putBack(m, name, kept))

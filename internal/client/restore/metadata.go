@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -24,7 +23,8 @@ type target struct {
 // the set-ID bits and capabilities, and a mode or an ACL can forbid the rest.
 // What the destination refuses is counted; only a full one is an error.
 func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
-	mode, xattrs := e.Mode, j.owners.xattrs(e)
+	mode := e.Mode
+	xattrs, inACLs := j.owners.xattrs(e)
 	owner, group := j.owners.of(e)
 	if owner.stranger && e.Kind != tree.Dir {
 		mode &^= setUserID
@@ -43,7 +43,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 			}
 		}
 	}
-	j.noteOwners(e, owner, group)
+	j.noteOwners(e, append([]local{owner, group}, inACLs...))
 	var refused error
 	keep := func(err error) {
 		if err != nil && !isFull(refused) {
@@ -55,11 +55,11 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	}
 	keep(t.setModTime(e.ModTime))
 	for _, xattr := range xattrs {
-		if xattr.Name != snapshot.AccessACL {
+		if xattr.Name != tree.AccessACL {
 			keep(t.setXattr(xattr))
 		}
 	}
-	if at := xattrIndex(e, snapshot.AccessACL); at >= 0 {
+	if at := xattrIndex(e, tree.AccessACL); at >= 0 {
 		if err := t.setXattr(xattrs[at]); err != nil {
 			keep(err)
 			mode &^= othersAll // the group's bits were the ACL's mask, and it may have kept some others out
@@ -77,14 +77,16 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	return nil
 }
 
-func (j *job) noteOwners(e *tree.Entry, owner, group local) {
-	for _, l := range []local{owner, group} {
+func (j *job) noteOwners(e *tree.Entry, accounts []local) {
+	var remark error
+	for _, l := range accounts {
 		if l.stranger {
 			j.fallShort(&j.result.Strangers, e, l.remark)
 			return
 		}
+		remark = cmp.Or(remark, l.remark)
 	}
-	if remark := cmp.Or(owner.remark, group.remark); remark != nil {
+	if remark != nil {
 		j.fallShort(&j.result.Renumbered, e, remark)
 	}
 }
@@ -99,10 +101,10 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *handle) bool {
 		return true
 	}
 	names, err := self.xattrNames()
-	// A file that was saved without some of its attributes has the change time 0, in an incomplete backup.
-	lacksSome := j.snapshot.Backup.Incomplete && e.Kind == tree.File && e.ChangeTime.Unix() == 0
+	xattrs, _ := j.owners.xattrs(e)
+	lacksSome := j.snapshot.Backup.Incomplete && e.Kind == tree.File && e.ChangeTime.Equal(tree.LacksAttributes)
 	return err == nil && (lacksSome || !slices.ContainsFunc(names, func(name string) bool { return xattrIndex(e, name) < 0 })) &&
-		!slices.ContainsFunc(j.owners.xattrs(e), func(x tree.Xattr) bool { return !self.hasXattr(x) })
+		!slices.ContainsFunc(xattrs, func(x tree.Xattr) bool { return !self.hasXattr(x) })
 }
 
 func xattrIndex(e *tree.Entry, name string) int {

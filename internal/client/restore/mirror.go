@@ -20,12 +20,14 @@ type mirror struct {
 // level is a folder of the tree, and what stands at its path.
 type level struct {
 	parent  *level
-	entry   *tree.Entry
+	entry   *tree.Entry // see bare
 	found   status
 	folder  *handle // nil if there is none that can be opened
 	closed  error   // why one that may be there was not opened
 	leave   func()
 	listing *listing // see checkSpelling
+	// surveyed says that the survey has come to a file in it.
+	surveyed bool
 	// saved holds the names that the backup has in it, if the mirror has a left.
 	saved map[string]bool
 }
@@ -45,7 +47,7 @@ func newMirror(top handle, found status) *mirror {
 // visit takes the next entry of the walk. After a folder, that is the mirror's level.
 func (m *mirror) visit(e *tree.Entry) (t twin, err error) {
 	if e.Path == "" {
-		m.at.entry = e
+		m.at.entry = bare(e)
 		return twin{in: m.at, name: ".", status: m.at.found}, nil
 	}
 	parent, name := tree.Split(e.Path)
@@ -59,7 +61,7 @@ func (m *mirror) visit(e *tree.Entry) (t twin, err error) {
 		}
 	}
 	if e.Kind == tree.Dir {
-		m.at = &level{parent: m.at, entry: e, found: t.status}
+		m.at = &level{parent: m.at, entry: bare(e), found: t.status}
 		if t.err == nil && t.isDir() {
 			m.enter(*t.in.folder, name)
 		} else if !errors.Is(t.err, fs.ErrNotExist) {

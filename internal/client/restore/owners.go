@@ -33,7 +33,7 @@ type owners struct {
 	// ownAccounts reports whether the backup's list of accounts comes back with it, as a whole system's does.
 	ownAccounts func() bool
 	known       sync.Map // of account to local
-	// named returns the names that the restored entries give to numbers. An ACL has only numbers.
+	// named returns the names that the backup's record, or else the restored entries, give to numbers. An ACL has only numbers.
 	named func() map[account]string
 }
 
@@ -46,6 +46,9 @@ func newOwners(s *snapshot.Snapshot, selection snapshot.Selection, numeric bool)
 		}),
 		named: sync.OnceValue(func() map[account]string {
 			names := map[account]string{}
+			for _, a := range s.Manifest.GetCoverage().GetAclAccounts() {
+				names[account{group: a.Group, id: a.Id}] = string(a.Name)
+			}
 			for e, err := range s.Entries(selection, true) {
 				if err != nil { // the stager meets it again
 					continue
@@ -105,19 +108,22 @@ func (a account) lookUp() local {
 	return local{id: a.id}
 }
 
-// xattrs returns an entry's attributes, with this machine's numbers in its ACLs.
-func (o *owners) xattrs(e *tree.Entry) []tree.Xattr {
-	isACL := func(x tree.Xattr) bool { return x.Name == snapshot.AccessACL || x.Name == snapshot.DefaultACL }
-	if o.numeric || !slices.ContainsFunc(e.Xattrs, isACL) {
-		return e.Xattrs
+// xattrs returns an entry's attributes, with this machine's numbers in its ACLs, and the accounts in those that differ here.
+func (o *owners) xattrs(e *tree.Entry) (xattrs []tree.Xattr, differing []local) {
+	if o.numeric || !slices.ContainsFunc(e.Xattrs, tree.Xattr.IsACL) {
+		return e.Xattrs, nil
 	}
-	xattrs := slices.Clone(e.Xattrs)
+	xattrs = slices.Clone(e.Xattrs)
 	for i, x := range xattrs {
-		if isACL(x) {
-			xattrs[i].Value = snapshot.RenumberACL(x.Value, func(group bool, id uint32) uint32 {
-				return o.find(account{group, id, o.named()[account{group: group, id: id}]}).id
+		if x.IsACL() {
+			xattrs[i].Value = tree.RenumberACL(x.Value, func(group bool, id uint32) uint32 {
+				here := o.find(account{group, id, o.named()[account{group: group, id: id}]})
+				if here.remark != nil {
+					differing = append(differing, here)
+				}
+				return here.id
 			})
 		}
 	}
-	return xattrs
+	return xattrs, differing
 }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -14,7 +15,7 @@ type Action string
 const (
 	Added    Action = "add"
 	Replaced Action = "replace"  // its kind or content differs
-	Adjusted Action = "metadata" // only its mode, owner, time or attributes do
+	Adjusted Action = "metadata" // only its mode, owner, time, attributes or other names do
 	Deleted  Action = "delete"
 	Spared   Action = "spare" // not in the backup or on another file system, and left alone by Delete
 )
@@ -31,12 +32,18 @@ func (j *job) preview(path string) (err error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	missed := ""
+	missed, names := "", &linkedNames{map[tree.LinkKey]fileID{}, map[fileID]bool{}}
 	err = j.walk(m, func(e *tree.Entry, t twin) error {
 		if missed != "" && tree.Within(e.Path, missed) {
 			return nil
 		}
-		why, err := j.previewEntry(e, t, m.at.folder)
+		if in := t.in; in.folder != nil && in.parent != nil && in.found.startsVolume(in.parent.found) {
+			if why := in.folder.mayChange(in.found); why != nil { // it needs a staging of its own, whatever is in it
+				missed = in.entry.Path
+				return j.miss(missed, why)
+			}
+		}
+		why, err := j.previewEntry(e, t, m.at.folder, names)
 		if why != nil {
 			missed, err = e.Path, j.miss(e.Path, why)
 		}
@@ -56,16 +63,20 @@ func (j *job) previewMirror() (*mirror, error) {
 	if j.merging = true; !j.Overwrite && !isBlank(j.root, j.before, names) {
 		return nil, ErrNotEmpty
 	}
+	if err := j.root.mayChange(j.before); err != nil {
+		return nil, fmt.Errorf("make the staging folder: %w", err)
+	}
 	return newMirror(j.root, j.before), j.survey()
 }
 
 // previewEntry returns why the entry would be missed, or else a reason to stop.
-func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle) (why, err error) {
+func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedNames) (why, err error) {
 	var folder *tree.Entry
 	if e.Kind == tree.Dir {
 		folder = e
 	}
-	replaces := t.err == nil && e.Path != "" && (folder == nil || !t.isDir())
+	stays := t.err == nil && (folder != nil && t.isDir() || j.present.of(e.Path).kept != 0)
+	replaces := t.err == nil && !stays
 	switch why = j.clashes[e.Path]; {
 	case e.Path == "":
 		j.remember(e)
@@ -73,6 +84,9 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle) (why, err erro
 		return nil, inTheWay(e.Path)
 	case replaces && why == nil:
 		why = j.obstacle(*t.in.folder, t.name, e.Path, t.status, folder)
+	}
+	if why == nil && !stays && t.in.folder != nil {
+		why = t.in.folder.mayChange(t.in.found)
 	}
 	if why != nil {
 		return why, nil
@@ -83,13 +97,40 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle) (why, err erro
 	if j.present.of(e.Path).whole {
 		j.result.ReusedBytes += uint64(e.Size)
 	}
-	if action := j.actionAt(e, t, opened); action != "" {
+	action := j.actionAt(e, t, opened)
+	if replaces && folder == nil && !t.isDir() && !names.fit(e, t.status) && action == "" {
+		action = Adjusted
+	}
+	if action != "" {
 		j.tell(action, e.Path)
 	}
 	if replaces && t.isDir() {
 		return j.reportRemoved(*t.in.folder, t.name, e.Path, t.status), nil
 	}
 	return nil, nil
+}
+
+type fileID struct{ device, inode uint64 }
+
+// linkedNames pairs the backup's files that have several names with the destination's.
+type linkedNames struct {
+	onDisk map[tree.LinkKey]fileID
+	taken  map[fileID]bool
+}
+
+// fit reports whether what stands at an entry's path shares its file with just the earlier names that the entry does.
+func (l *linkedNames) fit(e *tree.Entry, found status) bool {
+	key, linked := e.LinkKey()
+	if !linked {
+		return found.links <= 1
+	}
+	id := fileID{found.device, found.inode}
+	if first, seen := l.onDisk[key]; seen {
+		return first == id || first.device != id.device // no link crosses a mount
+	}
+	taken := l.taken[id]
+	l.onDisk[key], l.taken[id] = id, true
+	return !taken
 }
 
 // actionAt takes the folder that stands there, if the entry is one.

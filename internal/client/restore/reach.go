@@ -25,12 +25,16 @@ type reach struct {
 	scope, folded *source.Scope
 	recorded      bool
 	folding       bool // the destination was seen to take two spellings for one name
+	// hidesLinks marks a record that is silent on a link which was saved as a folder, and doubted holds those that may be such.
+	hidesLinks bool
+	doubted    map[string]bool
 }
 
 func newReach(manifest *api.Manifest) *reach {
 	r := &reach{
 		origin: manifest.Origin(), recorded: source.ScopeOf(manifest) != nil,
 		scope: source.KnownScope(manifest, nil), folded: source.KnownScope(manifest, Fold),
+		hidesLinks: manifest.GetCoverage().GetRules() == 0, doubted: map[string]bool{},
 	}
 	r.setTop(impliedFolder(""))
 	return r
@@ -75,6 +79,26 @@ func (r *reach) followedLinkAt(path string) bool {
 	return at < len(r.named) && tree.Within(r.named[at], path)
 }
 
+// noteSaved takes the names that the backup has in a folder, before doubts is asked about others.
+// One that holds only the way to named paths may have been a link, behind which there was more.
+func (r *reach) noteSaved(folder string, names map[string]bool) {
+	if _, named := slices.BinarySearchFunc(r.named, folder, tree.Compare); !r.hidesLinks || named || !r.followedLinkAt(folder) {
+		return
+	}
+	for name := range names {
+		if !r.followedLinkAt(tree.Join(folder, name)) {
+			return
+		}
+	}
+	r.doubted[folder] = true
+}
+
+// doubts reports whether the backup's record does not tell why it lacks a path.
+func (r *reach) doubts(path string, isFolder bool) bool {
+	above, _ := tree.Split(path)
+	return r.doubted[above] && !r.spares(path, isFolder) || r.scope != nil && r.scope.Doubts(path, isFolder)
+}
+
 var (
 	errFollowed  = errors.New("a link stands here, and the backup may hold what it leads to: remove the link, or restore to another folder and copy from there")
 	errOnlyLeads = errors.New("something else stands here, and the backup's folder only leads to other paths: move that away first")
@@ -87,13 +111,13 @@ func (j *job) obstacle(in handle, name, path string, present status, folder *tre
 		return errFollowed
 	case folder != nil && !present.isDir() && (folder.Implied || !j.selection.Contains(path)):
 		return errOnlyLeads
+	case present.mounted && (folder == nil || !present.isDir()):
+		return errMounted
 	case folder != nil || !present.isDir():
 		return nil
-	case present.mounted:
-		return errMounted
 	}
 	return j.eachUnder(in, name, path, present, func(below string, found status) error {
-		if _, name := tree.Split(below); isStaging(name) || j.reach.spares(below, found.isDir()) {
+		if _, name := tree.Split(below); isStaging(name) || found.kind == 0 || j.reach.spares(below, found.isDir()) {
 			return fmt.Errorf("the folder that stands here holds %q, which the backup does not speak for: move that away first", below)
 		}
 		return nil

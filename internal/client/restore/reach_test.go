@@ -199,3 +199,18 @@ func TestAFileKeepsTheAttributesThatItsBackupCouldNotRead(t *testing.T) {
 	_, err = unix.Getxattr(dest+"/whole", "user.more", nil)
 	require.ErrorIs(t, err, unix.ENODATA)
 }
+
+func TestDeleteDoubtsAFolderThatAnOlderBackupMayHaveMadeOfALink(t *testing.T) {
+	g := newGateways(t)
+	id := g.save(folder("data", 0o755), folder("data/db", 0o755), folder("real", 0o755), folder("real/db", 0o755), g.file("real/f", nil))
+	for rules, want := range [][]string{
+		{"delete data/db/new", "delete real/new", "miss data/other", "spare data/other"},
+		{"delete data/db/new", "delete data/other", "delete real/new"},
+	} {
+		dest := t.TempDir()
+		g.madeOf("/srv", "", "data/db", "real/db").Rules = uint32(rules)
+		write(t, dest, map[string]string{"data/other": "", "data/db/new": "", "real/new": ""})
+		told, _ := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
+		require.Equal(t, want, told)
+	}
+}

@@ -21,7 +21,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -288,7 +287,7 @@ func TestOwnersGoByNameUnlessTheirOwnAccountsComeBack(t *testing.T) {
 		return "\x02\x00\x00\x00\x01\x00" + all + "\x02\x00\x06\x00" + string([]byte{byte(id), byte(id >> 8), byte(id >> 16), byte(id >> 24)}) + "\x04\x00" + all + "\x10\x00" + all + "\x20\x00" + all
 	}
 	moved, stranger := g.file("moved", nil), g.file("stranger", nil)
-	moved.User, moved.UID, moved.Mode, moved.Xattrs = self.Username, 54321, 0o666, []tree.Xattr{{Name: snapshot.AccessACL, Value: acl(54321)}}
+	moved.User, moved.UID, moved.Mode, moved.Xattrs = self.Username, 54321, 0o666, []tree.Xattr{{Name: tree.AccessACL, Value: acl(54321)}}
 	stranger.User, stranger.UID, stranger.Mode = "nobody-of-this-name", here, 0o4755
 	dest := t.TempDir()
 	result, err := g.client("").Restore(t.Context(), g.save(moved, stranger), dest, client.RestoreOptions{})
@@ -297,9 +296,21 @@ func TestOwnersGoByNameUnlessTheirOwnAccountsComeBack(t *testing.T) {
 	require.Equal(t, []string{"moved", "stranger"}, []string{result.Renumbered.Path, result.Strangers.Path})
 	require.EqualValues(t, 0o755, statOf(t, dest+"/stranger").Mode&0o7777)
 	if value := make([]byte, len(acl(0))); result.Attributes.Count == 0 {
-		_, err = unix.Getxattr(dest+"/moved", snapshot.AccessACL, value)
+		_, err = unix.Getxattr(dest+"/moved", tree.AccessACL, value)
 		require.NoError(t, err)
 		require.Equal(t, acl(here), string(value))
+	}
+
+	if shared := g.file("shared", nil); result.Attributes.Count == 0 { // its ACL names an account that owns nothing
+		shared.Mode, shared.Xattrs = 0o666, moved.Xattrs
+		g.madeOf("/srv").AclAccounts = []*api.Account{{Id: 54321, Name: []byte(self.Username)}}
+		dest, value := t.TempDir(), make([]byte, len(acl(0)))
+		result, err = g.client("").Restore(t.Context(), g.save(shared), dest, client.RestoreOptions{})
+		require.NoError(t, err)
+		_, err = unix.Getxattr(dest+"/shared", tree.AccessACL, value)
+		require.NoError(t, err)
+		require.Equal(t, []string{acl(here), "shared"}, []string{string(value), result.Renumbered.Path})
+		g.manifest.Store(nil)
 	}
 
 	for id, numeric := range map[vault.BackupID]bool{g.save(moved): true, g.save(moved, folder("etc", 0o755), g.file("etc/passwd", nil)): false} {

@@ -83,6 +83,10 @@ func (j *job) survey() error {
 	s.tasks.SetLimit(snapshot.Workers())
 	present, staged := newMirror(j.root, j.before), newMirror(j.staging, j.owner)
 	err := j.walk(present, func(e *tree.Entry, t twin) error {
+		if l := present.at; e.Kind == tree.File && !l.surveyed && l.folder != nil {
+			l.surveyed = true
+			j.noteVolume(*l.folder)
+		}
 		if j.merging && e.Path != "" && t.err == nil {
 			if err := s.findPresent(e, t); err != nil {
 				return err

@@ -75,7 +75,10 @@ func (s *stager) writePart(p *part, chunks *supply, buffer *[]byte) (err error) 
 		}
 		if len(pending) >= writeBytes || i+1 == len(p.Extents) || p.Extents[i+1].IsHole() {
 			p.Item.changing.Lock()
-			err := file.writeAt(pending, offset-int64(len(pending)))
+			err := s.snapshot.EnsureLease()
+			if err == nil {
+				err = file.writeAt(pending, offset-int64(len(pending)))
+			}
 			if p.Item.changing.Unlock(); err != nil {
 				return err
 			}

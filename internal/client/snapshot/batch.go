@@ -95,11 +95,12 @@ func (s *Snapshot) Extents(ctx context.Context, content tree.Content) iter.Seq2[
 	return content.All(ctx, s.chunks.Tree)
 }
 
+// Count takes an entry that is no item, but stays in memory with those beside it: they share a leaf of the tree.
+func (b *Batcher[T]) Count(e *tree.Entry) { b.attributes += tree.XattrBytes(e.Xattrs) }
+
 // Add appends an item, which holds on to an entry.
 func (b *Batcher[T]) Add(ctx context.Context, item T, e *tree.Entry, content tree.Content) error {
-	for _, xattr := range e.Xattrs {
-		b.attributes += len(xattr.Name) + len(xattr.Value)
-	}
+	b.Count(e)
 	part, end := Part[T]{Item: item}, int64(0)
 	for extent, err := range b.snapshot.Extents(ctx, content) {
 		if vault.KindOf(err) == vault.Damaged {

@@ -2,38 +2,46 @@ package snapshot
 
 import (
 	"io"
+	"io/fs"
 	"os"
+
+	"golang.org/x/term"
 )
 
 // Output returns a writer that passes bytes on to w only while a lease runs. If w is a pipe, a socket or a terminal,
 // it waits for room first and checks the lease afterwards, so no write is left waiting while an erasure is acknowledged.
 func (s *Snapshot) Output(w io.Writer) io.Writer {
-	out := &output{snapshot: s, write: w.Write}
-	if file, ok := w.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && !info.Mode().IsRegular() {
-			out.wait, out.write = withoutBlocking(file)
-		}
+	out := &output{snapshot: s, to: w}
+	if file, ok := w.(*os.File); ok && waitsForReader(file) {
+		out.file = file
 	}
 	return out
 }
 
-type output struct {
-	snapshot *Snapshot
-	// wait, if set, reports within a short time whether there is room. write may then take only some bytes, or none.
-	wait  func() bool
-	write func([]byte) (int, error)
+// waitsForReader is false for disks and tapes, which take each write as it comes.
+func waitsForReader(file *os.File) (waits bool) {
+	info, err := file.Stat()
+	if err != nil || info.Mode()&fs.ModeCharDevice == 0 {
+		return err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
+	}
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { waits = term.IsTerminal(int(fd)) }) // a closed file says so when it is written to
+	}
+	return waits
 }
 
-func (o *output) Write(data []byte) (done int, err error) {
-	for err == nil && done < len(data) {
-		ready := o.wait == nil || o.wait()
-		if err = o.snapshot.EnsureLease(); err == nil && ready {
-			var n int
-			if n, err = o.write(data[done:]); o.wait == nil {
-				return n, err
-			}
-			done += n
-		}
+type output struct {
+	snapshot *Snapshot
+	to       io.Writer
+	file     *os.File // the same, if a write to it may wait for a reader
+}
+
+func (o *output) Write(data []byte) (int, error) {
+	if o.file != nil {
+		return writeWithoutWaiting(o.file, data, o.snapshot.EnsureLease)
 	}
-	return done, err
+	if err := o.snapshot.EnsureLease(); err != nil {
+		return 0, err
+	}
+	return o.to.Write(data)
 }

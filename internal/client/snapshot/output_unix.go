@@ -3,6 +3,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"errors"
 	"os"
 
@@ -11,27 +12,32 @@ import (
 
 const roomWaitMillis = 100
 
-// withoutBlocking leaves the file's flags alone: other processes share them.
-func withoutBlocking(file *os.File) (wait func() bool, write func([]byte) (int, error)) {
+// writeWithoutWaiting waits for room, asks allowed, writes what fits, and so on.
+// It leaves the file's flags alone: other processes share them.
+func writeWithoutWaiting(file *os.File, data []byte, allowed func() error) (done int, err error) {
 	raw, err := file.SyscallConn()
 	if err != nil {
-		return nil, file.Write // which says what is wrong with it
+		return 0, err
 	}
-	wait = func() (ready bool) {
-		return raw.Control(func(fd uintptr) {
-			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, roomWaitMillis)
-			ready = n > 0
-		}) != nil || ready
-	}
-	write = func(data []byte) (n int, err error) {
-		closed := raw.Control(func(fd uintptr) { n, err = writeWhatFits(int(fd), data) })
-		switch {
-		case closed == nil && err == nil:
-			return n, nil
-		case errors.Is(err, unix.EAGAIN):
-			return 0, nil
+	closed := raw.Control(func(fd uintptr) {
+		write, release := impatientWriter(int(fd))
+		defer release()
+		for err == nil && done < len(data) {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, roomWaitMillis)
+			if err = allowed(); err != nil || ready <= 0 {
+				continue
+			}
+			n, failed := write(data[done:])
+			if errors.Is(failed, unix.EAGAIN) {
+				continue
+			} else if failed != nil { // this says what is wrong, or writes what surely fits
+				if err = allowed(); err != nil {
+					return
+				}
+				n, err = file.Write(data[done:min(len(data), done+sureRoom)])
+			}
+			done += n
 		}
-		return file.Write(data[:min(len(data), sureRoom)])
-	}
-	return wait, write
+	})
+	return done, cmp.Or(err, closed)
 }

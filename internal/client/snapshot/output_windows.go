@@ -2,7 +2,10 @@ package snapshot
 
 import "os"
 
-// withoutBlocking can do nothing here: Windows does not tell whether an inherited pipe has room.
-func withoutBlocking(file *os.File) (wait func() bool, write func([]byte) (int, error)) {
-	return nil, file.Write
+// writeWithoutWaiting cannot keep its word here: Windows does not tell whether an inherited pipe has room.
+func writeWithoutWaiting(file *os.File, data []byte, allowed func() error) (int, error) {
+	if err := allowed(); err != nil {
+		return 0, err
+	}
+	return file.Write(data)
 }

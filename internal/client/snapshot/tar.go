@@ -30,6 +30,9 @@ var tarTypes = map[tree.Kind]byte{
 	tree.FIFO: tar.TypeFifo, tree.CharDevice: tar.TypeChar, tree.BlockDevice: tar.TypeBlock,
 }
 
+// tarACLKeys names the pax records that GNU tar's --acls reads.
+var tarACLKeys = map[string]string{tree.AccessACL: "SCHILY.acl.access", tree.DefaultACL: "SCHILY.acl.default"}
+
 // GNU tar's way to put any attribute's name into a record's key.
 var tarKeyEscapes = strings.NewReplacer("%", "%25", "=", "%3D")
 
@@ -167,7 +170,7 @@ func tarHeader(e *tree.Entry) *tar.Header {
 	for _, xattr := range e.Xattrs {
 		header.PAXRecords[tarKey(xattr)] = xattr.Value
 		if key := tarACLKeys[xattr.Name]; key != "" {
-			if text, ok := aclText(xattr.Value); ok {
+			if text, ok := tree.ACLText(xattr.Value); ok {
 				header.PAXRecords[key] = text
 			}
 		}

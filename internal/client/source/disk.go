@@ -25,6 +25,7 @@ const (
 	skippedCache   = "it is tagged as a cache"
 	skippedSecret  = "it holds a credential, a token, key shards or the master secret of this cluster"
 	skippedRestore = "it belongs to a restore that has not finished"
+	skippedLink    = "it is a link on the way to a named path, so it is saved as a folder that holds only that"
 	skippedNode    = "it is the data folder of one of this cluster's nodes"
 )
 
@@ -59,8 +60,7 @@ type Secrets interface {
 type Disk struct {
 	// Secrets, if set before the walk, are left out, but for files that were named.
 	Secrets Secrets
-	// IgnoreInode, if set before the walk, lets a file with a new inode number count as unchanged,
-	// and so one on a volume that keeps no change time.
+	// IgnoreInode, if set before the walk, lets a file with a new inode number count as unchanged.
 	IgnoreInode bool
 
 	filter   Filter

@@ -3,6 +3,7 @@ package source
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -10,6 +11,7 @@ import (
 
 // A mount for whose path a record has no room is kept as a digest: 48 bits of a hash of the path, then 16 of
 // its identity. The next walk finds the path again, among its folders or those that lead to its named paths.
+// Those for which even a digest has no room are known by their marks in the tree.
 
 const (
 	maxDigests, digestBytes = 2048, 8
@@ -56,8 +58,31 @@ func (r *Review) recognize(point string) {
 	r.recognized = append(r.recognized, m)
 }
 
-// Unrecorded returns how many mounts Finish had no room for.
-func (r *Review) Unrecorded() int { return r.unrecorded }
+// WithMountsAt adds to the last backup's mounts those that only its tree shows, at paths under its top. It comes before Finish.
+func (r *Review) WithMountsAt(expected []*api.Mount, top string, paths []string) []*api.Mount {
+	d, known := r.disk, map[string]bool{}
+	if top != d.top || len(paths) == 0 {
+		return expected
+	}
+	for _, path := range paths {
+		r.recognize(d.realPath(path)) // its folder may be gone too
+	}
+	all := slices.Concat(expected, r.recognized)
+	for _, m := range all {
+		known[string(m.Point)] = true
+	}
+	for _, path := range paths {
+		m := &api.Mount{Point: []byte(d.realPath(path))}
+		if now := d.mounts[string(m.Point)]; now != nil {
+			m.Identity = mountIdentity(now)
+		}
+		if !known[string(m.Point)] {
+			all = append(all, m)
+		}
+	}
+	r.recognized = nil
+	return all
+}
 
 // isElsewhere reports whether a mount lies neither above nor under any named path.
 func (d *Disk) isElsewhere(point string) bool {

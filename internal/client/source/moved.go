@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,10 +26,11 @@ type walkLog struct {
 	seed     maphash.Seed
 	anyInode bool
 	met      []uint64 // the keys of every file and folder
-	// devices holds those of the folders. bound says that one is mounted in two places, and copies
-	// that folders have changed on two mounts. A move from one to the other makes a new file, with the old time.
-	devices       map[uint64]bool
-	bound, copies bool
+	// devices holds those of the folders. bound says that one is mounted in two places.
+	devices map[uint64]bool
+	bound   bool
+	// leftBy says, by the hash of each device on which folders have changed, until when a file may have left them unseen.
+	leftBy map[uint32]time.Time
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
 	paths   []byte
 	last    string
@@ -41,8 +43,10 @@ type listedFolder struct {
 	key     uint64
 	changed uint32
 	device  uint32
-	lacking bool // something under it vanished
-	recent  bool // a further change may have left its time as it was
+
+	listed  uint32 // in milliseconds since the walk began
+	lacking bool   // something under it vanished
+	recent  bool   // a further change may have left its time as it was
 }
 
 type openFolder struct {
@@ -76,12 +80,15 @@ func (l *walkLog) likeness(n *Node) uint64 {
 	return maphash.Comparable(l.seed, [2]int64{n.Size, n.ModTime.UnixNano()})
 }
 
+func (l *walkLog) deviceOf(n *Node) uint32 { return uint32(maphash.Comparable(l.seed, n.Device)) }
+
 func (l *walkLog) describe(n *Node) listedFolder {
 	key, _ := l.keys(n)
 	return listedFolder{
 		key:     key,
 		changed: uint32(maphash.Comparable(l.seed, n.ChangeTime.UnixNano())),
-		device:  uint32(maphash.Comparable(l.seed, n.Device)),
+		device:  l.deviceOf(n),
+		listed:  uint32(min(max(0, n.listed-l.began.UnixNano())/int64(time.Millisecond), math.MaxUint32)),
 		recent:  Settled(&n.Entry).After(l.began),
 	}
 }
@@ -119,7 +126,7 @@ func (l *walkLog) add(n *Node, vanished bool) {
 // recheck looks again at each folder, and searches those that have changed for what was missed.
 func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
 	var changed []string
-	changedOn := map[uint32]bool{}
+	l.leftBy = map[uint32]time.Time{}
 	path, rest := "", string(l.paths)
 	for _, was := range l.folders {
 		shared, length := binary.Uvarint([]byte(rest[:min(len(rest), binary.MaxVarintLen32)]))
@@ -134,14 +141,20 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 		case now.device != was.device && was.lacking:
 			missed(path, errCovered)
 		case now.key == was.key && (now.changed != was.changed || was.recent):
-			changed, changedOn[now.device] = append(changed, path), true
+			until := l.began.Add(time.Duration(was.listed)*time.Millisecond + fineTick)
+			if was.lacking || was.listed == math.MaxUint32 {
+				until = time.Now()
+			}
+			if changed = append(changed, path); until.After(l.leftBy[now.device]) {
+				l.leftBy[now.device] = until
+			}
 		}
 	}
 	if len(changed) == 0 {
 		return
 	}
 	slices.Sort(l.met)
-	l.copies = len(changedOn) > 1 || l.bound && len(changed) > 1
+	l.bound = l.bound && len(changed) > 1
 	for _, path := range changed {
 		d.anyChild(ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
 			if d.places[n.Path] == nil && l.wasMissed(ctx, d, in, n) {
@@ -159,7 +172,9 @@ func (l *walkLog) hasMet(key uint64) bool {
 
 // wasMissed reports whether a node of a folder is or holds a file that is older than the backup, and that the walk did not meet.
 func (l *walkLog) wasMissed(ctx context.Context, d *Disk, in handle, n *Node) bool {
-	if key, other := l.keys(n); n.crossing || l.hasMet(key) || l.hasMet(other) {
+	key, other := l.keys(n)
+	// A file that is known only by its path has been replaced if it has other stamps, and yet was not written since.
+	if n.crossing || l.hasMet(other) || l.hasMet(key) && !Settled(&tree.Entry{ChangeTime: n.ModTime}).Before(l.began) {
 		return false
 	}
 	if n.Kind == tree.Dir {
@@ -168,10 +183,21 @@ func (l *walkLog) wasMissed(ctx context.Context, d *Disk, in handle, n *Node) bo
 	// A move sets the change time. Where no birth is recorded, a copy that keeps its modification time looks moved too.
 	_, name := tree.Split(n.Path)
 	born := cmp.Or(in.born(name), slices.MinFunc([]time.Time{n.ModTime, n.ChangeTime}, time.Time.Compare))
-	if l.copies && n.ModTime.Before(born) && !l.hasMet(l.likeness(n)) {
+	if n.ModTime.Before(born) && !l.hasMet(l.likeness(n)) && l.mayHaveCrossed(n, born, in.volume().local) {
 		born = n.ModTime
 	}
 	return Settled(&tree.Entry{ChangeTime: born}).Before(l.began)
+}
+
+// mayHaveCrossed reports whether a new file may have been moved from another mount, which makes a copy with the old time.
+// It must have been born before the walk listed the folder that it left. Only a local birth is by this machine's clock.
+func (l *walkLog) mayHaveCrossed(n *Node, born time.Time, local bool) bool {
+	for device, until := range l.leftBy {
+		if (l.bound || device != l.deviceOf(n)) && (!local || !born.After(until)) {
+			return true
+		}
+	}
+	return false
 }
 
 // anyChild reports whether a folder holds something that a walk would save and that passes the test.

@@ -5,13 +5,24 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // owners remembers the names of users and groups.
 type owners struct {
-	mu            sync.Mutex
-	users, groups map[uint32]string
+	mu    sync.Mutex
+	names map[account]string
 }
+
+type account struct {
+	group bool
+	id    uint32
+}
+
+// maxAccounts is about as many as fit in a record that holds nothing else.
+const maxAccounts = 4096
 
 // name fills in n's. A neighbour that has them already mostly saves the search.
 func (o *owners) name(n, neighbour *Node) {
@@ -22,22 +33,44 @@ func (o *owners) name(n, neighbour *Node) {
 		n.User, n.Group = neighbour.User, neighbour.Group
 		return
 	}
+	n.User, n.Group = o.nameOf(account{false, n.UID}), o.nameOf(account{true, n.GID})
+}
+
+// nameOf returns "" for an account that has none.
+func (o *owners) nameOf(a account) string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.users == nil {
-		o.users, o.groups = map[uint32]string{}, map[uint32]string{}
+	name, known := o.names[a]
+	if known {
+		return name
 	}
-	var known bool
-	if n.User, known = o.users[n.UID]; !known {
-		if found, err := user.LookupId(strconv.FormatUint(uint64(n.UID), 10)); err == nil {
-			n.User = found.Username
+	if number := strconv.FormatUint(uint64(a.id), 10); a.group {
+		if found, err := user.LookupGroupId(number); err == nil {
+			name = found.Name
 		}
-		o.users[n.UID] = n.User
+	} else if found, err := user.LookupId(number); err == nil {
+		name = found.Username
 	}
-	if n.Group, known = o.groups[n.GID]; !known {
-		if found, err := user.LookupGroupId(strconv.FormatUint(uint64(n.GID), 10)); err == nil {
-			n.Group = found.Name
+	if o.names == nil {
+		o.names = map[account]string{}
+	}
+	o.names[a] = name
+	return name
+}
+
+// noteACLs keeps the names of the accounts in a node's ACLs, as far as there is room.
+func (r *Review) noteACLs(n *Node) {
+	for _, xattr := range n.Xattrs {
+		if !xattr.IsACL() {
+			continue
 		}
-		o.groups[n.GID] = n.Group
+		tree.RenumberACL(xattr.Value, func(group bool, id uint32) uint32 {
+			if a := (account{group, id}); !r.inACLs[a] && len(r.accounts) < maxAccounts {
+				if name := r.disk.owners.nameOf(a); name != "" {
+					r.inACLs[a], r.accounts = true, append(r.accounts, &api.Account{Group: group, Id: id, Name: []byte(name)})
+				}
+			}
+			return id
+		})
 	}
 }

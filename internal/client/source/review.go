@@ -31,6 +31,8 @@ type Review struct {
 	leftOut  pathList
 	walked   walkLog
 	vanished []string
+	accounts []*api.Account // see noteACLs
+	inACLs   map[account]bool
 
 	// mounts holds those that the walk was in, by their real paths.
 	mounts  map[string]*mountTally
@@ -39,13 +41,18 @@ type Review struct {
 	// See Expect.
 	sought                 map[uint64]uint64
 	recognized, aboveNamed []*api.Mount
-	unrecorded             int
 }
 
 type mountTally struct {
 	identity uint32
 	// files says that it had some; unread, that it may have had; gone, that the last backup alone shows it.
 	files, unread, gone bool
+}
+
+// keptMount is one for the next backup to expect.
+type keptMount struct {
+	identity uint32
+	inTree   bool // this backup has files from it
 }
 
 type enteredMount struct {
@@ -56,7 +63,7 @@ type enteredMount struct {
 // Review implements Tree.
 func (d *Disk) Review() *Review {
 	named := func(path string) bool { return d.places[path] != nil && d.places[path].named }
-	return &Review{disk: d, leftOut: pathList{named: named}, walked: newWalkLog(d.IgnoreInode), mounts: map[string]*mountTally{}}
+	return &Review{disk: d, leftOut: pathList{named: named}, walked: newWalkLog(d.IgnoreInode), mounts: map[string]*mountTally{}, inACLs: map[account]bool{}}
 }
 
 // Add takes the walk's nodes in order, as they are saved.
@@ -68,6 +75,7 @@ func (r *Review) Add(n *Node) {
 		}
 	}
 	r.walked.add(n, vanished)
+	r.noteACLs(n)
 
 	for len(r.entered) > 0 && !tree.Within(n.Path, r.entered[len(r.entered)-1].path) {
 		r.entered = r.entered[:len(r.entered)-1]
@@ -113,10 +121,10 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 		missed(d.Locate(path), why)
 	})
 
-	keep := map[string]uint32{}
+	keep := map[string]keptMount{}
 	for point, tally := range r.mounts {
 		if tally.files || tally.gone {
-			keep[point] = tally.identity
+			keep[point] = keptMount{tally.identity, tally.files}
 		}
 	}
 	for _, m := range slices.Concat(expected, r.recognized) {
@@ -132,7 +140,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 			late = append(late, paths...)
 			missed(point, ErrMountGone)
 		}
-		keep[point] = m.Identity
+		keep[point] = keptMount{identity: m.Identity}
 	}
 	r.leftOut.set(append(r.leftOut.paths, late...))
 	return r.coverage(keep, room)
@@ -171,20 +179,22 @@ func (d *Disk) under(point string) (paths []string) {
 	return paths
 }
 
-func (r *Review) coverage(mounts map[string]uint32, room int) *api.Coverage {
+func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	c := &api.Coverage{TopBytes: uint32(len(r.disk.top)), Rules: currentRules, IgnoredInodes: r.disk.IgnoreInode}
-	// If there are too many, those that hold others matter most.
-	points := slices.SortedFunc(maps.Keys(mounts), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+	// If there are too many, those that the tree does not show matter most, and then those that hold others.
+	rank := map[bool]int{true: 1}
+	points := slices.SortedFunc(maps.Keys(mounts), func(a, b string) int {
+		return cmp.Or(rank[mounts[a].inTree]-rank[mounts[b].inTree], len(a)-len(b), strings.Compare(a, b))
+	})
 	left := min(room, maxMountBytes)
 	for _, point := range points {
 		if left -= len(point) + mountOverhead; left >= 0 {
-			c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(point), Identity: mounts[point]})
+			c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(point), Identity: mounts[point].identity})
 		} else {
-			c.MoreMounts = append(c.MoreMounts, pointDigest(point)|uint64(mounts[point]&identityBits))
+			c.MoreMounts = append(c.MoreMounts, pointDigest(point)|uint64(mounts[point].identity&identityBits))
 		}
 	}
 	most := max(0, min(maxDigests, (room-c.SizeVT())/digestBytes/2))
-	r.unrecorded = max(0, len(c.MoreMounts)-most)
 	c.MoreMounts = append(c.MoreMounts, slices.Sorted(maps.Values(r.sought))...) // those of other paths
 	c.MoreMounts = c.MoreMounts[:min(len(c.MoreMounts), most)]
 	before := c.SizeVT()
@@ -199,6 +209,12 @@ func (r *Review) coverage(mounts map[string]uint32, room int) *api.Coverage {
 	c.StopsAtNamed = c.StopsAtNamed && r.leftOut.named != nil
 	for _, path := range r.leftOut.paths {
 		c.LeftOut = append(c.LeftOut, []byte(path))
+	}
+	left = room - c.SizeVT()
+	for _, a := range r.accounts {
+		if left -= a.SizeVT() + pathOverhead; left >= 0 {
+			c.AclAccounts = append(c.AclAccounts, a)
+		}
 	}
 	return c
 }

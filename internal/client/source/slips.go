@@ -55,8 +55,9 @@ func expand(text string) string {
 			value, _ = os.UserHomeDir()
 		case name[0] == '~':
 			value = ""
-			if found, err := user.Lookup(name[1:]); err == nil && slash {
-				value = found.HomeDir
+			// On its own, "~backup/" is likelier a folder's name than all of that account's home.
+			if strings.Trim(body[len(name):], "/*") != "" {
+				value = homeOf(name[1:])
 			}
 		}
 		if value == "" {
@@ -70,6 +71,13 @@ func expand(text string) string {
 	return body
 }
 
+func homeOf(account string) string {
+	if found, err := user.Lookup(account); err == nil {
+		return found.HomeDir
+	}
+	return ""
+}
+
 var escape = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`, `{`, `\{`).Replace
 
 func fold(text string) string { return norm.NFC.String(strings.ToLower(tree.Spell(text))) }
@@ -79,6 +87,9 @@ func otherTexts(text, top, realTop string) []string {
 	bare := strings.TrimPrefix(otherTool().ReplaceAllString(strings.TrimSpace(text), ""), "!")
 	bare = strings.Trim(strings.Trim(bare, "\"'`‘’“”\u200b"), " ")
 	texts := []string{bare, expand(strings.ReplaceAll(bare, `\`, "/")), asRegexp.Replace(strings.Trim(bare, "^$")), strings.ReplaceAll(bare, "**", "**/*")}
+	if first, rest, more := strings.Cut(bare, "/"); more && strings.HasPrefix(first, "~") && homeOf(first[1:]) != "" {
+		texts = append(texts, escape(filepath.ToSlash(homeOf(first[1:])))+"/"+rest)
+	}
 	if strings.HasPrefix(bare, ".") && !strings.Contains(bare, "/") {
 		texts = append(texts, "*"+bare) // an extension
 	}

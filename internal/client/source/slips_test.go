@@ -55,3 +55,12 @@ func TestAMistypedPatternWorksOrDrawsAWarning(t *testing.T) {
 	_, advice = try("ana", "src", "!src/deep/a.log")
 	require.Contains(t, advice, "exclude src/* instead")
 }
+
+func TestATildeWithNothingButANameIsAFoldersName(t *testing.T) {
+	require.Equal(t, "~root/", expand("~root/"))
+	require.Equal(t, "!~root/**", expand("!~root/**"))
+	if home := homeOf("root"); home != "" {
+		require.Equal(t, home+"/tmp", expand("~root/tmp"))
+		require.Contains(t, otherTexts("~root/*", "", ""), home+"/*")
+	}
+}

@@ -47,6 +47,7 @@ type Node struct {
 	empty, crossing bool
 	mount           uint32 // the identity of the mount that starts at this folder, if any
 	anyInode        bool   // its inode number says nothing
+	listed          int64  // when a folder's names had been read, in Unix nanoseconds
 }
 
 // Tree is a folder and all that is under it. It is safe for concurrent use.
@@ -92,6 +93,9 @@ func SameVersion(a, b *tree.Entry) bool { return a.Inode == b.Inode && sameStamp
 func sameStamps(a, b *tree.Entry) bool {
 	return a.Kind == b.Kind && a.Size == b.Size && a.ModTime.Equal(b.ModTime) && a.ChangeTime.Equal(b.ChangeTime)
 }
+
+// StartsMount reports whether the walk has entered a mount at a folder.
+func (n *Node) StartsMount() bool { return n.mount != 0 }
 
 // EmptySince reports whether a listed folder holds nothing, and has not changed since a time.
 func (n *Node) EmptySince(t time.Time) bool { return n.empty && Settled(&n.Entry).Before(t) }

@@ -10,9 +10,6 @@ import (
 // It also allows for a file server whose clock is behind.
 const longestWrite = 24 * time.Hour
 
-// noChangeTime is saved in place of a change time that proves nothing.
-var noChangeTime = time.Unix(0, 0)
-
 // volume is what a file system's stamps are worth. The zero value is for one that is not known.
 type volume struct {
 	changeTime keeping
@@ -41,9 +38,6 @@ const (
 // stampsProve reports whether any change to an open file from now on will show in its stamps.
 func (d *Disk) stampsProve(h handle, n *Node) bool {
 	v := d.volumeOf(n.Device, h)
-	if d.IgnoreInode && v.changeTime != kept { // the user has settled for what such a volume can show
-		v.changeTime, v.local = kept, true
-	}
 	if !h.cleanPages(v) || v.changeTime == notKept || v.changeTime == perhapsKept && !n.ChangeTime.After(n.ModTime) {
 		return false
 	}
@@ -60,10 +54,7 @@ func (d *Disk) volumeOf(device uint64, on handle) volume {
 	return v.(volume)
 }
 
-// Unstamp has the next backup read a file again.
-func (n *Node) Unstamp() { n.ChangeTime = noChangeTime }
-
 // Unchanged reports whether a listed file's stamps show it to be as it was in an earlier backup.
 func (n *Node) Unchanged(old *tree.Entry) bool {
-	return !old.ChangeTime.Equal(noChangeTime) && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
+	return old.Stamped() && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
 }

@@ -22,7 +22,7 @@ func TestR17_StampsProveNothingWithoutAChangeTimeOrSoonAfterARemoteWrite(t *test
 		ignoreInode, proves bool
 	}{
 		"FAT":                       {on: volume{changeTime: notKept}, modified: old.Add(-time.Hour), changed: old},
-		"FAT, with --ignore-inode":  {on: volume{changeTime: notKept}, modified: old, changed: old, ignoreInode: true, proves: true},
+		"FAT, with --ignore-inode":  {on: volume{changeTime: notKept}, modified: old, changed: old, ignoreInode: true},
 		"FUSE, one time for both":   {modified: old, changed: old},
 		"FUSE, a time for each":     {modified: old.Add(-time.Hour), changed: old, proves: true},
 		"a share, changed lately":   {on: volume{changeTime: kept}, modified: now, changed: now},

@@ -9,6 +9,7 @@ package tree
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"io/fs"
 	"strings"
 	"time"
@@ -104,11 +105,47 @@ type LinkKey struct {
 	// An inode may be changed or reused between the reading of two names.
 	Kind          Kind
 	Size, Changed int64
+	version       uint64 // see Version; only where the change time proves nothing
+}
+
+// Change times that stand in for an entry's own. No later backup takes such a file as unchanged.
+var (
+	// LacksAttributes is that of a file which is saved without some of them. Releases up to 0.4.0 gave it to the next kind too.
+	LacksAttributes = time.Unix(0, 0)
+	// Unproved is that of a file which may have changed while its stamps did not.
+	Unproved = time.Unix(0, 1)
+	// MountPoint is that of a folder at which the walk entered a mount.
+	MountPoint = time.Unix(0, 2)
+)
+
+// Stamped reports whether a file has its own change time.
+func (e *Entry) Stamped() bool {
+	return !e.ChangeTime.Equal(LacksAttributes) && !e.ChangeTime.Equal(Unproved)
+}
+
+var versionSeed = maphash.MakeSeed()
+
+// Version returns a hash, for this process only, of the entry's kind, size, modification time and content.
+// It leaves out that of a long file, whose lists of extents differ with where the chunks lie.
+func (e *Entry) Version() uint64 {
+	var hash maphash.Hash
+	hash.SetSeed(versionSeed)
+	maphash.WriteComparable(&hash, [...]int64{int64(e.Kind), e.Size, e.ModTime.UnixNano(), int64(e.Major), int64(e.Minor)})
+	maphash.WriteComparable(&hash, e.Target)
+	for i := 0; e.Content.Level == 0 && i < len(e.Content.Extents); i++ {
+		maphash.WriteComparable(&hash, e.Content.Extents[i].Key)
+		maphash.WriteComparable(&hash, e.Content.Extents[i].Length)
+	}
+	return hash.Sum64()
 }
 
 // LinkKey returns the entry's key, and false if it had only one name.
 func (e *Entry) LinkKey() (LinkKey, bool) {
-	return LinkKey{e.Device, e.Inode, e.Kind, e.Size, e.ChangeTime.UnixNano()}, e.Linked
+	key := LinkKey{e.Device, e.Inode, e.Kind, e.Size, e.ChangeTime.UnixNano(), 0}
+	if e.Linked && !e.Stamped() {
+		key.version = e.Version()
+	}
+	return key, e.Linked
 }
 
 var specialBits = [...]struct {

@@ -31,6 +31,7 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 		}
 		kept.Exclude = append(kept.Exclude, []byte(strings.Join(parts, "/")))
 	}
+	kept.AclAccounts = slices.DeleteFunc(slices.Clone(c.AclAccounts), func(a *api.Account) bool { return tells(string(a.Name)) })
 	kept.StopsAtNamed = c.StopsAtNamed
 	for _, path := range c.LeftOut {
 		parts := strings.Split(string(path), "/")

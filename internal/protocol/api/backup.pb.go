@@ -493,6 +493,8 @@ type Coverage struct {
 	Rules uint32 `protobuf:"varint,190,opt,name=rules,proto3" json:"rules,omitempty"`
 	// It was made with --ignore-inode, which asks for less proof.
 	IgnoredInodes bool `protobuf:"varint,191,opt,name=ignored_inodes,json=ignoredInodes,proto3" json:"ignored_inodes,omitempty"`
+	// The names of the users and groups in its entries' ACLs, which hold only numbers.
+	AclAccounts   []*Account `protobuf:"bytes,192,rep,name=acl_accounts,json=aclAccounts,proto3" json:"acl_accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,73 @@ func (x *Coverage) GetIgnoredInodes() bool {
 	return false
 }
 
+func (x *Coverage) GetAclAccounts() []*Account {
+	if x != nil {
+		return x.AclAccounts
+	}
+	return nil
+}
+
+type Account struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         bool                   `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Id            uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Account) GetGroup() bool {
+	if x != nil {
+		return x.Group
+	}
+	return false
+}
+
+func (x *Account) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Account) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 type Mount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absolute, without symlinks.
@@ -602,7 +671,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +683,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +696,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mount) GetPoint() []byte {
@@ -696,7 +765,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x02\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -707,7 +776,12 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\vmore_mounts\x18\xb5\x01 \x03(\x06R\n" +
 	"moreMounts\x12\x15\n" +
 	"\x05rules\x18\xbe\x01 \x01(\rR\x05rules\x12&\n" +
-	"\x0eignored_inodes\x18\xbf\x01 \x01(\bR\rignoredInodes\"9\n" +
+	"\x0eignored_inodes\x18\xbf\x01 \x01(\bR\rignoredInodes\x12:\n" +
+	"\facl_accounts\x18\xc0\x01 \x03(\v2\x16.lockvault.api.AccountR\vaclAccounts\"C\n" +
+	"\aAccount\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\bR\x05group\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"9\n" +
 	"\x05Mount\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\aR\bidentityB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
@@ -724,7 +798,7 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Span)(nil),     // 0: lockvault.api.Span
 	(*Backup)(nil),   // 1: lockvault.api.Backup
@@ -732,20 +806,22 @@ var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Hold)(nil),     // 3: lockvault.api.Hold
 	(*Manifest)(nil), // 4: lockvault.api.Manifest
 	(*Coverage)(nil), // 5: lockvault.api.Coverage
-	(*Mount)(nil),    // 6: lockvault.api.Mount
-	nil,              // 7: lockvault.api.Manifest.LabelsEntry
+	(*Account)(nil),  // 6: lockvault.api.Account
+	(*Mount)(nil),    // 7: lockvault.api.Mount
+	nil,              // 8: lockvault.api.Manifest.LabelsEntry
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3, // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
 	2, // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
-	7, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	8, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
 	5, // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	6, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	6, // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -759,7 +835,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

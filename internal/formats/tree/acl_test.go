@@ -1,4 +1,4 @@
-package snapshot
+package tree
 
 import (
 	"strings"
@@ -10,7 +10,7 @@ import (
 const sampleACL = aclVersion + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x05\x00\x4d\x00\x00\x00" + "\x20\x00\x00\x00\xff\xff\xff\xff"
 
 func TestACLText(t *testing.T) {
-	text, ok := aclText(sampleACL)
+	text, ok := ACLText(sampleACL)
 	require.True(t, ok)
 	require.Equal(t, "user::rw-\nuser:77:r-x\nother::---\n", text)
 }
@@ -20,7 +20,7 @@ func FuzzACLText(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, value string) {
-		if text, ok := aclText(value); ok {
+		if text, ok := ACLText(value); ok {
 			require.Equal(t, len(value)/aclEntryBytes, strings.Count(text, "\n"))
 		}
 	})

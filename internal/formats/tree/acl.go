@@ -1,4 +1,4 @@
-package snapshot
+package tree
 
 import (
 	"encoding/binary"
@@ -12,8 +12,8 @@ const (
 	DefaultACL = "system.posix_acl_default"
 )
 
-// tarACLKeys names the pax records that GNU tar's --acls reads.
-var tarACLKeys = map[string]string{AccessACL: "SCHILY.acl.access", DefaultACL: "SCHILY.acl.default"}
+// IsACL reports whether an attribute holds one.
+func (x Xattr) IsACL() bool { return x.Name == AccessACL || x.Name == DefaultACL }
 
 // Linux's form of an ACL is a version, then for each entry a tag (2 bytes), permissions (2) and an ID (4).
 const (
@@ -25,8 +25,8 @@ const (
 
 var aclTags = map[uint16]string{0x01: "user", aclNamedUser: "user", 0x04: "group", aclNamedGroup: "group", 0x10: "mask", 0x20: "other"}
 
-// aclText turns an ACL into lines such as "user:77:r--", and reports whether it was well formed.
-func aclText(value string) (text string, ok bool) {
+// ACLText turns an ACL into lines such as "user:77:r--", and reports whether it was well formed.
+func ACLText(value string) (text string, ok bool) {
 	if len(value)%aclEntryBytes != len(aclVersion) || value[:len(aclVersion)] != aclVersion {
 		return "", false
 	}
@@ -47,7 +47,7 @@ func aclText(value string) (text string, ok bool) {
 
 // RenumberACL replaces the number of each user and group that an ACL names.
 func RenumberACL(value string, number func(group bool, id uint32) uint32) string {
-	if _, ok := aclText(value); !ok {
+	if _, ok := ACLText(value); !ok {
 		return value
 	}
 	raw := []byte(value)

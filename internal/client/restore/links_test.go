@@ -1,0 +1,53 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+func linked(e tree.Entry, inode uint64) tree.Entry {
+	e.Linked, e.Inode = true, inode
+	return e
+}
+
+// An inode's number may be reused during a backup, or be the same on two branches of a union.
+func TestNamesWithoutAChangeTimeAreJoinedOnlyIfTheirBytesAreEqual(t *testing.T) {
+	g := newGateways(t)
+	for _, changed := range []time.Time{tree.LacksAttributes, tree.Unproved} {
+		want, entries := map[string]string{"a": "ana's", "b": "ben's", "c": "ana's"}, []tree.Entry(nil)
+		for name, content := range want {
+			e := linked(g.file(name, []byte(content)), 7)
+			e.ChangeTime = changed
+			entries = append(entries, e)
+		}
+		dest, err := restoreTo(t, g.client(""), g.save(entries...), client.RestoreOptions{})
+		require.NoError(t, err)
+		require.Equal(t, want, contents(t, dest))
+		require.Equal(t, statOf(t, dest+"/a").Ino, statOf(t, dest+"/c").Ino)
+	}
+}
+
+func TestAFileWithAsManyNamesAsItsVolumeAllows(t *testing.T) {
+	const mostOnExt4 = 65000
+	g, dest := newGateways(t), t.TempDir()
+	var fs syscall.Statfs_t
+	if require.NoError(t, syscall.Statfs(dest, &fs)); fs.Type != 0xEF53 {
+		t.Skip("this needs ext4")
+	}
+	entries := make([]tree.Entry, mostOnExt4)
+	for i := range entries {
+		entries[i] = linked(stamped(tree.Entry{Path: strconv.Itoa(i), Kind: tree.File, Mode: 0o600}), 7)
+	}
+	_, err := g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, mostOnExt4, statOf(t, dest+"/0").Nlink)
+}
