@@ -107,7 +107,7 @@ func (b *Batcher[T]) Add(ctx context.Context, item T, e *tree.Entry, content tre
 			part.Lost = err
 			break
 		}
-		if err == nil && b.full() {
+		if err == nil && b.full() && end > 0 { // only an item's first part may start at 0
 			b.parts = append(b.parts, part)
 			part, err = Part[T]{Item: item, Offset: end}, b.endBatch(false)
 		}
