@@ -100,6 +100,8 @@ func finalAnswer[Request any](
 		return nil, err
 	case reply.Refused != 0:
 		return nil, vault.Errorf(Kind(reply.Refused), "%s", reply.Reason)
+	case reply.Receipt != nil:
+		c.cluster.NoteErased(id, true)
 	}
 	return reply, nil
 }

@@ -10,5 +10,8 @@ import (
 // because it knows of a lock in force. It fails as NotFound for any other backup.
 func (c *Client) Reinstate(ctx context.Context, id BackupID, reason string) error {
 	_, err := api.Reinstate.Call(ctx, c.routeTo(id).With(twoSiteChange), &api.ReinstateRequest{Backup: id[:], Reason: reason})
+	if err == nil {
+		c.cluster.NoteErased(id, false)
+	}
 	return err
 }

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -31,6 +32,7 @@ type hearsay struct {
 	heard, compared, serving bool
 	decided, mapVersion      uint64
 	removed                  map[string]bool
+	settled                  bool // some node knows that a home has logged one of those removals too
 	newestMap                wire.Caller
 }
 
@@ -55,6 +57,7 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids
 			if reply.Serving && reply.MapVersion > h.mapVersion {
 				h.mapVersion, h.newestMap = reply.MapVersion, node
 			}
+			h.settled = h.settled || len(reply.Removed) > len(reply.InDoubt)
 			for _, id := range reply.Removed {
 				h.removed[string(id)] = true
 			}
@@ -100,12 +103,20 @@ func (c *Cluster) checkBackup(ctx context.Context, s vault.Site, node wire.Calle
 	defer cancel()
 	h, err := c.hearOfTwin(asking, s, node, id.Cell(), [][]byte{id[:]})
 	switch {
-	case len(h.removed) > 0:
+	case h.settled:
 		return h, vault.Errorf(vault.NotFound, "no such backup: %s", id)
-	case ctx.Err() != nil:
-		return h, context.Cause(ctx)
+	case ctx.Err() != nil || err != nil:
+		return h, cmp.Or(context.Cause(ctx), err)
+	case len(h.removed) > 0:
+		// A home that has not restarted will see this lease out before it acknowledges the removal (R6).
+		if own, err := api.AskNode.Call(ctx, node, &api.BackupIDs{}); err != nil || own.Compared {
+			return h, err
+		}
+		return h, vault.Errorf(vault.Unavailable, "the other site has removed backup %s, and this one cannot tell whether that is final", id)
+	case !h.compared && c.sawErased(id):
+		return h, vault.Errorf(vault.Unavailable, "this machine's cache says that backup %s was erased, and the site that offers it may be on old disks", id)
 	}
-	return h, err
+	return h, nil
 }
 
 // CallNode makes one call to a node of a site. "No such backup" carries no mark, so it stands only if the other site

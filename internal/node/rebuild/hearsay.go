@@ -21,8 +21,11 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 		if err != nil {
 			return nil, err
 		}
-		if catalog.WasRemoved(state, id) {
-			reply.Removed = append(reply.Removed, id[:])
+		if !catalog.WasRemoved(state, id) {
+			continue
+		}
+		if reply.Removed = append(reply.Removed, id[:]); catalog.InDoubt(state, id) {
+			reply.InDoubt = append(reply.InDoubt, id[:])
 		}
 	}
 	return reply, nil

@@ -76,8 +76,10 @@ type Hearsay struct {
 	Serving    bool   `protobuf:"varint,111,opt,name=serving,proto3" json:"serving,omitempty"`
 	MapVersion uint64 `protobuf:"varint,112,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// How many commits and removals it knows to be decided, and how many more await the twin's decision.
-	Decided       uint64 `protobuf:"varint,113,opt,name=decided,proto3" json:"decided,omitempty"`
-	Undecided     uint64 `protobuf:"varint,114,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	Decided   uint64 `protobuf:"varint,113,opt,name=decided,proto3" json:"decided,omitempty"`
+	Undecided uint64 `protobuf:"varint,114,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// Those of the removed ones of which it has yet to hear that their home has logged that too.
+	InDoubt       [][]byte `protobuf:"bytes,115,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Hearsay) GetUndecided() uint64 {
 		return x.Undecided
 	}
 	return 0
+}
+
+func (x *Hearsay) GetInDoubt() [][]byte {
+	if x != nil {
+		return x.InDoubt
+	}
+	return nil
 }
 
 type AcceptOldRequest struct {
@@ -269,7 +278,7 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
 	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\"\x1d\n" +
 	"\tBackupIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xb2\x01\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xcd\x01\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -277,7 +286,8 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\vmap_version\x18p \x01(\x04R\n" +
 	"mapVersion\x12\x18\n" +
 	"\adecided\x18q \x01(\x04R\adecided\x12\x1c\n" +
-	"\tundecided\x18r \x01(\x04R\tundecided\"B\n" +
+	"\tundecided\x18r \x01(\x04R\tundecided\x12\x19\n" +
+	"\bin_doubt\x18s \x03(\fR\ainDoubt\"B\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\"F\n" +

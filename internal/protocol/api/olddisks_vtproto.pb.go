@@ -64,6 +64,15 @@ func (m *Hearsay) CloneVT() *Hearsay {
 		}
 		r.Removed = tmpContainer
 	}
+	if rhs := m.InDoubt; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.InDoubt = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -182,6 +191,17 @@ func (m *Hearsay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InDoubt) > 0 {
+		for iNdEx := len(m.InDoubt) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.InDoubt[iNdEx])
+			copy(dAtA[i:], m.InDoubt[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InDoubt[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.Undecided != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Undecided))
@@ -384,6 +404,12 @@ func (m *Hearsay) SizeVT() (n int) {
 	}
 	if m.Undecided != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Undecided))
+	}
+	if len(m.InDoubt) > 0 {
+		for _, b := range m.InDoubt {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -663,6 +689,38 @@ func (m *Hearsay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 115:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InDoubt = append(m.InDoubt, make([]byte, postIndex-iNdEx))
+			copy(m.InDoubt[len(m.InDoubt)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1117,6 +1175,37 @@ func (m *Hearsay) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 115:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InDoubt = append(m.InDoubt, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

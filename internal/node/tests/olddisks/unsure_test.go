@@ -45,7 +45,7 @@ func TestR16_ARunningRestoreIsNotCalledErasedByASiteThatHasForgottenItsBackup(t 
 }
 
 // The twin could still lose its disks, and the erasure with them.
-func TestR6_ARunningRestoreIsNotCalledErasedWhileTheErasureIsInDoubt(t *testing.T) {
+func TestR6_NoRestoreIsCalledErasedWhileTheErasureIsInDoubt(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		id := s.Save("east", "records")
 		finish := pausedRestore(t.Context(), s.Client("west"), id)
@@ -60,6 +60,14 @@ func TestR6_ARunningRestoreIsNotCalledErasedWhileTheErasureIsInDoubt(t *testing.
 		_, err := s.Client("east").Erase(t.Context(), id)
 		require.ErrorIs(t, err, client.Unknown)
 		require.ErrorIs(t, finish(), client.Unavailable)
+		require.NoError(t, s.ReadAt("", id), "the home restores it")
+
+		s.Halt(s.Site(0))
+		s.Prepare(s.Site(0))
+		nodetest.Split(s.Site(0), s.Site(1))
+		s.Run(s.Site(0))
+		time.Sleep(nodetest.SettleTime)
+		require.ErrorIs(t, s.ReadAt("", id), client.Unavailable, "a home that may be on old disks")
 	})
 }
 
@@ -129,5 +137,20 @@ func TestACopyOfTheTrailThatLagsIsNotTakenForARewrite(t *testing.T) {
 		require.NoError(t, err)
 		_, err = s.Client("west").VerifyAudit(t.Context(), earlier)
 		require.ErrorIs(t, err, client.Unavailable)
+	})
+}
+
+func TestR16_AClientThatHasSeenAnErasureRestoresNothingOfItFromOldMachines(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, east, erased, kept := t.Context(), s.Site(0), s.Save("east", "erased"), s.Save("east", "kept")
+		options := client.Options{Cache: new(nodetest.MapCache), Network: &s.Network}
+		images := s.CopyDisks(east)
+		_, err := s.ClientWith(options).Erase(ctx, erased)
+		require.NoError(t, err)
+		s.Halt(s.Site(1))
+		s.PutBack(east, images)
+		s.BootAndSettle(east)
+		require.ErrorIs(t, s.ClientWith(options).WriteTar(ctx, io.Discard, erased, client.ReadOptions{}, nil), client.Unavailable)
+		require.NoError(t, s.ClientWith(options).WriteTar(ctx, io.Discard, kept, client.ReadOptions{}, nil))
 	})
 }
