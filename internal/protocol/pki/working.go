@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -41,7 +43,7 @@ func (t *Trust) NewRenewer(own *Credential, date func() int64) (*Renewer, error)
 // ServerTLS returns the settings for the connections that the node accepts.
 func (r *Renewer) ServerTLS() *tls.Config {
 	config := r.trust.serverTLS(r.date)
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current() }
+	config.GetCertificate = r.forCaller
 	return config
 }
 
@@ -51,6 +53,50 @@ func (r *Renewer) ClientTLS() *tls.Config {
 	config := r.trust.clientTLS(r.date, r.hear)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return r.current() }
 	return config
+}
+
+// datedHost follows the cluster's date in the server name by which a node dials another.
+const datedHost = ".date.invalid"
+
+// Dated gives a node's settings for each dial. They name the date, for a node that has lost it and knows no other to dial.
+type Dated struct {
+	TLS  *tls.Config
+	Date func() int64
+}
+
+// Resume offers nothing: nodes never resume.
+func (Dated) Resume(vault.NodeID) *tls.Config { return nil }
+
+// Begin returns the settings for one handshake.
+func (d Dated) Begin(vault.NodeID) *tls.Config {
+	config := d.TLS.Clone()
+	config.ServerName = strconv.FormatInt(d.Date(), 10) + datedHost
+	return config
+}
+
+// forCaller returns a certificate that has not expired by the caller's date. Anyone can name a date, so one that is made for it serves only that handshake.
+func (r *Renewer) forCaller(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	working, err := r.current()
+	digits, dated := strings.CutSuffix(hello.ServerName, datedHost)
+	date, malformed := strconv.ParseInt(digits, 10, 64)
+	r.mu.Lock()
+	id := r.id
+	r.mu.Unlock()
+	if err != nil || !dated || malformed != nil || date <= id.Expires || date >= never.Unix() {
+		return working, err
+	}
+	id.Expires = date + 1
+	return r.certify(id)
+}
+
+func (r *Renewer) certify(id vault.Identity) (*tls.Certificate, error) {
+	made, err := r.anchor.Issue(id)
+	if err != nil {
+		return nil, err
+	}
+	working := made.forTLS()
+	working.Certificate = append(working.Certificate, r.anchor.cert.Raw)
+	return working, nil
 }
 
 func (r *Renewer) hear(expires int64) {
@@ -66,12 +112,11 @@ func (r *Renewer) current() (*tls.Certificate, error) {
 	if r.working == nil || RenewalDue(&r.id, date) {
 		id := r.id
 		id.Expires = Expiry(date)
-		made, err := r.anchor.Issue(id)
+		made, err := r.certify(id)
 		if err != nil {
 			return nil, err
 		}
-		r.id, r.working = id, made.forTLS()
-		r.working.Certificate = append(r.working.Certificate, r.anchor.cert.Raw)
+		r.id, r.working = id, made
 	}
 	return r.working, nil
 }

@@ -106,3 +106,19 @@ func TestNodesCertificatesRenewThemselves(t *testing.T) {
 		requireCurrent(c, c.Machines[:last])
 	})
 }
+
+// West's configs name no node of east that is left, so it can only be dialled.
+func TestASiteWithOnlyItsFirstConfigsIsFoundByATwinThatWasReplacedYearsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.NewSettledCluster(t)
+		defer c.Close()
+		moveDate(c, 3*year, func(*site.Map) {})
+		c.ReplaceEast(&client.Reshaping{Lost: true, WholeSite: true})
+		c.Restart(c.Site(1), func() {
+			for _, m := range c.Site(1) {
+				m.Disk = disktest.New()
+			}
+		})
+		requireCurrent(c, c.Machines)
+	})
+}
