@@ -201,7 +201,7 @@ func (n *node) openStorage() (err error) {
 func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
-		Fetch: n.rebuild.Fetch, Compared: n.rebuild.Compared, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
+		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		Stranded: func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 	}); err != nil {
 		return err

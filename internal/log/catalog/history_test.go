@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -259,4 +260,21 @@ func TestR5_ACommitIsNotSettledByAnotherOfItsUpload(t *testing.T) {
 	w.mount(east, real)
 	w.quiesce()
 	require.Equal(t, w.date, GetBackup(w.at(east), u.ID()).Created)
+}
+
+func TestR5_UnfinishedRemovalsHideNoLaterIntentFromTheLeader(t *testing.T) {
+	w := newWorld(t)
+	var ids []vault.BackupID
+	for range 4 {
+		ids = append(ids, w.backup(east, &Upload{Source: "ward"}, refsOf(1)))
+	}
+	slices.SortFunc(ids, func(a, b vault.BackupID) int { return bytes.Compare(a[:], b[:]) })
+	for i, id := range ids {
+		if w.intend(id, w.intent(Action_ERASE)); i < 3 {
+			w.carry(id)
+		}
+	}
+	pursued := ToPursue(w.at(east), 2)
+	require.Len(t, pursued, 3)
+	require.Equal(t, ids[3], pursued[2].ID)
 }

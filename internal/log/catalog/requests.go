@@ -39,7 +39,9 @@ func (m *machine) intendUnder(t *api.Ticket, id vault.BackupID, in *Intent) erro
 	}
 	// The twin may have lost the copy's key since it stored it (R16). Earlier releases logged no tickets, and must replay as they did.
 	if t != nil && in.wellFormed() {
-		in.Round = m.copyOf(in).GetRound()
+		if in.Round = m.copyOf(in).GetRound(); in.Copy != nil {
+			in.Token = t.Token
+		}
 	}
 	if err := m.intend(id, in); err != nil {
 		return err

@@ -51,6 +51,7 @@ type Config struct {
 type Keys interface {
 	Reconcile(ctx context.Context) error
 	Rewrite(ctx context.Context, b *catalog.Backup) error
+	Write(id vault.BackupID, key *vault.BackupKey) keys.Writing
 	StartRead(b *catalog.Backup) keys.Reading
 	Held() []vault.BackupID
 	InUse() bool

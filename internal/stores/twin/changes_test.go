@@ -117,6 +117,14 @@ func TestR5_AChangeRefusedDuringACutNeverTakesEffect(t *testing.T) {
 	})
 }
 
+func TestAChangeOutlastsASlowElectionAtTheTwin(t *testing.T) {
+	simulate(t, func(r *rig) {
+		id, elected := r.backup(east, laptop()), time.Now().Add(7*time.Second)
+		r.lose.Store(new(func(method string) bool { return method == "twin.probe" && time.Now().Before(elected) }))
+		require.Zero(r, r.erase(east, id))
+	})
+}
+
 func TestR5_TheLeaderCancelsAnErasureThatTheTwinNeverSaw(t *testing.T) {
 	simulate(t, func(r *rig) {
 		id := r.backup(east, laptop())

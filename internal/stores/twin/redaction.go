@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -62,6 +63,32 @@ func (s *Service) AttachCopy(ctx context.Context, erasure *catalog.Intent, u *ca
 		return err
 	}
 	erasure.Replacement, erasure.Copy = u.Id, c.record(u, 0)
+	return nil
+}
+
+// resendCopy completes a redaction that the twin may have listed before it lost its disks, where any other change is cancelled.
+// The twin gets all of the copy first, since its decision destroys the original's key.
+func (s *Service) resendCopy(ctx context.Context, id vault.BackupID, decide *catalog.Decide) error {
+	copied := view(s, func(r rsm.Reader) *catalog.Backup { return catalog.CopyToResend(r, id, decide.Intent.Sequence) })
+	if copied == nil || !bytes.Equal(copied.Id, decide.Intent.Replacement) {
+		return nil
+	}
+	var wrap *catalog.Wrap
+	u, err := s.Upload(ctx, copied.ID())
+	if err == nil {
+		_, err = s.Join(ctx, u)
+	}
+	if err == nil {
+		wrap, err = s.config.Resupply(ctx, copied)
+	}
+	switch {
+	case vault.Transient(err):
+		return err
+	case err != nil: // the twin repeats a decision that it has made, and otherwise there is no copy to be had
+		decide.Cancel = true
+	default:
+		decide.Cancel, decide.Intent.Copy.Wraps[s.site.Other()] = false, wrap
+	}
 	return nil
 }
 

@@ -113,6 +113,11 @@ func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence u
 		}
 	}
 	commands := view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
+	if len(commands) > 0 {
+		if err := s.resendCopy(ctx, id, commands[len(commands)-1].GetDecide()); err != nil {
+			return nil, true, err
+		}
+	}
 	value, err = s.relay(ctx, s.decisions, commands...)
 	return value, len(commands) > 0, err
 }

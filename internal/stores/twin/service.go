@@ -62,6 +62,8 @@ type Config struct {
 	Raw func() time.Duration
 	// Fetch returns once both sites have the keys and packs of some backups.
 	Fetch func(context.Context, []vault.BackupID) error
+	// Resupply gives the twin the packs and the key of a redacted copy whose upload is open there, and returns the key's wrap.
+	Resupply func(context.Context, *catalog.Backup) (*catalog.Wrap, error)
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
 	// Stranded reports whether this node has no way to the twin, while a cellmate has.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
@@ -129,7 +130,7 @@ func TestR6_ABackupThatWasListedSurvivesTheLossOfEitherSite(t *testing.T) {
 }
 
 // redactAcrossACut returns the backup that west listed while the link was cut, and the one that both sites have in the end.
-func redactAcrossACut(s *nodetest.Steered, crossing, lost int) (atTwin, kept client.BackupID) {
+func redactAcrossACut(s *nodetest.Steered, crossing, lost int, meanwhile func()) (atTwin, kept client.BackupID) {
 	saved, err := s.Client("east").Backup(s.T.Context(), rota(), client.BackupOptions{Source: "ward"})
 	require.NoError(s.T, err)
 	listed := cutAt(s, crossing, func(ctx context.Context, c *client.Client) error {
@@ -142,6 +143,7 @@ func redactAcrossACut(s *nodetest.Steered, crossing, lost int) (atTwin, kept cli
 		require.True(s.T, listed[1][0].Unconfirmed)
 		require.ErrorIs(s.T, s.ReadAt("west", saved.ID), client.Unavailable)
 	}
+	meanwhile()
 	all := mendAfterLosing(s, lost)
 	require.Len(s.T, all, 1)
 	if all[0] != saved.ID {
@@ -152,16 +154,54 @@ func redactAcrossACut(s *nodetest.Steered, crossing, lost int) (atTwin, kept cli
 
 func TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt(t *testing.T) {
 	atEachCrossing(t, func(s *nodetest.Steered, crossing, lost int) {
-		// The test below has the one case in which an unconfirmed copy goes.
-		if atTwin, kept := redactAcrossACut(s, crossing, lost); crossing > afterTheDecision || crossing == afterTheDecision && lost != 1 {
+		if atTwin, kept := redactAcrossACut(s, crossing, lost, func() {}); crossing >= afterTheDecision {
 			require.Equal(s.T, atTwin, kept)
 		}
 	})
 }
 
-func TestKnownBug_L11_TheTwinThatListedAnUnconfirmedCopyLosesItsDisks(t *testing.T) {
+// The home is lost as soon as the emptied twin has given the original up for the copy.
+func TestR6_ATwinHasAllOfACopyThatIsSentAgainBeforeItDecides(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		atTwin, kept := redactAcrossACut(s, afterTheDecision, 1)
+		east, west := s.Site(0), s.Site(1)
+		saved, err := s.Client("east").Backup(t.Context(), rota(), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		copied := cutAt(s, afterTheDecision, func(ctx context.Context, c *client.Client) error {
+			_, _, err := c.Redact(ctx, saved.ID, []string{"notes"})
+			return err
+		})[1][0].ID
+		s.Halt(west)
+		for _, m := range west {
+			m.Disk = disktest.New()
+		}
+		var asked atomic.Bool
+		s.Steer(func(h *nodetest.HeldCall) error {
+			sent, _ := h.Request.(*catalog.Command)
+			if slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide().GetIntent().GetCopy() != nil }) {
+				if h.Send() == nil {
+					asked.Store(true)
+				}
+				return vault.Errorf(vault.Unknown, "the answer was lost")
+			}
+			if h.Method == "rebuild.pull" { // the backfill gets nowhere
+				return h.Until(nil)
+			}
+			return h.Send()
+		})
+		s.Boot(west)
+		nodetest.Join(east, west)
+		s.Await("west has decided", asked.Load)
+		s.Halt(east)
+		require.NoError(t, s.ReadAt("west", copied))
+	})
+}
+
+func TestKnownBug_L11_TheTwinThatListedAnUnconfirmedCopyLosesItsDisksAndTheHomeRestarts(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		atTwin, kept := redactAcrossACut(s, afterTheDecision, 1, func() {
+			s.Halt(s.Site(0))
+			s.Boot(s.Site(0))
+		})
 		knowntest.Expect(t, atTwin == kept, "no backup is listed that is never committed")
 	})
 }

@@ -167,7 +167,9 @@ func (m mix) holdUp(s *nodetest.Steered) (reached chan struct{}) {
 	})
 	s.Steer(func(h *nodetest.HeldCall) error {
 		sent, _ := h.Request.(*catalog.Command)
-		has := func(so func(*catalog.Command) bool) bool { return slices.ContainsFunc(sent.GetBatch().GetCommands(), so) }
+		has := func(so func(*catalog.Command) bool) bool {
+			return slices.ContainsFunc(sent.GetBatch().GetCommands(), so)
+		}
 		var before, after string
 		switch {
 		case has(func(c *catalog.Command) bool { return c.GetDecide() != nil }):
