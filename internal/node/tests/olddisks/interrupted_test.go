@@ -21,14 +21,17 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-var everyMix = flag.Bool("every-mix", false, "interrupt each change at each crossing with each mix of disks, which takes about an hour")
+var everyMix = flag.Bool("every-mix", false, "interrupt each change at each crossing with each mix of disks, which takes an hour of one core")
 
 // A mix interrupts a change whose home is east, and then deals disks to the sites, in steps between which the cluster heals.
 type mix struct {
 	change, crossing string
 	// steps has, for east and then west: "-" to keep running, "r" to restart, "e" for empty disks, "o" for those from
 	// before the change, and "m" for those from its middle. State folders stay.
+	// A step may also name a later change, which is made to the newest backup of "ward".
 	steps []string
+	// givesUp has the client stop at the crossing.
+	givesUp bool
 }
 
 var (
@@ -37,6 +40,8 @@ var (
 	mixedSteps = [][]string{
 		{"rr", "m-"}, {"rr", "-m"}, {"e-", "m-"}, {"o-", "m-"}, {"-e", "-m"}, {"-o", "-m"},
 		{"er", "mr"}, {"re", "rm"}, {"e-", "-m"}, {"-e", "m-"}, {"o-", "-o", "m-"}, {"-o", "o-", "-m"},
+		{"re", "erase", "rm"}, {"ro", "erase", "-m"}, {"re", "lock", "rm"}, {"ro", "redact", "rm"},
+		{"e-", "erase", "m-"}, {"o-", "erase", "mr"}, {"e-", "lock", "m-"}, {"or", "redact", "mr"},
 	}
 )
 
@@ -56,6 +61,13 @@ var mixedChanges = map[string]func(context.Context, *client.Client, client.Backu
 	},
 	"redact": func(ctx context.Context, c *client.Client, id client.BackupID) error {
 		_, _, err := c.Redact(ctx, id, []string{"100"})
+		if errors.Is(err, client.NotFound) {
+			_, _, err = c.Redact(ctx, id, []string{"101"})
+		}
+		return err
+	},
+	"lock": func(ctx context.Context, c *client.Client, id client.BackupID) error {
+		_, err := c.Lock(ctx, id, client.Span{Years: 7})
 		return err
 	},
 	"hold": func(ctx context.Context, c *client.Client, id client.BackupID) error {
@@ -71,21 +83,23 @@ var mixedChanges = map[string]func(context.Context, *client.Client, client.Backu
 func TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn(t *testing.T) {
 	mixes := []mix{
 		// East logs a commit, comes up empty, denies it, and gets its own disks again.
-		{"stream", "asking", []string{"e-", "m-", "-r"}},
-		{"small", "asking", []string{"e-", "m-", "-r"}},
+		{"stream", "asking", []string{"e-", "m-", "-r"}, false},
+		{"small", "asking", []string{"e-", "m-", "-r"}, false},
+		// West returns with a copy that east has given up, and both compare at once.
+		{"redact", "decided", []string{"re", "erase", "rm"}, false},
 	}
 	if *everyMix {
 		mixes = nil
 		for change := range mixedChanges {
 			for _, crossing := range crossings {
 				for _, steps := range mixedSteps {
-					mixes = append(mixes, mix{change, crossing, steps})
+					mixes = append(mixes, mix{change, crossing, steps, false}, mix{change, crossing, steps, true})
 				}
 			}
 		}
 	}
 	for _, m := range mixes {
-		t.Run(fmt.Sprint(m.change, " ", m.crossing, " ", m.steps), func(t *testing.T) {
+		t.Run(fmt.Sprint(m.change, " ", m.crossing, " ", m.steps, " ", m.givesUp), func(t *testing.T) {
 			t.Parallel()
 			nodetest.WithSteered(t, 1, m.run)
 		})
@@ -105,17 +119,28 @@ func (m mix) run(t *testing.T, s *nodetest.Steered) {
 		images['e'].Images[machine] = disktest.New()
 	}
 	reached, answer := m.holdUp(s), make(chan error, 1)
-	go func() { answer <- mixedChanges[m.change](ctx, s.Client("east"), saved.ID) }()
+	waiting, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() { answer <- mixedChanges[m.change](waiting, s.Client("east"), saved.ID) }()
 	select {
 	case <-reached:
 	case <-answer:
 		t.Skip("the change has no such crossing")
 	}
 	time.Sleep(200 * time.Millisecond)
-	images['m'] = imagesNow(s)
+	if images['m'] = imagesNow(s); m.givesUp {
+		giveUp()
+	}
 
 	var settled []string
 	for i, step := range m.steps {
+		if later := mixedChanges[step]; later != nil {
+			if id, err := s.Client("").Resolve(ctx, client.Latest, "ward"); err == nil {
+				t.Log(step, ": ", later(ctx, s.Client(""), id))
+			}
+			settled = agreed(s)
+			continue
+		}
 		var restarted []*nodetest.Machine
 		for at, disks := range []byte(step) {
 			if disks != '-' {
@@ -205,7 +230,7 @@ func agreed(s *nodetest.Steered) []string {
 	for at := range rows {
 		for _, row := range s.ListedAt(at) {
 			require.False(s.T, row.Unconfirmed || row.Copying || row.Damaged, "%s at site %d: %+v", row.ID, at, row)
-			rows[at] = append(rows[at], fmt.Sprint(row.ID, " with ", len(row.Holds), " holds"))
+			rows[at] = append(rows[at], fmt.Sprint(row.ID, " with ", len(row.Holds), " holds, locked until ", row.LockedUntil))
 		}
 	}
 	require.Equal(s.T, rows[0], rows[1], "the sites' listings")
