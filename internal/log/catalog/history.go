@@ -135,7 +135,9 @@ func behind(atHome bool, mine *Backup, pending bool, theirs standing) bool {
 	case theirs.aborted():
 		return false
 	case own.has(isGone):
-		return !atHome && mine.Gone.HeldBack == nil && own.has(isNamed|isUnfinished) && theirs.has(isNamed) && !theirs.has(isGone) && theirs.count >= own.count
+		cancelled := theirs.has(isNamed) && !theirs.has(isGone) && theirs.count >= own.count
+		mayBeAnother := theirs.has(isGone) && (!theirs.has(isNamed) || theirs.mark != own.mark)
+		return !atHome && mine.Gone.HeldBack == nil && own.has(isNamed|isUnfinished) && (cancelled || mayBeAnother)
 	case theirs.has(isGone):
 		return !atHome || !theirs.has(isNamed|isUnfinished) || !mine.History.includes(theirs)
 	case !own.has(isNamed):
@@ -220,7 +222,7 @@ func (b *Backup) decides(in *Intent) bool {
 	case erasure == nil:
 		return in.Action == Action_EXPIRE
 	default:
-		return in.Action == Action_ERASE && slices.Equal(erasure.Request, in.Request) && slices.Equal(erasure.Replacement, in.Replacement)
+		return in.Action == Action_ERASE && slices.Equal(erasure.Request, in.Request) && erasure.Date == in.Date && slices.Equal(erasure.Replacement, in.Replacement)
 	}
 }
 
@@ -242,10 +244,13 @@ func (m *machine) forgetRemoval(id vault.BackupID) {
 }
 
 // takeBack undoes, at the twin, the rest of an erasure or a redaction that the home went on to cancel.
-func (m *machine) takeBack(id vault.BackupID, erasure *Erasure) {
-	m.Delete(verdictKey(id, erasure.GetRequest()))
+// It spares what that shares with the one that the home made instead, which may be nil.
+func (m *machine) takeBack(id vault.BackupID, erasure, instead *Erasure) {
+	if !slices.Equal(erasure.GetRequest(), instead.GetRequest()) {
+		m.Delete(verdictKey(id, erasure.GetRequest()))
+	}
 	for copied := range idsIn(erasure.GetReplacement()) {
-		if b := liveBackup(m, copied); b != nil && b.History == nil {
+		if b := liveBackup(m, copied); b != nil && b.History == nil && !slices.Equal(copied[:], instead.GetReplacement()) {
 			m.withdraw(b)
 		}
 	}

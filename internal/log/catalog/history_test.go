@@ -138,6 +138,50 @@ func TestR5_AChangeThatTheTwinHasMadeIsCompletedAndAudited(t *testing.T) {
 	}
 }
 
+// A receipt is valid only if both sites sign the same dates.
+func TestR15_BothSitesKeepOneTryOfAnErasureThoughDisksReturnWithAnother(t *testing.T) {
+	for _, back := range []vault.Site{east, west} {
+		for _, finished := range []bool{false, true} {
+			w := newWorld(t)
+			id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+			in := w.intent(Action_ERASE)
+			if w.intend(id, in); back == west {
+				w.askTwin(id, false) // and the answer is lost
+			}
+			real := w.mount(back, new(rsm.Mem))
+			if back == west {
+				w.do(east, w.askTwin(id, true))
+			}
+			in.Date++
+			require.Zero(t, w.change(id, in))
+			if finished {
+				w.do(west, &Command{Id: id[:], Op: &Command_Shredded{Shredded: &Shredded{}}})
+			}
+			w.mount(back, real)
+			w.quiesce()
+			for s := range vault.Site(vault.Sites) {
+				require.Equal(t, in.Date, GetTombstone(w.at(s), id).Erasure.Date, "site %d, after site %d went back; finished: %v", s, back, finished)
+			}
+		}
+	}
+}
+
+func TestR5_ACopyThatTheHomeCancelledDoesNotReturnBesideALaterOne(t *testing.T) {
+	w := newWorld(t)
+	id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+	cancelled, in := w.swap(id, refsOf(1))
+	w.intend(id, in)
+	w.askTwin(id, false) // and the answer is lost
+	real := w.mount(west, new(rsm.Mem))
+	w.do(east, w.askTwin(id, true))
+	later, in := w.swap(id, refsOf(1))
+	require.Zero(t, w.change(id, in))
+	w.mount(west, real)
+	w.quiesce()
+	require.Equal(t, atNeither, w.exists(cancelled))
+	require.Equal(t, atBoth, w.exists(later))
+}
+
 func TestR5_NumbersThatTheHomeUsedUpHideNoChange(t *testing.T) {
 	w := newWorld(t)
 	id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
