@@ -18,3 +18,5 @@ and keeps the record inside it. Only `SecretOpen` and the roots know the differe
 
 **Cost.** A locked backup's tombstone grows by 8 bytes, and the limit in `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` with it, from 25 to 33.
 A key that is held back is not repaired. Holds have no such guard: an old disk cannot tell one that was released from one that was lost.
+
+**Attacked.** A reinstated backup lacked what cleanup had taken ([D31](bug-D31-returned-backup-lacks-chunks.md)). If the site with the lock kept running while the other returned with the tombstone, no alarm was raised until its restart ([D30](bug-D30-twin-ahead-of-running-cell.md)).

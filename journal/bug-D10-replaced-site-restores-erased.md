@@ -16,3 +16,5 @@ Whether the twin is known to be down would not do as the test: an idle follower 
 
 **Cost.** One small call and one read barrier a second for each node. During an outage each listing and restore asks the other site's nodes, which takes a second or more once if they are silent.
 A client of 0.4.0 checks listings and the start of a restore, and not its renewals. A client that reaches only the replaced site cannot be helped: that is X1.
+
+**Attacked.** The old site denied later backups ([D27](bug-D27-replaced-site-denies-new-backups.md)), and the check took an undecided removal for final ([D36](bug-D36-unconfirmed-removal-taken-for-final.md)).

@@ -13,3 +13,5 @@ A reply ends before the command that would take it past half an entry of the log
 **Test.** `TestR16_ALongHistoryIsAdoptedInCommandsThatFitTheLog` in `catalog`.
 
 **Cost.** Up to two more small commands for each changed backup that is copied.
+
+**Attacked.** By reading: a copy that is resumed at another node, and a backup that is removed between two replies. Nothing came of it.

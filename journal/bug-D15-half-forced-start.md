@@ -11,3 +11,5 @@ Fixed. A forced start is now an ordinary new life with a lower bar, and leaves n
 **Test.** `TestR16_AForcedStartThatIsBegunEnds` never settles without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading: all four nodes forced at once, and a better log that arrives late. The second ends the forced life, and the operator must force again. Nothing is lost.

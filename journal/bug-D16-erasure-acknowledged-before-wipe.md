@@ -13,3 +13,5 @@ runs `Destroy` and logs that. It is lazy, so a rebuild pays nothing for its tomb
 **Test.** `TestR15_AHomeOnOldDisksWipesBeforeItAcknowledgesAnErasure` in `node`.
 
 **Cost.** Three bytes in a copied tombstone. The first `receipt` of one needs all but two of the cell's nodes.
+
+**Attacked.** Erasures were [stopped at each crossing](bug-D1-decision-by-number.md), and repeated at a home on old or empty disks. Each got its answer. By reading, a tombstone for a backup that the site has forgotten is marked too.

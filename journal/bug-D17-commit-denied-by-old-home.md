@@ -11,3 +11,5 @@ Fixed. A cell that is alone answers no commit and no abort, so the client exits 
 **Test.** `TestR16_AHomeThatServesAloneDeniesNoCommit` in `node`, for a stream and a small backup.
 
 **Cost.** None beyond that exit 6.
+
+**Attacked.** Commits were [stopped at each crossing](bug-D1-decision-by-number.md), with each mix of disks. None that was denied was ever listed.

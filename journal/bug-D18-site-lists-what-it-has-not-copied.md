@@ -16,3 +16,5 @@ has settled it (see L12). `latest` chooses such a backup all the same, and a com
 
 `TestR16_ASiteThatIsRolledBackOrEmptiedCatchesUpFromItsTwin` lists a site the moment it is back, and demanded `committed` of every backup. It now allows `copying`
 at that moment for the two backups that the site has missed, and still restores them. Once the site is healthy it demands `committed` as before.
+
+**Attacked.** A backup that one cell adopted was listed as `committed` while another cell of its site lacked the chunks ([D31](bug-D31-returned-backup-lacks-chunks.md)).

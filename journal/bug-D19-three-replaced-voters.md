@@ -12,3 +12,5 @@ Giving up the history would have needed the twin; this does not.
 **Test.** `TestR16_OldDisksStartThoughThreeOfTheirVotersWereReplaced` never settles without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing came of it.

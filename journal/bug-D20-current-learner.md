@@ -16,3 +16,5 @@ without a leader told its twin. It is now written by itself after 0.3 s (`TestR1
 One case of `TestR8_AHistoryIsGivenUpOnlyIfItCanNeverHaveALeader` demanded that this learner drop its history. It now demands that it does not.
 
 **Cost.** One more call between nodes, `cell.Lend`. One more sync on each node whenever the log falls idle.
+
+**Attacked.** By reading only. Nothing came of it.

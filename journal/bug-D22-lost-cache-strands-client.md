@@ -11,3 +11,5 @@ Fixed. A client writes the cluster's nodes into its config once that lists one w
 **Test.** `TestAConfigLearnsOfNodesThatReplaceItsOwn`, which fails without the fix.
 
 **Cost.** A config that cannot be written gives a note after each command, from the time that a node of it is gone.
+
+**Attacked.** By reading only. Nothing came of it.

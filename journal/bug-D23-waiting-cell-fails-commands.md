@@ -11,3 +11,5 @@ Fixed. A client that needs the map falls back to cells that serve.
 **Test.** `TestACellThatWaitsForAHostFailsNoCommandAndPutsNoDataAtRisk`, which fails without the fix.
 
 **Cost.** With several catalog cells and no node that answers, the command waits for two cells in turn before it exits 5.
+
+**Attacked.** By reading only. Nothing came of it.

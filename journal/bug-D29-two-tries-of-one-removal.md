@@ -15,3 +15,6 @@ both sites listed the cancelled copy again, with the files that the later reques
 **Tests.** `TestR15_BothSitesKeepOneTryOfAnErasureThoughDisksReturnWithAnother` and `TestR5_ACopyThatTheHomeCancelledDoesNotReturnBesideALaterOne` fail without it.
 
 **Cost.** A twin that restarts in mid-removal may copy one more tombstone.
+
+**Attacked.** When both sites compared at once, the home adopted the cancelled copy before the twin had taken it back, and it came back even after its successor's erasure. The summary of a copy that is in doubt now counts as undecided,
+and so does not outrank the home's abort. The third case of `TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn` fails without that.

@@ -27,3 +27,5 @@ twelve cases: longer and shorter branches, late or together, named terms or not.
 **Cost.** Up to 2 KB in the charter and in each poll. One entry for each life. Terms last for 16 million lives. At the upgrade, a node that starts long after its cell copies the state once.
 
 **A guess that failed.** The leader counted a voter as live until it had been silent for 1.5 s, so a cell looked healthy while a node of the last life had yet to restart. It now counts only those that it has heard to be sure.
+
+**Attacked.** By reading: copies of a member's state that are cut short, a best log on a learner, two nodes that begin lives at once, and a late word to end a life. Nothing came of it.

@@ -53,3 +53,7 @@ The two scripts held a client's first call, which is now the harmless fetch of a
 - Tickets alone: they do not stop a copy that is seconds late.
 - A flag in each reply that says "logged": every reply's type would need it, and an error has no fields.
 - Trimming the marks: a client that slept past the trimming could take a new ticket and act twice.
+
+**Attacked.** By reading: entries that old disks had yet to commit when the token changed, intents that return on newer disks, and withdrawals at a restarted judge. Nothing came of it.
+The scripts `late-copy-repeats-a-change` and `refused-erasure-acts-after-rollback` pass, but hold only the ticket. `TestR18_ALateCopyUndoesNoLaterChange` and
+`TestR18_ARefusedErasureStaysRefusedThoughItsHomeGoesBack` replace them, the second now with empty disks too, as its script had.

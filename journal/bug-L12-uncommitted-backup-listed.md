@@ -20,3 +20,5 @@ and the home list what the twin lacks only while it is alone. Four tests that wa
 Two fault scripts waited in the same way, and now ask for the source's usage.
 
 **Cost.** One more crossing and one more entry in the twin's log for each commit or group. A link that fails at that step gives exit 6 for a backup that is saved.
+
+**Attacked.** Commits were [stopped at each crossing](bug-D1-decision-by-number.md), with each mix of disks. The listings agreed, and none changed once it had settled.

@@ -21,3 +21,5 @@ Any lasting error ended the doubt about an earlier try, though a denial or an ex
 ## Cost
 
 Exit 6 in place of 1, 2 or 8 where an earlier try is unaccounted for.
+
+**Attacked.** By reading: a withdrawal that is denied too, and one at a judge that has restarted. Both give exit 6.

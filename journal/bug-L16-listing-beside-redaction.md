@@ -12,3 +12,5 @@ and the client searches that from its start, under the copy's ID.
 **Tests.** `node/tests/changes/listed_twice_test.go`.
 
 **Cost.** A `find` may show the first matches of the original, and then all of the copy's. A client of 0.4.0 still passes the copy over.
+
+**Attacked.** By reading: pages from different sites, and two homes' backups of one order. Nothing came of it.

@@ -11,3 +11,5 @@ Fixed. A redaction, and a case's search, wait until the cell has logged the map'
 **Test.** `TestARedactionIsNotJudgedByHoldsThatTheMapHasReplaced` in `twin`.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing came of it.

@@ -14,3 +14,5 @@ Choosing that backup in place of the latest was rejected: beside someone else's 
 **Tests.** `TestR15_NoNameOfABackupCallsItsUnfinishedErasureComplete` in `node`, and `TestAPrefixStaysTakenOnceItsBackupHasGone` in `twin`.
 
 **Cost.** Short prefixes are more often ambiguous. `erase latest` makes one more call to each cell, and exits 5 without the other site, where a lock gave exit 3.
+
+**Attacked.** By reading: prefixes of a withheld commit and of a removal in doubt, and a credential for one source. Nothing came of it.

@@ -24,6 +24,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/settings"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -71,24 +72,34 @@ func resend(h *nodetest.HeldCall) func() error {
 }
 
 func TestR18_ARefusedErasureStaysRefusedThoughItsHomeGoesBack(t *testing.T) {
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		ctx, east, id := t.Context(), s.Site(0), s.Save("east", "records")
-		_, err := s.Client("").Lock(ctx, id, client.Span{Duration: 20 * time.Second})
-		require.NoError(t, err)
-		rollBack := s.Snapshot(east)
+	for _, disks := range []string{"old", "empty"} {
+		t.Run(disks, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				ctx, east, id := t.Context(), s.Site(0), s.Save("east", "records")
+				_, err := s.Client("").Lock(ctx, id, client.Span{Duration: 20 * time.Second})
+				require.NoError(t, err)
+				rollBack := s.Snapshot(east)
 
-		officer := late(s, "west")
-		_, err = officer.Erase(ctx, id)
-		require.ErrorIs(t, err, client.Locked)
-		rollBack()
-		s.Boot(east)
-		s.Healthy()
-		time.Sleep(requests.TicketLife / 2) // the lock ends, and the ticket would not have
-		officer.arrive("twin.change")
-		require.NoError(t, s.ReadAt("west", id), "the erasure that was refused has been carried out")
-		_, err = officer.Erase(ctx, id)
-		require.NoError(t, err, "only its ticket stood in the copy's way")
-	})
+				officer := late(s, "west")
+				_, err = officer.Erase(ctx, id)
+				require.ErrorIs(t, err, client.Locked)
+				rollBack()
+				for _, m := range east {
+					if disks == "empty" {
+						m.Disk = disktest.New()
+					}
+				}
+				s.Boot(east)
+				s.Healthy()
+				time.Sleep(requests.TicketLife / 2) // the lock ends, and the ticket would not have
+				officer.arrive("twin.change")
+				require.NoError(t, s.ReadAt("west", id), "the erasure that was refused has been carried out")
+				_, err = officer.Erase(ctx, id)
+				require.NoError(t, err, "only its ticket stood in the copy's way")
+			})
+		})
+	}
 }
 
 // No node or disk fails here, and each copy is only seconds late.
