@@ -125,8 +125,8 @@ func (m mix) run(t *testing.T, s *nodetest.Steered) {
 	go func() { answer <- mixedChanges[m.change](waiting, s.Client("east"), saved.ID) }()
 	select {
 	case <-reached:
-	case <-answer:
-		t.Skip("the change has no such crossing")
+	case err := <-answer:
+		t.Skip("the change has no such crossing, and gave: ", err)
 	}
 	time.Sleep(200 * time.Millisecond)
 	if images['m'] = imagesNow(s); m.givesUp {
