@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
@@ -21,23 +20,13 @@ const (
 // steward is a leader's work on the roster, during one term.
 type steward struct {
 	changeIndex uint64 // of the last change that it proposed
-
-	// An entry that its own disk lacks, for how many ticks, and how many its commit took.
-	unwritten                   uint64
-	unwrittenTicks, commitTicks int
+	ownDisk     diskWatch
 }
 
 // watchDisk hands the leadership on if this node's disk is far behind the majority's, or the node has been demoted.
 // The log would go on, but a leader that cannot apply it does none of a leader's jobs.
 func (r *replica) watchDisk() {
-	if r.unwrittenTicks++; r.unwritten <= r.disk.lastIndex() {
-		r.unwritten, r.unwrittenTicks, r.commitTicks = r.lastIndex, 0, 0
-	}
-	if r.commit < r.unwritten {
-		r.commitTicks++
-	}
-	usual := time.Duration(max(r.commitTicks-1, 0)) * busyTick // the first tick only saw the entry
-	if time.Duration(r.unwrittenTicks-giveUpTicks)*busyTick > site.Allowance(usual, 0) || r.slow(r.id) {
+	if r.ownDisk.lags(r.lastIndex, r.commit, r.disk.lastIndex()) || r.slow(r.id) {
 		r.abdicate(nil)
 	}
 }
