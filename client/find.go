@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -38,6 +39,7 @@ type search struct {
 //
 // The servers search, so the compliance role is enough, and entries come without content, inode numbers or
 // extended attributes. Backups that go meanwhile are passed over, and one that is redacted has its copy searched. The audit trail gets one entry.
+// A damaged backup holds up no other: Find searches the rest, and then fails as Damaged.
 func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, found func(*Listing, *Entry) error) error {
 	if _, err := api.ParsePattern(pattern, options.IgnoreCase); err != nil {
 		return err
@@ -51,13 +53,21 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 	request := &api.FindRequest{Pattern: []byte(pattern), IgnoreCase: options.IgnoreCase, Source: chosen.Source, Nonce: rand.Uint64()}
 	var searches []*search
 	var weight uint64
+	var damage []error
+	finish := func(s *search) error {
+		err := c.report(ctx, s, found)
+		if KindOf(s.err) == vault.Damaged {
+			damage, err = append(damage, err), nil
+		}
+		return err
+	}
 	for backup, err := range c.list(ctx, chosen) {
 		if err != nil {
 			return err
 		}
 		// The first goes alone, for the ticket that keeps the others out of the audit trail.
 		for weight += searchWeight(backup); len(searches) > 0 && (weight > findAhead || request.Ticket == nil); searches = searches[1:] {
-			if err := c.report(ctx, searches[0], found); err != nil {
+			if err := finish(searches[0]); err != nil {
 				return err
 			}
 			if weight -= searchWeight(searches[0].backup); searches[0].request.Ticket != nil {
@@ -72,11 +82,14 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 		}()
 	}
 	for _, s := range searches {
-		if err := c.report(ctx, s, found); err != nil {
+		if err := finish(s); err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(damage) > 1 {
+		return vault.Errorf(vault.Damaged, "%w; and %d more could not be searched, which check names", damage[0], len(damage)-1)
+	}
+	return errors.Join(damage...)
 }
 
 func searchWeight(b *Listing) uint64 { return min(1+b.Files/filesPerWeight, findHeaviest) }

@@ -111,7 +111,7 @@ func (s *Service) checkGivenUp(ctx context.Context, nodes []*site.Node) (accepte
 			return "", err
 		}
 		if slices.ContainsFunc(status.Nodes, func(o *api.NodeStatus) bool { return o.Name == n.Name && o.Report != nil }) {
-			return "", vault.Errorf(vault.Failed, "nothing was removed: %s is running, and leaves by itself once its shards have moved", n.Name)
+			return "", vault.Errorf(vault.Failed, "nothing was removed: %s is running, and leaves by itself once its shards have moved; stop it first if they cannot", n.Name)
 		}
 		names = append(names, n.Name)
 	}

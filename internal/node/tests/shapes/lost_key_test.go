@@ -1,0 +1,58 @@
+//go:build unix
+
+package shapes_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// withLostKey runs a test once a backup's key is known to be lost.
+func withLostKey(t *testing.T, test func(t *testing.T, s *nodetest.Steered, lost client.BackupID)) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		lost := s.Save("east", "server")
+		s.Halt(s.Machines)
+		for _, m := range slices.Concat(s.Site(0)[:5], s.Site(1)[:5]) {
+			require.NoError(t, m.Disk.RemoveAll("/data/keys"))
+		}
+		s.BootAndSettle(s.Machines)
+		test(t, s, lost)
+	})
+}
+
+func TestR21_FindGoesOnPastALostBackup(t *testing.T) {
+	withLostKey(t, func(t *testing.T, s *nodetest.Steered, lost client.BackupID) {
+		next := s.Save("east", "server")
+		var found []client.BackupID
+		err := s.Client("").Find(t.Context(), "*", client.FindOptions{}, func(b *client.Listing, _ *client.Entry) error {
+			found = append(found, b.ID)
+			return nil
+		})
+		require.ErrorIs(t, err, client.Damaged)
+		require.ErrorContains(t, err, lost.String())
+		require.Equal(t, []client.BackupID{next}, slices.Compact(found))
+	})
+}
+
+func TestR21_ANodeWithAShardOfALostKeyLeavesOnTheOperatorsWord(t *testing.T) {
+	withLostKey(t, func(t *testing.T, s *nodetest.Steered, lost client.BackupID) {
+		var holders []uint32
+		s.View(s.Machines[0], func(r rsm.Reader) { holders = catalog.GetBackup(r, lost).Wraps[0].Nodes })
+		id := slices.Max(holders)
+		s.Boot(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{id}}, 0, 0, 1)))
+		time.Sleep(nodetest.SettleTime)
+		requireProblem(s, "", "stop it and run node remove --accept-loss")
+		s.Halt(s.Machines[id-1:][:1])
+		reshape(s, &client.Reshaping{Drain: []uint32{id}, AcceptLoss: true})
+		require.Len(t, s.Secrets.Map.Nodes, len(s.Machines)-1)
+	})
+}
