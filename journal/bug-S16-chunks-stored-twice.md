@@ -13,7 +13,9 @@ A standby index keeps every entry on a second node at each site. It is the same 
 the first cannot answer. The index is a hint, so neither can lose data.
 
 ## Open
-- With two nodes down at each site, one entry in 784 has no owner up, in cells of eight. A fifth copy would mend that, for a quarter more index.
+- With two nodes down at each site, one entry in 784 has no owner up, in cells of eight. A second standby was built, and passed the known bug's test. It was taken out again, since it
+  wastes more space than the bug: 58 bytes at each site for every chunk and for good, against 125 on average, at the default chunk size, only for each chunk that is sent again during such an outage.
+  It also took 22% more of the nodes' processor time in `bench night --scale 0.04` (two runs each, on a busy machine).
 - A small backup that loses a race on a busy night can still keep its own copy. This could not be reproduced.
 - Copies that exist stay until their backups go. Pointing a second copy's slot at the first was rejected: marks, repair and both sites' directories would have to follow
   the pointer across cells, and a mistake there frees live data.
