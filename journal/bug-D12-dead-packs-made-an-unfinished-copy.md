@@ -20,3 +20,5 @@ Ending the lack in the log was rejected. The twin may come back with a commit un
 
 ## Cost
 A scan of every catalog's refsets for each such question, and for a tenth of the time while a lack stands and the twin is away.
+
+**Attacked.** Cells went back across erasures and cleanup, in turn. Each copy ended.

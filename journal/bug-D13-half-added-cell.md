@@ -12,3 +12,5 @@ The nodes of a new cell ask cell 0 for the map, since neither half may have a le
 **Tests.** `TestR8_ASiteThatIsLostWhileACellIsAddedCanBeReplaced` and `TestNodesOfANewCellThatNeverRanCanBeReplaced`. Both fail without the fix.
 
 **Cost.** None. Cleanup and `check` still wait until the new cell runs. Leaving it out of cycles was weighed and dropped: a coordinator that had gone back could then forget that it had listed the cell.
+
+**Attacked.** Read against the guard of D8 and old maps, and its scripts were run again. Nothing was found.

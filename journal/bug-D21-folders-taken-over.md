@@ -16,3 +16,5 @@ now opens before the keys are moved. `node add`, `node replace`, `cell add` and 
 **Tests.** `TestANodeWritesNothingToTheFolderOfAnotherNodeOrCluster` and `TestNewHardwareMayNotUseTheFolderOfANodeThatStays`. Both fail without the fix.
 
 **Cost.** `node replace` no longer takes the old node's own folder. A node whose disk was swapped needs no command.
+
+**Attacked.** A config that had lost its `key_dir` was not refused: [D40](bug-D40-key-dir-dropped.md).

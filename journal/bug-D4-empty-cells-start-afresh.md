@@ -20,3 +20,5 @@ An empty cell waits up to a second for other cells that are silent.
 
 **Limit.** If the state folders are lost too, the keys are on the data disks, and no other cell of either site runs at that moment, nothing is left that could tell.
 Recording the founding in the map was weighed: the map lies in the same folders, and would have needed both sites' cell 0 at each founding.
+
+**Attacked.** Three to eight disks were unmounted at each site, with and without a `key_dir`, and mounted again at once or in turn. Cells that could not vouch stayed closed. Those that could lost data: [D32](bug-D32-repairs-on-the-wrong-disks.md).

@@ -39,3 +39,5 @@ A rebuild makes one more call to each node for each batch of keys. If a holder o
 **What failed.** Keeping earlier secrets beside the new ones: no repair would move their shards, so four could leave the cell with removed nodes, and outlive an erasure.
 "Destroy what has a tombstone" is too wide: an old log buries uploads that became backups. "Destroy the rest once the cell has compared itself" is too wide as
 well: the twin may be as old.
+
+**Attacked.** The proofs held, but repair and merging destroyed what the right disks needed ([D32](bug-D32-repairs-on-the-wrong-disks.md)), and so did a rebuild ([D33](bug-D33-rebuilt-cell-dropped-last-shards.md)).

@@ -15,3 +15,5 @@ refuses the folder at its first read ([D7](bug-D7-old-release-on-new-folders.md)
 **Test.** `TestANodeWritesNothingToFoldersThatAreInUse` watches every write of the second process. Without the fix it sees the slots, the mark and the log written.
 
 **Cost.** Three empty files. A state folder that cannot be locked for any reason but another process is still done without.
+
+**Attacked.** Read for writes ahead of the locks, and between two lives. None was found.

@@ -19,3 +19,5 @@ which stops the replica, so later releases need no such luck.
 **Tests.** `TestEarlierReleasesRefuseAFolderFromItsFirstStart` and `TestACommandOfANewerFormatStopsTheReplica`. Both fail without the fix.
 
 **Cost.** Cached map 2, log segment 2, catalog 3. Their layouts are the same, and the earlier versions are read as they are.
+
+**Attacked.** Its script was run again, and the first writes of a start were read. Nothing was found.

@@ -12,3 +12,5 @@ if it has a backup without a key, or fewer packs than its marks count. That also
 **Tests.** `TestR8_ASiteIsNotReplacedWhileTheOtherLacksShards` and `TestR8_ASiteIsNotReplacedWhileTheOtherHasOnlyHeardOfABackup`. Both fail without the fix.
 
 **Cost.** A replacement now needs the flag while three nodes of a surviving cell are down and unrepaired, even if the packs that they hold are dead ones.
+
+**Attacked.** The guard trusted a pack that 0.4.0 had copied in part: [S20](bug-S20-lacks-that-passed-for-healthy.md). With `--accept-loss` beside a loss, the new site finished its copy.

@@ -21,3 +21,5 @@ A node that is down while its cell lowers its marks keeps a high one until it ne
 
 **What failed.** Closing a lone cell that is short only of packs: it could no longer serve after it had heard the rest from a twin without a leader.
 Checking the marks after every comparison, whatever the twin's state, would make each such stale mark close a cell whose twin is whole.
+
+**Attacked.** Whole cells and some of their disks were emptied, put back and put forward at either site. None opened too early, or stayed closed beside a whole twin.

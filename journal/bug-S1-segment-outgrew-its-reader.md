@@ -35,3 +35,5 @@ In `internal/stores/shard`: `TestASegmentThatIsRewrittenOftenCanStillBeLoaded`, 
 ## Cost
 A long file takes one more sync for each 16 MiB when it is rewritten. Torn files are read at each start until they are rewritten.
 `gc --wait` can exit 5 for an hour after a disk begins to fail reads.
+
+**Attacked.** The loader's windows, torn and unread files and the wipe journal were read against each other, and power was cut during `gc` ([power-loss.md](power-loss.md)). It held.

@@ -16,3 +16,5 @@ A pack is marked `ragged` when it first has missing slots. Compaction and the au
 
 ## Cost
 One read of a table for each ragged pack, in each audit and compaction. Its dead bytes never wait for a rewrite.
+
+**Attacked.** Dead nodes kept erased bytes on the running ones: [S18](bug-S18-silent-nodes-held-up-repair.md).

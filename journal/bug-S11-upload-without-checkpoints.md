@@ -20,3 +20,5 @@ One timeout was rejected: an honest client takes its checkpoint only after the c
 ## Cost
 While uploads are open, one call to the twin every 30 seconds, or every upload timeout if that is shorter. A new leader counts from nothing.
 A single call of a backup that takes over an hour, by default, can now end that backup.
+
+**Attacked.** Read against a twin that is away, a new leader and a redaction's copy. Nothing was found.

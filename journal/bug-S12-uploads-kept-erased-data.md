@@ -20,3 +20,5 @@ Chunks that an open upload has itself sent or asked for stay while it runs. Its 
 
 ## Cost
 A backup that runs for 42 hours, by default, after its parent's erasure is ended. Leftovers in packs that were copied from the twin are not spared at that site.
+
+**Attacked.** Read against merging and copied packs, and its scripts were run again. Nothing was found.

@@ -23,3 +23,5 @@ every file of every node for any quarter of the ID, as shards hold them, and mus
 
 ## Cost
 The index's format is version 2. After the upgrade every node refills its part from the packs' tables. Until `status` is healthy, a chunk that is not in a backup's parent may be stored again.
+
+**Attacked.** Every file of every node was searched after an erasure, the standby index included. It held.

@@ -17,3 +17,5 @@ Both fail as unavailable for a pack that lacks a slot which is not logged as mis
 
 ## Cost
 While a pack has lost three shards at a site, `gc --wait` exits 5 if it has dead chunks, and so does a backup whose quota has to measure it.
+
+**Attacked.** A backup under a quota was measured beside lost chunks, and a trim beside dead nodes. Neither miscounted.

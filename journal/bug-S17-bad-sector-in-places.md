@@ -17,3 +17,5 @@ file's name: those cannot be made again from the node's own disk, and the error 
 
 ## Cost
 A passing error at a start costs one reading of every segment's end.
+
+**Attacked.** The table was removed under stopped nodes, with and without other faults. It was made again each time.

@@ -26,3 +26,5 @@ Comparing counts with `>=` mended only the first case.
 
 ## Cost
 One lookup in the table of places for each put. A reply to `shard.get` has a new field.
+
+**Attacked.** Random mixes of emptied, old and returning disks, with merging and cleanup, lost no piece. Dead nodes held repair up ([S18](bug-S18-silent-nodes-held-up-repair.md)), and compaction could drop a placed shard ([S19](bug-S19-placed-shard-dropped.md)).

@@ -42,3 +42,5 @@ outlasts some disks. All fail without the fix. `TestR19_` in `internal/stores/pa
 A lease from each cell's leader would be cheaper, but outlives the disks. Comparing counts of slots, as the audit does, passes a shard
 that lacks a live slot and still has dead ones. Reading the table of every thinned shard failed the test that a commit
 reads only what changed, so a count is trusted for shards that came with their pack.
+
+**Attacked.** Backups were made while up to eight disks of a cell were empty or old, on one cell and on two, and then read from each site with two more nodes of each cell down. It held.

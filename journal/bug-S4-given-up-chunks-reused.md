@@ -24,3 +24,5 @@ holds it up by stopping three of the twin's nodes. Its assertions are the same.
 
 ## Cost
 Commands of the pack directory have version 2. While a cell has missing slots, each catalog scans its refsets about once a minute, for a thirtieth of the time at most.
+
+**Attacked.** Erased data was backed up again between rollbacks and repairs. It held. With the lost disks' nodes dead and not emptied, repair never gave dead chunks up: [S18](bug-S18-silent-nodes-held-up-repair.md).

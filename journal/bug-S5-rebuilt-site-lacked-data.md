@@ -19,4 +19,6 @@ A pull registered unreadable slots as reclaimed, or registered nothing. The only
 `internal/stores/repair`. All fail without the fix.
 
 ## Cost
-A backfill ends only when every catalog has answered, at either site. A pack that 0.4.0 copied in part stays so, and `status` does not show it, until the first `check`.
+A backfill ends only when every catalog has answered, at either site.
+
+**Attacked.** A pack that 0.4.0 copied in part passed for healthy ([S20](bug-S20-lacks-that-passed-for-healthy.md)), and a rebuilt cell dropped its own last shards ([D33](bug-D33-rebuilt-cell-dropped-last-shards.md)).

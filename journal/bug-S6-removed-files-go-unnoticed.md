@@ -18,3 +18,5 @@ first appends it to a file of the right name. If that fails it runs on, serves i
 `TestNothingIsAppendedToASegmentThatHasBeenRemoved`. The first fails without the fix; the others test its parts.
 
 **Cost.** Two `stat` calls for each sync.
+
+**Attacked.** A file that is cut short, and not removed, went unnoticed: [S20](bug-S20-lacks-that-passed-for-healthy.md).

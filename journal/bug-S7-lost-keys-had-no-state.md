@@ -25,3 +25,6 @@ Any failure to read a key was "unavailable". A cell's figures counted only shard
 
 ## Cost
 A new table in the catalog, and five bytes in each record. With the master secret, old log files can confirm a guess at an erased backup's name, wrongly once in 65,535. A leader's report asks each node one more question, and waits half a second at most.
+
+**Attacked.** Backups, quotas, locks, cases, `gc`, `check` and replacements were tried beside a lost key. `find` stopped at it, and now lists the rest and exits 1 (`TestR21_FindGoesOnPastALostBackup`).
+A leaving node with a shard of it stayed with no reason given; `status` now names the way out (`TestR21_ANodeWithAShardOfALostKeyLeavesOnTheOperatorsWord`).

@@ -18,3 +18,5 @@ A plain `check` reads the data of a marked backup that looks whole, and takes th
 
 ## Cost
 While any backup is marked, each new leader runs a check. A backup whose tree holds a wrong key is read whole by each.
+
+**Attacked.** The same commands as for [S7](bug-S7-lost-keys-had-no-state.md) were tried beside lost chunks. Only `find` was held up, and is mended there.

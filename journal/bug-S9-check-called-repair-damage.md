@@ -17,3 +17,5 @@ Mending fails as unavailable for a chunk that is absent here and sound at the tw
 
 ## Cost
 Damaged chunks are read twice more.
+
+**Attacked.** `check --read-data` ran beside a loss, after replacements and after power cuts. It named only what was lost.

@@ -213,8 +213,8 @@ func (n *node) openCatalog() (err error) {
 	})
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Retention: keeper, Packs: n.repair,
-		SpaceIsLow: n.packs.SpaceIsLow,
-		FS:         n.host.FS, Dir: n.dir("marks"),
+		SpaceIsLow: n.packs.SpaceIsLow, NoteUnkept: n.rebuild.NoteUnkept,
+		FS: n.host.FS, Dir: n.dir("marks"),
 	})
 	if err != nil {
 		return err

@@ -4,10 +4,16 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
 
-const keysDir = "keys"
+const (
+	keysDir = "keys"
+	// keyNote, in the data folder, names the folder in a key_dir that the node last used.
+	keyNote         = "key-dir"
+	maxKeyNoteBytes = 4 << 10
+)
 
 // keyDir names the cluster and the node, since a host's nodes share its key_dir.
 func (n *node) keyDir() string {
@@ -18,11 +24,19 @@ func (n *node) keyDir() string {
 }
 
 func (n *node) placeKeys() error {
+	noted, _ := n.readSmall(keyNote, maxKeyNoteBytes) // without it the node has nothing to go by
+	if former := string(noted); former != "" && keys.KeptIn(n.host.FS, former) && !keys.KeptIn(n.host.FS, n.keyDir()) {
+		return vault.Errorf(vault.Invalid, "its key shards are in %s, where no erasure would reach them: set key_dir to %s again, or move them to %s",
+			former, filepath.Dir(former), n.keyDir())
+	}
 	copiedBy, err := keys.Place{
 		FS: n.host.FS, Dir: n.keyDir(), Former: n.dir(keysDir), AcceptCopies: n.config.AcceptCopyOnWrite || n.config.Dev,
 	}.Prepare()
 	if copiedBy != "" {
 		n.warnInStatus("keys are on " + copiedBy + ", which keeps erased ones on the disk: give a key_dir on ext4 or XFS")
+	}
+	if err == nil && n.config.KeyDir != "" && string(noted) != n.keyDir() {
+		n.writeSmall(keyNote, []byte(n.keyDir()))
 	}
 	return err
 }

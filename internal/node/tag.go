@@ -20,15 +20,18 @@ const (
 	ownerLine = "Node %d\n"
 )
 
-func (n *node) readTag() ([]byte, error) {
-	file, err := n.host.FS.Open(n.dir(config.DataTagName))
+func (n *node) readTag() ([]byte, error) { return n.readSmall(config.DataTagName, maxTagBytes) }
+
+// readSmall returns the start of a file in the data folder, or nil if there is none.
+func (n *node) readSmall(name string, most int64) ([]byte, error) {
+	file, err := n.host.FS.Open(n.dir(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	tag, err := io.ReadAll(io.LimitReader(file, maxTagBytes))
-	return tag, errors.Join(err, file.Close())
+	raw, err := io.ReadAll(io.LimitReader(file, most))
+	return raw, errors.Join(err, file.Close())
 }
 
 // checkTag refuses a data folder that names another cluster or node. Where the tag is missing or
@@ -54,18 +57,23 @@ func (n *node) checkTag() error {
 }
 
 // tagDataFolder says whose the folder is, and marks it, and so any copy of it, as one that backups skip.
-// A disk too full for that must not keep the node from serving.
 func (n *node) tagDataFolder() error {
-	path, tag := n.dir(config.DataTagName), fmt.Appendf(config.DataTag(n.config.Map), ownerLine, n.config.ID)
-	if has, err := n.readTag(); err != nil || bytes.Equal(has, tag) {
-		return err
+	tag := fmt.Appendf(config.DataTag(n.config.Map), ownerLine, n.config.ID)
+	has, err := n.readTag()
+	if err == nil && !bytes.Equal(has, tag) {
+		n.writeSmall(config.DataTagName, tag)
 	}
+	return err
+}
+
+// writeSmall replaces a file in the data folder. A disk too full for that must not keep the node from serving.
+func (n *node) writeSmall(name string, content []byte) {
+	path := n.dir(name)
 	file, err := n.host.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = folder.Replace(n.host.FS, file, path+".new", path, tag)
+		err = folder.Replace(n.host.FS, file, path+".new", path, content)
 	}
 	if err != nil {
-		n.logger.Warn("the data folder could not be tagged", "error", err)
+		n.logger.Warn("a note in the data folder could not be written", "file", name, "error", err)
 	}
-	return nil
 }

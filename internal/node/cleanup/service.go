@@ -43,6 +43,8 @@ type Config struct {
 		Compact(context.Context) error
 		AnnounceDuplicates(context.Context) error
 	}
+	// NoteUnkept, if set, is called when a root reaches a slot that this cell does not keep.
+	NoteUnkept func(context.Context) error
 	// SpaceIsLow, if set, says when leftovers are not to be spared.
 	SpaceIsLow func() bool
 }

@@ -135,3 +135,15 @@ func (s *Service) accountForPacks(ctx context.Context) error {
 		return s.packs.Account(ctx, id, refs[id])
 	})
 }
+
+// NoteUnkept starts a backfill if backups reach slots that the cell does not keep, whatever the cause.
+func (s *Service) NoteUnkept(ctx context.Context) error {
+	if !s.Whole() {
+		return nil
+	}
+	refs, err := s.unkept(ctx)
+	if len(refs) == 0 {
+		return err
+	}
+	return s.noteIncomplete(ctx)
+}

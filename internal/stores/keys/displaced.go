@@ -54,3 +54,11 @@ func (f *slotFile) putBack() error {
 	}
 	return errors.Join(appendSlots(file, f.file), file.Close(), folder.Sync(f.fs, f.dir))
 }
+
+// cutShort reports whether the file has lost slots since it was last read.
+func (f *slotFile) cutShort() bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	info, err := f.file.Stat()
+	return err == nil && (info.Size()+SlotSize-1)/SlotSize < int64(len(f.links))
+}

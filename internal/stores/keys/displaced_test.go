@@ -50,3 +50,14 @@ func TestSlotsThatLoseTheirNameArePutBackAndStopTheNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileOfSlotsThatIsCutShortIsNoticed(t *testing.T) {
+	f := openSlots(t, vfs.Default, t.TempDir())
+	_, err := f.store([]Slot{{Backup: vault.BackupID{1}, Secret: 1}})
+	require.NoError(t, err)
+	require.False(t, f.cutShort())
+	require.NoError(t, os.Truncate(f.path(), SlotSize/2))
+	require.True(t, f.cutShort())
+	require.NoError(t, f.load())
+	require.False(t, f.cutShort())
+}

@@ -37,6 +37,12 @@ type overwriting struct {
 	untilNew bool
 }
 
+// KeptIn reports whether a folder has a file of slots.
+func KeptIn(disk vfs.FS, dir string) bool {
+	_, err := disk.Stat(disk.PathJoin(dir, slotFileName))
+	return err == nil
+}
+
 // Prepare makes the slot file one that is overwritten in place (R14). Where that cannot be had, it refuses
 // a node that has no slot file yet, and otherwise returns the file system's name. Call it before New.
 func (p Place) Prepare() (copiedBy string, err error) {
@@ -117,7 +123,7 @@ func (p Place) moveInto(file vfs.File, path string) (err error) {
 	if err := source.Sync(); err != nil {
 		return err
 	}
-	return p.FS.Remove(path)
+	return errors.Join(p.FS.Remove(path), folder.Sync(p.FS, p.FS.PathDir(path)))
 }
 
 // appendSlots adds all of one slot file to the end of another, durably.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -106,5 +107,25 @@ func TestEarlierReleasesRefuseAFolderFromItsFirstStart(t *testing.T) {
 		segment, found := strings.CutPrefix(start("/data/cell/log/0000000000000001.log"), "LVLG")
 		require.True(t, found)
 		require.Greater(t, segment[0], byte(1))
+	})
+}
+
+func TestR14_AConfigThatLosesItsKeyDirIsRefused(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		m := s.Machines[0]
+		keepKeysApart(s, s.Machines[:1])
+		s.Halt(s.Machines[:1])
+		for _, dir := range []string{"", "/other-keys"} {
+			m.Config.KeyDir = dir
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			err := node.RunOn(ctx, m.Config, node.Host{FS: m.Disk, Network: new(testnet.Memory), Logger: slog.New(slog.DiscardHandler)})
+			cancel()
+			require.ErrorContains(t, err, "set key_dir to "+apartKeyDir)
+		}
+		require.NoError(t, m.Disk.RemoveAll("/other-keys"))
+		_, err := vfs.Clone(m.Disk, m.Disk, apartKeyDir, "/other-keys", vfs.CloneSync)
+		require.NoError(t, err)
+		s.Boot(s.Machines[:1])
+		s.Healthy()
 	})
 }

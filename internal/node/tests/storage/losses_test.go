@@ -103,23 +103,40 @@ func TestR21_ARebuiltSiteFetchesWhatItsTwinCouldNotGiveAtFirst(t *testing.T) {
 	}
 }
 
-// Release 0.4.0 registered as reclaimed the chunks that it could not copy.
+// saveInPart makes a backup of which west does not keep two chunks of each pack. Release 0.4.0 registered as reclaimed those that it could not copy.
+func saveInPart(s *nodetest.Steered) client.BackupID {
+	id, west := s.SaveVictim("first").ID, s.Site(1)[0]
+	time.Sleep(time.Second)
+	sweep := &packdir.Sweep{}
+	s.View(west, func(r rsm.Reader) {
+		sweep.Cycle = uint64(packdir.Cycle(r))
+		for p := range packdir.All(r) {
+			sweep.Packs = append(sweep.Packs, &packdir.Unmarked{Pack: p.Id, Slots: packdir.EncodeSlots(p.AllSlots().And([]uint64{6}))})
+		}
+	})
+	for range 2 {
+		sweep.Cycle++
+		sweep.Last = true
+		propose(s, west, rsm.Packdir, (&packdir.Command{Sweep: sweep}).Encode())
+	}
+	return id
+}
+
+func TestR21_CleanupFindsChunksThatABackupReachesAndTheSiteDoesNotKeep(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := saveInPart(s)
+		s.Halt(s.Machines)
+		s.Boot(s.Machines)
+		time.Sleep(nodetest.SettleTime)
+		s.Healthy()
+		s.Halt(s.Site(0))
+		s.RestoresVictim("west", id)
+	})
+}
+
 func TestR21_ACheckFetchesChunksThatABackupReachesAndTheSiteDoesNotKeep(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		id, west := s.SaveVictim("first").ID, s.Site(1)[0]
-		time.Sleep(time.Second)
-		sweep := &packdir.Sweep{}
-		s.View(west, func(r rsm.Reader) {
-			sweep.Cycle = uint64(packdir.Cycle(r))
-			for p := range packdir.All(r) {
-				sweep.Packs = append(sweep.Packs, &packdir.Unmarked{Pack: p.Id, Slots: packdir.EncodeSlots(p.AllSlots().And([]uint64{6}))})
-			}
-		})
-		for range 2 {
-			sweep.Cycle++
-			sweep.Last = true
-			propose(s, west, rsm.Packdir, (&packdir.Command{Sweep: sweep}).Encode())
-		}
+		id := saveInPart(s)
 		time.Sleep(time.Minute)
 		require.Zero(t, s.Damaged(false))
 		s.Healthy()
