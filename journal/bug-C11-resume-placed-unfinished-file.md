@@ -12,4 +12,4 @@ Fixed. The staging keeps only what the present try has finished.
 
 **Cost.** One listing for each staged folder. Discarding the whole staging after a gap was not taken, since it would fetch everything again.
 
-**Attacked.** By over 200 restores that were killed or interrupted in the seeded runs, and then resumed. It held.
+**Attacked.** It held for over 200 restores that were killed or interrupted in the seeded runs. A staged file that another program had changed got through: see [C40](bug-C40-resume-kept-foreign-bytes.md).

@@ -16,10 +16,10 @@ const (
 // lifeSigns has systemd put off its time limit, so that it ends a backup that hangs and none that is only long.
 type lifeSigns struct{ last time.Time }
 
-// give does nothing unless systemd listens. See sd_notify(3).
+// give does nothing unless the unit asks: the socket may be that of a database which runs backups. See sd_notify(3).
 func (l *lifeSigns) give() {
 	socket := os.Getenv("NOTIFY_SOCKET")
-	if socket == "" || time.Since(l.last) < lifeSignsEvery {
+	if socket == "" || os.Getenv("LOCKVAULT_NOTIFY") == "" || time.Since(l.last) < lifeSignsEvery {
 		return
 	}
 	l.last = time.Now()

@@ -79,7 +79,7 @@ func TestABackupThatGetsOnHasSystemdPutOffItsTimeLimit(t *testing.T) {
 	require.NoError(t, err)
 	defer manager.Close()
 	command := c.Command("backup", folder, "--source", "s")
-	command.Env = append(command.Environ(), "NOTIFY_SOCKET="+socket)
+	command.Env = append(command.Environ(), "NOTIFY_SOCKET="+socket, "LOCKVAULT_NOTIFY=1")
 	require.NoError(t, command.Run())
 	require.NoError(t, manager.SetReadDeadline(time.Now().Add(time.Minute)))
 	message := make([]byte, 100)

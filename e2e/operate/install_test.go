@@ -158,7 +158,7 @@ func TestDebianPackage(t *testing.T) {
 	unit, err = os.ReadFile(filepath.Join(root, "lib/systemd/system/lockvault-backup.service"))
 	require.NoError(t, err)
 	require.Regexp(t, `\nExecStart=.* --exclude /etc/lockvault `, string(unit))
-	for _, line := range []string{"StartLimitIntervalSec=0", "TimeoutStartSec=6h", "NotifyAccess=all"} {
+	for _, line := range []string{"StartLimitIntervalSec=0", "TimeoutStartSec=6h", "NotifyAccess=all", "Environment=LOCKVAULT_NOTIFY=1"} {
 		require.Contains(t, string(unit), "\n"+line+"\n", "neither failures nor a hang may cost the next night's backup")
 	}
 	require.FileExists(t, filepath.Join(root, "lib/systemd/system/lockvault-backup.timer"))

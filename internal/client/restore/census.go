@@ -3,6 +3,8 @@ package restore
 import (
 	"errors"
 	"fmt"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 // Only what this try has finished is placed, and all of that.
@@ -19,12 +21,31 @@ func (s *stager) listEarlier(folder *node) error {
 	return err
 }
 
-// claim lets an entry build on what an earlier try has staged under just its name.
-func (s *stager) claim(n *node) {
-	if s.resuming && s.make(n.parent) == nil && n.parent.unclaimed[n.name] {
-		delete(n.parent.unclaimed, n.name)
-		n.earlier, n.staged = true, s.staged.of(n.entry.Path)
+// claim lets an entry build on what an earlier try has staged under just its name: a folder, or a file that
+// the survey has passed. Anything else goes. It may have been in place for a while, and changed there.
+func (s *stager) claim(n *node) error {
+	if !s.resuming || s.make(n.parent) != nil || !n.parent.unclaimed[n.name] {
+		return nil
 	}
+	delete(n.parent.unclaimed, n.name)
+	if n.entry.Kind == tree.Dir {
+		found, err := n.parent.handle.stat(n.name)
+		n.earlier = err == nil && found.isDir()
+	} else {
+		n.staged = s.staged.of(n.entry.Path)
+		n.earlier = n.staged.whole || len(n.staged.runs) > 0
+	}
+	if n.earlier {
+		return nil
+	}
+	return s.dropEarlier(n.parent, n.name)
+}
+
+func (s *stager) dropEarlier(folder *node, name string) error {
+	if err := removeAll(folder.handle, name); err != nil {
+		return fmt.Errorf("remove what an earlier try has staged in %q: %w", folder.entry.Path, err)
+	}
+	return nil
 }
 
 // dropUnclaimed removes what an earlier try has left in a folder, and this one has not checked.
@@ -33,8 +54,8 @@ func (s *stager) dropUnclaimed(folder *node) error {
 		if name == s.prefix { // the links are in use to the end
 			continue
 		}
-		if err := removeAll(folder.handle, name); err != nil {
-			return fmt.Errorf("remove what an earlier try has staged in %q: %w", folder.entry.Path, err)
+		if err := s.dropEarlier(folder, name); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -103,8 +103,13 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *handle) bool {
 	names, err := self.xattrNames()
 	xattrs, _ := j.owners.xattrs(e)
 	lacksSome := j.snapshot.Backup.Incomplete && e.Kind == tree.File && e.ChangeTime.Equal(tree.LacksAttributes)
-	return err == nil && (lacksSome || !slices.ContainsFunc(names, func(name string) bool { return xattrIndex(e, name) < 0 })) &&
+	return err == nil && (lacksSome || !hasOthers(names, e)) &&
 		!slices.ContainsFunc(xattrs, func(x tree.Xattr) bool { return !self.hasXattr(x) })
+}
+
+// hasOthers reports whether some of the attributes with these names are not the entry's.
+func hasOthers(names []string, e *tree.Entry) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return xattrIndex(e, name) < 0 })
 }
 
 func xattrIndex(e *tree.Entry, name string) int {

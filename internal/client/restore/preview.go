@@ -38,7 +38,7 @@ func (j *job) preview(path string) (err error) {
 			return nil
 		}
 		if in := t.in; in.folder != nil && in.parent != nil && in.found.startsVolume(in.parent.found) {
-			if why := in.folder.mayChange(in.found); why != nil { // it needs a staging of its own, whatever is in it
+			if why := j.foresee(*in.folder, in.found); why != nil { // it needs a staging of its own, whatever is in it
 				missed = in.entry.Path
 				return j.miss(missed, why)
 			}
@@ -49,10 +49,21 @@ func (j *job) preview(path string) (err error) {
 		}
 		return err
 	})
-	if err != nil || !j.Delete || !j.merging {
-		return err
+	if err == nil && j.Delete && j.merging {
+		err = (&pruner{j}).run()
 	}
-	return (&pruner{j}).run()
+	if err == nil && j.readOnly != nil {
+		err = j.miss("", fmt.Errorf("nothing would change, since the destination may not be written to: %v", j.readOnly))
+	}
+	return err
+}
+
+// foresee says why a real run could not change a folder. If it could change none, the list is of what it would do otherwise.
+func (j *job) foresee(folder handle, found status) error {
+	if j.readOnly != nil {
+		return nil
+	}
+	return folder.mayChange(found)
 }
 
 func (j *job) previewMirror() (*mirror, error) {
@@ -63,9 +74,7 @@ func (j *job) previewMirror() (*mirror, error) {
 	if j.merging = true; !j.Overwrite && !isBlank(j.root, j.before, names) {
 		return nil, ErrNotEmpty
 	}
-	if err := j.root.mayChange(j.before); err != nil {
-		return nil, fmt.Errorf("make the staging folder: %w", err)
-	}
+	j.readOnly = j.root.mayChange(j.before)
 	return newMirror(j.root, j.before), j.survey()
 }
 
@@ -86,7 +95,7 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 		why = j.obstacle(*t.in.folder, t.name, e.Path, t.status, folder)
 	}
 	if why == nil && !stays && t.in.folder != nil {
-		why = t.in.folder.mayChange(t.in.found)
+		why = j.foresee(*t.in.folder, t.in.found)
 	}
 	if why != nil {
 		return why, nil

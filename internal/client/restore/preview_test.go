@@ -49,6 +49,13 @@ func TestADryRunForeseesWhatCannotBeChanged(t *testing.T) {
 	told, err = g.rollBack(t, g.save(folder("fixed", 0o755), g.file("fixed/f", nil)), dest, client.RestoreOptions{Overwrite: true})
 	require.Error(t, err)
 	require.Equal(t, []string{"miss fixed"}, told)
+
+	told = nil
+	_, err = g.client("").Restore(t.Context(), g.save(g.file("f", nil)), dest+"/fixed", client.RestoreOptions{DryRun: true, Changed: func(_ client.Action, path string) {
+		told = append(told, path)
+	}})
+	require.ErrorContains(t, err, "may not be written to")
+	require.Contains(t, told, "f")
 }
 
 func TestAFolderWithASocketDoesNotGiveWay(t *testing.T) {

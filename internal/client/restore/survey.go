@@ -33,7 +33,9 @@ func keyOf(path string) pathKey {
 // match is what a file on disk has in common with the backup's.
 type match struct {
 	whole bool
-	runs  []run // otherwise: in order
+	// longer says that it goes on past the backup's.
+	longer bool
+	runs   []run // unless whole: in order
 	// kept is the change time of a file that is right in every way, and stays as it is.
 	kept int64
 }
@@ -68,9 +70,12 @@ type comparison struct {
 	found status
 	into  matches
 	keep  bool // if its content is right
+	// staged marks a file that is to be completed where it lies. Only chunks would be written, and to all its names.
+	staged bool
 
 	runs    []run
 	differs atomic.Bool
+	filled  atomic.Bool // it has data where the backup has a hole
 	waiting atomic.Int32
 }
 
@@ -116,10 +121,16 @@ func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 func (s *surveyor) findStaged(e *tree.Entry, staged *mirror, present *level) {
 	t, _ := staged.visit(e) // only a left can fail
 	switch {
-	case e.Kind == tree.File && t.err == nil && t.kind == tree.File:
-		if file, err := t.in.folder.openFile(t.name); err == nil {
-			s.compare(&comparison{entry: e, file: file, found: t.status, into: s.staged})
+	case e.Kind == tree.File && t.err == nil && t.kind == tree.File && (e.Linked || t.links <= 1):
+		file, err := t.in.folder.openFile(t.name)
+		if err != nil {
+			return
 		}
+		if names, err := file.xattrNames(); err != nil || hasOthers(names, e) {
+			_ = file.close()
+			return
+		}
+		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.staged, staged: true})
 	case e.Kind == tree.Dir && e.Path != "" && s.merging && present.folder != nil && present.found.startsVolume(present.parent.found):
 		staged.at.folder = nil // it only marks the place
 		if found, err := present.folder.stat(s.name); err == nil && found.private() {
@@ -156,10 +167,14 @@ func (s *surveyor) start(c *comparison, piece []tree.Extent, offset int64) {
 		defer buffers.Put(buffer)
 		var runs []run
 		for i := range piece {
-			if extent := &piece[i]; s.holds(c.file, extent, offset, buffer) {
+			extent := piece[i]
+			if extent.IsHole() {
+				extent.Length = min(extent.Length, c.found.size-offset)
+			}
+			if s.holds(c.file, &extent, offset, buffer) {
 				runs = extend(runs, offset, extent.Length)
-			} else {
-				c.differs.Store(true)
+			} else if c.differs.Store(true); extent.IsHole() {
+				c.filled.Store(true)
 			}
 			offset += piece[i].Length
 		}
@@ -187,7 +202,10 @@ func (s *surveyor) holds(file handle, extent *tree.Extent, offset int64, buffer 
 }
 
 func (s *surveyor) conclude(c *comparison) error {
-	m := match{whole: !c.differs.Load()}
+	m := match{whole: !c.differs.Load(), longer: c.found.size > c.entry.Size}
+	if !m.whole && c.staged && (c.filled.Load() || c.found.links > 1) {
+		return c.file.close()
+	}
 	if !m.whole {
 		m.runs = c.runs
 		slices.SortFunc(m.runs, func(a, b run) int { return cmp.Compare(a.offset, b.offset) })
