@@ -195,9 +195,12 @@ func reviewed(ctx context.Context, c *client.Client, of *client.Case, found []*c
 }
 
 func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) error {
-	of, found, err := surelyFound(ctx, c, of)
+	searched, found, err := surelyFound(ctx, c, of)
 	if err == nil {
-		of, err = reviewed(ctx, c, of, found)
+		of, err = reviewed(ctx, c, searched, found)
+	}
+	if err == nil && of.KnowsMoreThan(searched) {
+		found, err = findings(ctx, c, of)
 	}
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ const (
 	// progressLife is how long a client may pause between two steps.
 	progressLife = time.Hour
 	uploadsPoll  = 250 * time.Millisecond
-	// reviewEvery is how often a retained case is searched again, since a new backup may hold its paths, or a lock be extended.
+	// reviewEvery is how often a retained case is searched again from the start: a backup that a cell has copied from its twin may hold its paths.
 	reviewEvery = 24 * time.Hour
 	reviewsPoll = time.Hour
 )

@@ -62,7 +62,7 @@ func (s *service) registerStanding() {
 	}
 }
 
-// standing returns this home's share of a case, after one more page at most. It has passed if more would change nothing.
+// standing returns this home's share of a case, after one more page at most. It has passed if more would change nothing, or it has new names.
 func (f follower) standing(ctx context.Context, _ *vault.Identity, request *StandingRequest) (*Share, error) {
 	search := request.Search.CloneVT()
 	if search == nil {
@@ -103,18 +103,22 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 	} else if len(fresh) > 0 {
 		next.after = fresh[len(fresh)-1].Position()
 	}
-	found, err := f.holdersAmong(ctx, append(unsure, fresh...), in, search)
+	found, links, err := f.holdersAmong(ctx, append(unsure, fresh...), in, search)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(next.holders, found)
-	f.trails.Add(key, next)
 	share = f.judge(next.holders)
-	share.Passed = more == nil || share.Due+share.Held > 0
+	if share.Links = without(links, nil); len(links) == 0 { // else the next look must find them too, unless the case has them by then
+		f.trails.Add(key, next)
+	}
+	share.Passed = more == nil || share.Due+share.Held > 0 || len(share.Links) > 0
 	return share, nil
 }
 
-func (s *service) holdersAmong(ctx context.Context, backups []*catalog.Backup, in scope, search *api.SearchRequest) (map[vault.BackupID]bool, error) {
+func (s *service) holdersAmong(
+	ctx context.Context, backups []*catalog.Backup, in scope, search *api.SearchRequest,
+) (holders map[vault.BackupID]bool, links []*api.Link, _ error) {
 	findings := make([]*api.Finding, len(backups))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(searchedAtOnce)
@@ -125,15 +129,16 @@ func (s *service) holdersAmong(ctx context.Context, backups []*catalog.Backup, i
 		}))
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	holders := map[vault.BackupID]bool{}
+	holders = map[vault.BackupID]bool{}
 	for i, finding := range findings {
-		if finding != nil {
+		if finding != nil && !finding.OnlyLinks {
 			holders[backups[i].ID()] = finding.Unreadable == ""
 		}
+		links = append(links, finding.GetLinks()...)
 	}
-	return holders, nil
+	return holders, links, nil
 }
 
 // judge leaves it to the reader to see that the first lock's date has passed.
@@ -161,7 +166,7 @@ func (s *service) retainedUntil(ctx context.Context, reference string) (int64, e
 	if err != nil || c.Closed != 0 {
 		return 0, err
 	}
-	request := &StandingRequest{Reference: reference, Search: &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources}}
+	request := &StandingRequest{Reference: reference, Search: &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources, Names: true}}
 	var group errgroup.Group
 	var mu sync.Mutex
 	all := new(Share)
@@ -180,11 +185,17 @@ func (s *service) retainedUntil(ctx context.Context, reference string) (int64, e
 				mu.Lock()
 				defer mu.Unlock()
 				all.add(share)
+				all.Links = append(all.Links, share.Links...)
 				return nil
 			})
 		}
 	}
-	if err := group.Wait(); all.Due+all.Held == 0 {
+	if err = group.Wait(); err == nil && len(all.Links) > 0 {
+		if err = s.learn(ctx, c, all.Links); err == nil {
+			return s.retainedUntil(ctx, reference)
+		}
+	}
+	if all.Due+all.Held == 0 {
 		return all.FirstLockEnds, err
 	}
 	return 0, nil

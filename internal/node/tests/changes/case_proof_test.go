@@ -149,6 +149,20 @@ func TestABackupThatMayHoldARelativePathUnderAnotherTopKeepsTheCaseOpen(t *testi
 	})
 }
 
+func TestACaseIsNotRetainedWhileALaterHardLinkIsDue(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "patients/9/chart", "etc/hosts")
+		locked := client.BackupOptions{Source: "s", Lock: client.Span{Duration: time.Hour}}
+		o.Save(client.Paths(c.top), locked)
+		require.Equal(o, "retained", o.Opened("DSR", c.at("patients/9")).State())
+		require.NoError(o, os.Link(c.at("patients/9/chart"), c.at("etc/chart")))
+		c.backUp("s", "etc")
+		o.Save(client.Paths(c.top), locked)
+		e := reportAt(o, "west").Erasures[0]
+		require.Equal(o, []any{"overdue", false}, []any{e.State, e.Unchecked})
+	})
+}
+
 func TestARedactionOfASymlinkLeavesWhatItPointsTo(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o, "templates/letter", "patients/9/chart")
