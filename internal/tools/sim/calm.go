@@ -106,7 +106,10 @@ func (w *world) untidy(all states) error {
 				delete(holders.up, b.ID())
 			}
 			for id := range holders.up {
-				return fmt.Errorf("%v keeps a secret of %v, which is no backup", c, id)
+				// Only a log's word destroys a shard (R14). An upload that was lost with a log, before the twin heard of it, has none.
+				if c.era.Load() == 0 || c.heardOf(id) || w.cells[c.site.Other()][c.id].heardOf(id) {
+					return fmt.Errorf("%v keeps a secret of %v, which is no backup", c, id)
+				}
 			}
 			kept += int(packdir.Sum(state).Chunks)
 		}

@@ -150,10 +150,11 @@ func (s *striker) putBack(at vault.Site, disks *past) {
 		})
 	}
 	s.harass(at)
+	s.maybeJustSaved()
 	s.awaitOpen(at)
 	s.note("site %d serves again", at)
 	s.awaitCurrent(machines)
-	s.keep(history.Loss("old disks", int(at)+1, disks.began, lostAt, time.Since(s.origin)))
+	s.Record(history.Loss("old disks", int(at)+1, disks.began, lostAt, time.Since(s.origin)))
 }
 
 func (w *world) switchOff(machines []*machine) {
@@ -214,6 +215,13 @@ func (w *world) proveAll(machines []*machine) {
 		if p := m.serving(); p != nil {
 			go p.prove()
 		}
+	}
+}
+
+// maybeJustSaved demands the first backup that a site takes as it catches up.
+func (s *striker) maybeJustSaved() {
+	if s.r.IntN(2) == 0 {
+		s.JustSaved(s.within(6 * time.Second))
 	}
 }
 

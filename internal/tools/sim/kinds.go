@@ -6,13 +6,17 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/bench/history"
 )
 
 // kindOfFault is a wider fault, of which a run may have one besides the ordinary.
 type kindOfFault struct {
 	strike    func(*striker, vault.Site)
+	adjust    func(*plan)
 	lasts     time.Duration // the storm, if longer than usual
 	keysApart bool          // nodes have a key_dir, which never goes back
+	witnesses bool          // it demands backups that have just been saved
+	mild      bool          // no client may get an error
 }
 
 var kinds map[string]kindOfFault
@@ -20,16 +24,59 @@ var kinds map[string]kindOfFault
 // The faults make nodes, which depends on the kind.
 func init() {
 	kinds = map[string]kindOfFault{
+		"mild":      {strike: (*striker).oneAtATime, adjust: calmWeather, mild: true},
 		"split":     {strike: (*striker).splitCells},
-		"some":      {strike: (*striker).someDisks},
-		"alone":     {strike: (*striker).someDisksAlone},
-		"forward":   {strike: (*striker).backAndForward, lasts: 2 * stormFor},
-		"keys":      {strike: (*striker).backAndForward, keysApart: true},
-		"turns":     {strike: (*striker).sitesInTurn, lasts: 2 * stormFor},
+		"cuts":      {strike: (*striker).cutLinks, adjust: stewardsOfTwoCells, lasts: 2 * stormFor},
+		"short":     {strike: (*striker).loseCells, adjust: func(p *plan) { p.cellCount = 2 }, witnesses: true},
+		"some":      {strike: (*striker).someDisks, witnesses: true},
+		"alone":     {strike: (*striker).someDisksAlone, witnesses: true},
+		"settings":  {strike: (*striker).someDisksAlone, adjust: stewardsOfTwoCells, witnesses: true},
+		"forward":   {strike: (*striker).backAndForward, lasts: 2 * stormFor, witnesses: true},
+		"keys":      {strike: (*striker).backAndForward, keysApart: true, witnesses: true},
+		"turns":     {strike: (*striker).sitesInTurn, lasts: 2 * stormFor, witnesses: true},
 		"unmounted": {strike: (*striker).unmount, keysApart: true},
 		"reshape":   {strike: (*striker).reshapeUnderFaults},
-		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor},
-		"replace":   {strike: (*striker).replace},
+		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor, witnesses: true},
+		"replace":   {strike: (*striker).replace, witnesses: true},
+	}
+}
+
+func calmWeather(p *plan) {
+	p.lost, p.late, p.stalled, p.death, p.slow, p.officer = 0, 0, 0, 0, "", false
+}
+
+func stewardsOfTwoCells(p *plan) {
+	p.cellCount, p.packCell = 2, false
+	p.people, p.nightly, p.churn, p.stewards, p.pause, p.cleanupGap = 2, 0, 0, 4, 200*time.Millisecond, time.Second
+}
+
+// oneAtATime crashes or pauses one node, often a leader, and lets the cluster heal before the next.
+func (s *striker) oneAtATime(vault.Site) {
+	began := time.Since(s.origin)
+	for pace.Sleep(s.stop, s.within(time.Second)) {
+		c, lasts := pick(s.r, s.cells[s.r.IntN(vault.Sites)]...), s.lasts()
+		one, how := pick(s.r, c.leader(), pick(s.r, c.machines...)), pick(s.r, "crashes", "is paused")
+		if s.note("%v %s, for %v", one, how, lasts); how == "crashes" {
+			s.crash(lasts, one)
+		} else {
+			s.pauseFor(lasts, []*machine{one})
+		}
+		s.count("faults: one node " + how)
+		time.Sleep(lasts)
+		s.awaitHealth()
+	}
+	s.Record(history.Mild("one node at a time", began, time.Since(s.origin)))
+}
+
+// loseCells switches a cell off, or most of one, and demands the backups that are saved without it.
+func (s *striker) loseCells(vault.Site) {
+	for s.dealFor(s.within(3 * time.Second)); s.stop.Err() == nil && !s.failed(); s.dealFor(s.within(time.Second)) {
+		lost := s.shuffled(pick(s.r, s.cells[s.r.IntN(vault.Sites)]...).machines)[:pick(s.r, 2, 3, 5, 8, 8)]
+		s.count("faults: a cell is short of nodes")
+		s.note("switched off: %v", lost)
+		s.switchOff(lost)
+		s.JustSaved(5 * time.Second)
+		s.switchOn(lost)
 	}
 }
 
@@ -51,15 +98,10 @@ func (s *striker) splitCells(vault.Site) {
 		case "paused":
 			s.pauseFor(lasts, some)
 		default:
-			for _, m := range some {
-				s.until(&m.apartUntil, lasts)
-			}
+			s.cutFor(lasts, link{from: some, to: except(s.site(c.site), some...)})
 		}
 		s.count("faults: nodes are " + how)
 		s.note("%s: %v, for %v", how, some, lasts)
-	}
-	for _, m := range s.machines {
-		m.apartUntil.Store(0)
 	}
 }
 
@@ -89,6 +131,9 @@ func (s *striker) sitesInTurn(at vault.Site) {
 	for s.dealFor(s.within(2 * time.Second)); !s.failed(); at = at.Other() {
 		if s.putBack(at, &disks[at]); !s.awaitHealth() {
 			return
+		}
+		if s.r.IntN(3) == 0 {
+			s.AllSaved()
 		}
 	}
 }

@@ -68,6 +68,7 @@ func (p *process) observe(machine rsm.Machine, apply rsm.Apply) rsm.Apply {
 		noting := &notingWriter{Writer: store}
 		result, err := apply(noting, at, command)
 		p.count("commands")
+		p.cell.remember(bytes.Clone(command))
 		p.note("%v logs %d: %v: %v", p.cell, at.Index, described{machine, bytes.Clone(command)}, err)
 		if err != nil && noting.wrote {
 			p.fail(history.TrueAnswers, "%v changed its state for a command that it refused: %v", p.cell, err)

@@ -81,9 +81,10 @@ func (s *striker) replace(at vault.Site) {
 		s.start(s.machines...)
 		s.proveAll(s.site(at))
 		s.harass(at)
+		s.maybeJustSaved()
 		s.awaitOpen(at)
 	}
-	s.keep(history.Loss("replaced", int(at)+1, lostAt, lostAt, time.Since(s.origin)))
+	s.Record(history.Loss("replaced", int(at)+1, lostAt, lostAt, time.Since(s.origin)))
 }
 
 // reshape brings count new nodes to each cell, and reports whether the cluster took them.

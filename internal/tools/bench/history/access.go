@@ -41,7 +41,7 @@ func (w *worker) revokeInUse(ctx context.Context) error {
 	w.generation++
 	name, admin, site := w.sourcesOf(fmt.Sprint("ousted-", w.generation)), w.user(), 1+w.random.IntN(2)
 	o := ousted{cache: client.CacheFolder{Path: filepath.Join(w.scratch, name), Bytes: 1 << 20}, replaced: w.replaced.Load()}
-	err := w.call(ctx, &Event{Verb: "revoke", Site: admin.site, What: name}, func(ctx context.Context) error {
+	err := w.call(ctx, &Event{Verb: verbRevoke, Site: admin.site, What: name}, func(ctx context.Context) error {
 		issued, err := admin.Issue(ctx, []client.Grant{{Name: name, Roles: client.RoleRestore}})
 		if err != nil {
 			return err

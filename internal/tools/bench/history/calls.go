@@ -20,6 +20,7 @@ const hangLimit = 5 * time.Minute
 func (r *run) call(ctx context.Context, e *Event, request func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, hangLimit)
 	defer cancel()
+	e.Jammed = ctx.Value(jammed{}) != nil
 	r.begin(e)
 	err := request(ctx)
 	if r.now()-e.Start >= hangLimit {
@@ -51,6 +52,18 @@ func (r *run) connectAs(config *client.Config, site int, options client.Options)
 	own.Map = r.shape.Load()
 	c, err := client.New(&own, options)
 	return user{c, site}, err
+}
+
+// connectToEach returns a client for each site, by vault.Site.
+func (r *run) connectToEach() (sites [2]user, disconnect func(), err error) {
+	if sites[0], err = r.connect(1, client.Options{Cache: client.NoCache{}}); err != nil {
+		return sites, nil, err
+	}
+	if sites[1], err = r.connect(2, client.Options{Cache: client.NoCache{}}); err != nil {
+		sites[0].Close()
+		return sites, nil, err
+	}
+	return sites, func() { sites[0].Close(); sites[1].Close() }, nil
 }
 
 func (r *run) siteName(site int) string { return r.cluster.Config.Map.Sites[site-1].Name }

@@ -41,6 +41,10 @@ func script(t *testing.T, text string) (events []*Event) {
 				e.LastRead = span
 			case "wipe":
 				e.LosesLog, e.LostAt, e.ID = true, e.Start, vault.BackupID{}
+			case "amid":
+				e.Amid = true
+			case "off":
+				e.Off = true
 			case "unsigned":
 				e.BadReceipt = "unsigned"
 			case "untrue":
@@ -133,6 +137,7 @@ func TestTheCheckExcusesNoListingOfWhatOneLogLacks(t *testing.T) {
 		"0-9 backup unavailable; 1-2 list done unconfirmed; 3-20 fault done wipe; 10-11 list done",
 		"0-1 backup unknown; 2-3 list done twin unconfirmed; 4-5 fault done wipe twin; 6-7 list done twin",
 		"0-1 backup done; 2-3 list done twin unconfirmed",
+		"0-1 fault done wipe twin; 2-3 backup done; 4-5 list done twin unconfirmed",
 		"0-1 backup unknown; 2-3 list done alone; 6-7 list done; 8-9 list done twin",
 		"0-1 fault done wipe; 2-3 backup unknown; 4-5 list done unconfirmed; 6-7 list done; 8-9 list done committed",
 		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-7 list done unconfirmed",
@@ -214,6 +219,8 @@ func TestTheCheckCatchesFaultsInRedactionsCasesAndPolicies(t *testing.T) {
 		{"0-9 backup done; 1-2 list done first-try; 3-20 fault done wipe twin", savedTwice, "only ID"},
 		{"0-9 backup done; 3-20 fault done wipe; 10-11 list done first-try", savedTwice, "only ID"},
 		{"0-1 backup done; 2-9 redact done; 3-8 fault done wipe twin; 4-5 list done twin copy; 11-12 list done", swapIsWhole, "neither"},
+		{"0-1 backup done; 2-3 lock done lock=120 committed=122; 4-5 lock done lock=100 committed=122", locksHold, "nothing explains"},
+		{"0-1 backup done; 2-3 erase unknown; 4-5 restore not-found twin; 6-7 list done unconfirmed", listingsAgree, "nothing explains"},
 		{"0-1 backup done held; 2-3 erase done", locksHold, "nothing explains"},
 		{"0-1 backup done held; 2-3 erase unknown; 8-9 list done", locksHold, "nothing explains"},
 		{"0-1 hold-source done; 2-3 backup done; 4-5 redact done", locksHold, "hold on its source"},
@@ -244,11 +251,15 @@ func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
 		missing       int
 	}{
 		{"0-1 backup done; 2-3 restore done twin; 4-5 fault done wipe", "", 1},
-		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe; 6-7 restore done", "restore", 0},
+		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe amid; 6-7 restore done", "restore", 0},
 		{"0-1 backup done; 2-6 lock done; 4-5 fault done wipe", "", 1},
 		{"0-1 backup done; 2-3 redact done; 4-5 restore not-found", "redact", 0},
 		{"0-1 backup done; 2-3 redact done", "erase", 1},
-		{"0-1 backup done; 2-3 lock done; 4-5 restore done; 6-7 erase locked", "lock restore", 0},
+		{"0-1 backup done; 2-3 lock done; 4-5 restore done; 6-7 erase locked", "lock restore", 1},
+		{"0-1 backup done; 6-7 erase locked", "erase", 1},
+		{"0-1 backup done; 6-7 erase locked", "refused-erase", 0},
+		{"0-1 backup done; 6-7 erase locked; 8-9 fault done wipe twin amid", "", 1},
+		{"0-1 backup done; 2-3 restore not-found", "refused-erase", 1},
 		{"0-1 backup done; 2-3 restore done; 4-5 restore done", "restore", 1},
 		{"0-1 backup done; 2-3 hold done; 4-5 release done; 6-7 erase done", "hold", 2},
 		{"0-1 backup done; 2-3 restore not-found", "expire", 0},
@@ -258,16 +269,28 @@ func TestTheTrailMustHaveWhatClientsWereTold(t *testing.T) {
 		{"0-3 backup done; 3-4 restore not-found twin", "", 1},
 		{"0-1 backup done; 2-3 restore not-found; 4-5 fault done wipe", "", 1},
 		{"0-1 fault done wipe; 2-3 backup done; 4-5 restore not-found", "", 1},
-		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe", "", 0},
+		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe", "", 1},
+		{"0-1 backup done; 2-3 restore done; 4-5 fault done wipe amid", "", 0},
+		{"0-1 backup done; 1-3 restore done; 4-5 fault done wipe", "", 0},
 		{"0-1 backup done; 2-3 restore done; 40-50 fault done wipe", "", 1},
 		{"0-1 backup done; 2-3 lock done; 4-5 fault done wipe", "", 1},
 	} {
 		events, trail := script(t, c.record), map[entry]int{}
 		for action := range strings.FieldsSeq(c.trail) {
-			trail[entry{events[0].ID, action}]++
+			action, refused := strings.CutPrefix(action, "refused-")
+			trail[entry{id: events[0].ID, action: action, refused: refused}]++
 		}
 		require.Len(t, unaudited(events, trail), c.missing, c)
 	}
+}
+
+func TestTheTrailMustHaveEachChangeOfASetting(t *testing.T) {
+	events := script(t, "0-1 set-hold done; 2-3 set-hold done off; 4-5 set-quota unknown; 6-7 open-case done")
+	for _, e := range events {
+		e.ID = vault.BackupID{}
+	}
+	trail := map[entry]int{{subject: "s", action: "hold"}: 2, {subject: "s", action: "case open"}: 1}
+	require.Equal(t, events[1:2], unaudited(events, trail))
 }
 
 func TestARecordIsTrueWhereverItEnds(t *testing.T) {

@@ -8,12 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // onDisk changes the data folder of a node that is down.
 func (s *striker) onDisk(what, name string, change func(dir string) error) {
+	s.struckDisks = true
 	s.blow(what, name, func(context.Context, string) error { return change(s.node(name).DataDir) })
 }
 
@@ -45,30 +44,15 @@ func (s *striker) rollBack(names []string, others ...string) {
 	s.putBack(names, others...)
 }
 
-// rollBackAlone starts a cell on old disks with no twin to ask. Only its marks say that it has forgotten erasures.
+// rollBackAlone starts a cell on old disks with no twin to ask. Only its marks say that it has forgotten something.
 func (s *striker) rollBackAlone() {
 	names := s.wholeCell()
 	s.copyDisks(names)
 	s.linger()
-	s.awaitErasure(s.event.Cell)
 	other := s.siteName(otherSite(s.event.Site))
 	s.putBack(names, other)
 	s.startAll(names)
 	sleep(s.ctx, 4*time.Second)
-}
-
-// awaitErasure returns once a client has erased a backup of the cell since the call. Without one, the manual
-// lets an old cell that is alone list what it has.
-func (s *striker) awaitErasure(cell int) {
-	since, found := s.now(), !slices.Contains(s.dev.Secrets.Map.OpenCells(), vault.CellID(cell))
-	for ; !found && s.ctx.Err() == nil && s.now() < since+hangLimit; sleep(s.ctx, 100*time.Millisecond) {
-		s.mu.Lock()
-		for i := len(s.events) - 1; i >= 0 && s.events[i].End > since && !found; i-- {
-			e := s.events[i]
-			found = e.Verb == verbErase && e.Answer == done && e.Start > since && int(e.ID.Cell()) == cell
-		}
-		s.mu.Unlock()
-	}
 }
 
 func (s *striker) copyDisks(names []string) {

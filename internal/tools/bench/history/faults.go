@@ -39,6 +39,7 @@ func faults() []fault {
 		{"roll a disk back", true, func(s *striker) { s.rollBack(s.ofCell(1)) }},
 		{"rot disks", true, func(s *striker) { s.rot(s.ofCell(1 + s.random.IntN(2))...) }},
 		{"kill a site", false, func(s *striker) { s.kill(s.site()) }},
+		{"kill a cell", false, func(s *striker) { s.kill(s.members(s.site(), s.cell())...) }},
 		{"pause a site", false, func(s *striker) { s.pause(s.site()) }},
 		{"kill everything", false, func(s *striker) { s.kill(dev.All) }},
 		{"kill everything and roll a disk back", false, func(s *striker) { s.rollBack(s.ofCell(1), dev.All) }},
@@ -74,8 +75,10 @@ type striker struct {
 	event  *Event
 	undo   []func()
 	// next, if set, is the fault that is to follow.
-	next   *fault
-	failed error
+	next *fault
+	// struckDisks says that a data folder has been changed.
+	struckDisks bool
+	failed      error
 }
 
 // strike deals faults from a shuffled deck, so that even a short run has every kind.
@@ -100,16 +103,27 @@ func (r *run) strike(ctx, stop context.Context) (err error) {
 		s.event = &Event{Verb: verbFault, Start: r.now(), What: f.name, Mild: f.mild}
 		f.strike(s)
 		s.linger()
+		s.demandJustSaved(time.Second)
 		s.mend()
+		s.demandJustSaved(10 * time.Second)
 		if err = s.failed; err == nil {
 			err = r.heal(ctx)
 		}
-		r.add(s.event, err)
+		if r.add(s.event, err); err == nil && s.struckDisks {
+			err = r.allSaved(ctx)
+		}
 		if s.next != nil {
 			deck = slices.Insert(deck, 0, *s.next)
 		}
 	}
 	return err
+}
+
+// demandJustSaved leaves a mild fault mild.
+func (s *striker) demandJustSaved(patience time.Duration) {
+	if s.failed == nil && !s.event.Mild {
+		s.failed = s.justSaved(s.ctx, patience)
+	}
 }
 
 // look notes which nodes the cluster has now.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,7 +52,9 @@ type worker struct {
 	*run
 	number int
 	random *rand.Rand
-	users  [3]user // by Event.Site
+	users  [3]user // by Event.Site: the prompt ones, or for a round the late
+	prompt [3]user
+	late   [3]user // behind a jam
 
 	source     string
 	generation int
@@ -89,7 +92,7 @@ func specialists() []func(*worker, context.Context) error {
 		(*worker).crowdIn, (*worker).crowdIn, (*worker).answerCase, (*worker).answerCase, (*worker).answerCase,
 		(*worker).backUpUnderPolicy, (*worker).backUpLarge, (*worker).tryRoles, (*worker).backUpHeld,
 		(*worker).backUpWide, (*worker).backUpHoard, (*worker).backUpInterrupted, (*worker).backUpGuarded, (*worker).probeCleanup, (*worker).revokeInUse,
-		(*worker).checkUnderLoad,
+		(*worker).checkUnderLoad, (*worker).steward, (*worker).steward, (*worker).outliveAPolicy,
 	}
 }
 
@@ -105,14 +108,17 @@ func (w *worker) reconnect() (err error) {
 		options.Cache = w.cache()
 	}
 	for site := 0; site < len(w.users) && err == nil; site++ {
-		w.users[site], err = w.connect(site, options)
+		if w.prompt[site], err = w.connect(site, options); err == nil {
+			w.late[site], err = w.connect(site, client.Options{Cache: options.Cache, Network: w.jam()})
+		}
 	}
+	w.users = w.prompt
 	return err
 }
 
 func (w *worker) disconnect() {
 	w.errands.Wait()
-	for _, u := range w.users {
+	for _, u := range slices.Concat(w.prompt[:], w.late[:]) {
 		if u.Client != nil {
 			u.Close()
 		}
@@ -125,6 +131,10 @@ func (w *worker) work(ctx, stop context.Context) (err error) {
 	for err == nil && stop.Err() == nil {
 		if err = w.reconnect(); err != nil {
 			return err
+		}
+		ctx := ctx
+		if w.users = w.prompt; w.options.Churn == 0 && w.oneIn(6) {
+			w.users, ctx = w.late, context.WithValue(ctx, jammed{}, true)
 		}
 		switch special := w.number - w.options.Clients - w.options.Machines; {
 		case special >= 0:

@@ -131,14 +131,13 @@ func (l *life) shows(e *Event) bool {
 		e.Verb == verbList && slices.ContainsFunc(e.Listed, func(b Listed) bool { return b.Bytes == l.backup.Bytes })
 }
 
-// returnsAfter reports whether the twin said that the backup was gone before its site lost a log, and
+// returnsAfter reports whether the twin left the backup out of a listing before its site lost a log, and
 // someone saw it later. That is allowed only if no client had been told that the removal was complete.
 func (l *life) returnsAfter(loss *Event) bool {
 	return loss.Site != l.home &&
 		slices.ContainsFunc(l.events, func(e *Event) bool { return e.End > loss.Start && l.shows(e) }) &&
 		slices.ContainsFunc(l.events, func(e *Event) bool {
-			gone := e.Verb == verbList && !l.shows(e) || e.Verb == verbRestore && e.Answer == notFound
-			return gone && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
+			return e.Verb == verbList && !l.shows(e) && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
 		})
 }
 
@@ -182,7 +181,9 @@ func (l *life) change(e *Event) []step {
 		return []step{remove, advance(removing, gone)}
 	case verbLock:
 		return []step{func(s *state) bool {
-			shortens := s.lockEnds > e.End+e.Lock+clearlyShorter
+			// Only a wrong clock, which gives it a later date, lets a shorter lock pass.
+			later := slices.ContainsFunc(e.Listed, func(after Listed) bool { return after.LockedUntil > s.lockDate })
+			shortens := s.lockEnds > e.End+e.Lock+clearlyShorter || s.lockEnds > e.End+e.Lock && !later
 			s.lockEnds = max(s.lockEnds, e.Start+e.Lock)
 			for _, after := range e.Listed {
 				s.lockDate = max(s.lockDate, after.LockedUntil)
@@ -223,7 +224,7 @@ func (l *life) missing(e *Event, s *state) bool {
 	if s.phase == offered {
 		return e.Site != otherSite(l.home) && (!s.shownAtHome || l.lostLogBy(e.End))
 	}
-	return s.phase != live
+	return s.phase != live && (s.phase != removing || e.Verb != verbRestore)
 }
 
 // lostLogBy says whether its cell lost a log between the backup's start and a time.
@@ -250,7 +251,9 @@ func (l *life) mayBeOneSided(e *Event, s *state) bool {
 		return atTwin || l.original == nil
 	case live: // the twin is told before the client is, but may lose that
 		told := l.backup.Answer == done && l.backup.End < e.Start
-		return atHome || !told || slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.Site != l.home && loss.Start < e.End })
+		return atHome || !told || slices.ContainsFunc(l.losses, func(loss *Event) bool {
+			return loss.Site != l.home && l.backup.Start < loss.End && loss.Start < e.End
+		})
 	default:
 		return atHome && s.phase == removing
 	}

@@ -34,6 +34,12 @@ const (
 	verbOpenCase      = "open case"
 	verbCloseCase     = "close case"
 	verbShowCase      = "show case"
+	// These turn a setting on or off.
+	verbSetQuota      = "set quota"
+	verbSetHold       = "set hold"
+	verbSetCredential = "set credential"
+	verbSetPolicy     = "set policy"
+	verbRevoke        = "revoke"
 	// verbOverstep is a request that its credential does not allow.
 	verbOverstep = "overstep"
 	// verbAsk is a request whose client knows the right answer, and verbTrespass a backup that must be refused.
@@ -41,6 +47,8 @@ const (
 	verbTrespass = "bad backup"
 	// verbFault lasts from the first blow until the cluster is healthy again.
 	verbFault = "fault"
+	// verbIsolation lasts from a cut that the check makes for a demand until the cluster is healthy again.
+	verbIsolation = "isolation"
 	// verbDemand is something that must succeed whatever came before, such as healing.
 	verbDemand = "demand"
 )
@@ -96,6 +104,11 @@ type Event struct {
 	// Slow means that the client dawdled on purpose, and Killed that it was cut off midway.
 	Slow   bool `json:"slow,omitzero"`
 	Killed bool `json:"killed,omitzero"`
+	// Jammed means that the network may have held up any of its calls.
+	Jammed bool `json:"jammed,omitzero"`
+	// Off means that a setting is to be turned off, and Again that it is as asked already.
+	Off   bool `json:"off,omitzero"`
+	Again bool `json:"again,omitzero"`
 
 	Answer string `json:"answer"`
 	Error  string `json:"error,omitzero"`
@@ -116,6 +129,8 @@ type Event struct {
 	LosesLog bool          `json:"loses_log,omitzero"`
 	LostAt   time.Duration `json:"lost_at,omitzero"` // when the last nodes to have it began to be killed
 	Cell     int           `json:"cell,omitzero"`    // or everyCell
+	// Amid means that other faults may have kept the twin out of reach just before.
+	Amid bool `json:"amid,omitzero"`
 }
 
 const everyCell = -1

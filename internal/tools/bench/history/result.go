@@ -42,18 +42,18 @@ func (r *Result) Err() error {
 
 // isRefusal says whether an error is the right answer to some requests of its kind.
 func isRefusal(e *Event) bool {
-	return e.Answer == locked || e.Answer == notFound || e.Verb == verbOverstep && e.Answer == denied || e.Verb == verbCloseCase && e.Answer == failed ||
+	return e.Answer == locked || e.Answer == notFound || e.Verb == verbOverstep && e.Answer == denied || e.Answer == failed && slices.Contains([]string{verbCloseCase, verbSetHold, verbSetPolicy}, e.Verb) ||
 		e.Verb == verbTrespass && (e.Answer == failed || e.Answer == "full")
 }
 
 // summarize counts events, which are in the order of their ends.
 func summarize(events []*Event) *Result {
 	r := &Result{Answers: map[string]map[string]int{}, ByFault: map[string]*FaultResult{}}
-	faults := slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return e.Verb != verbFault })
+	faults := slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return e.Verb != verbFault && e.Verb != verbIsolation })
 	stalls := map[*Event]time.Duration{}
 	for _, e := range events {
 		r.Seconds = e.End.Seconds()
-		if e.Verb == verbFault || e.Verb == verbDemand {
+		if e.Verb == verbFault || e.Verb == verbIsolation || e.Verb == verbDemand {
 			continue
 		}
 		r.Operations++
@@ -63,7 +63,7 @@ func summarize(events []*Event) *Result {
 		r.Answers[e.Verb][e.Answer]++
 		during := faults[sort.Search(len(faults), func(i int) bool { return faults[i].End >= e.Start }):]
 		during = during[:sort.Search(len(during), func(i int) bool { return during[i].Start > e.End })]
-		if len(faults) == 0 || e.Killed || slices.ContainsFunc(during, func(f *Event) bool { return !f.Mild }) {
+		if len(faults) == 0 || e.Killed || e.Jammed || slices.ContainsFunc(during, func(f *Event) bool { return !f.Mild }) {
 			continue
 		}
 		if e.Error != "" && !isRefusal(e) {
@@ -77,6 +77,9 @@ func summarize(events []*Event) *Result {
 	}
 	byName := map[string][]time.Duration{}
 	for _, f := range faults {
+		if f.Verb == verbIsolation {
+			continue
+		}
 		if r.ByFault[f.What] == nil {
 			r.ByFault[f.What] = &FaultResult{Mild: f.Mild}
 		}

@@ -100,7 +100,7 @@ func errorOf[T any](_ T, err error) error { return err }
 func (w *worker) dismiss(ctx context.Context, admin user) {
 	w.generation++
 	name := w.sourcesOf(fmt.Sprint("dismissed-", w.generation))
-	_ = w.call(ctx, &Event{Verb: "revoke", Site: admin.site, What: name}, func(ctx context.Context) error { // its answer is in the record
+	_ = w.call(ctx, &Event{Verb: verbRevoke, Site: admin.site, What: name}, func(ctx context.Context) error { // its answer is in the record
 		issued, err := admin.Issue(ctx, []client.Grant{{Name: name, Roles: client.RoleRestore}})
 		if err == nil {
 			_, err = admin.Revoke(ctx, name)

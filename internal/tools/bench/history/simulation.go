@@ -15,14 +15,31 @@ type Simulation interface {
 	client.Network
 	Cache() client.Cache
 	// Strike deals faults until stop ends, and mends them. It records those that lose a log, with times since began.
-	Strike(stop context.Context, began time.Time, record func(*Event))
+	Strike(stop context.Context, began time.Time, demands *Demands)
 	// Answered is told of each event as it ends.
 	Answered(*Event)
 	// Cut cuts or mends the link between the sites.
 	Cut(bool)
+	// Isolate cuts that link until mend, whatever else happens. If short, it also switches two nodes of each cell off.
+	Isolate(short bool) (mend func())
 	// Shape returns the newest map, and how many cells and sites have been replaced.
 	Shape() (m *client.Shape, replaced int64)
 }
+
+// Demands is what a simulation may ask of the clients as it deals faults. The record has the outcomes.
+type Demands struct {
+	run *run
+	ctx context.Context
+}
+
+// Record adds a fault.
+func (d *Demands) Record(fault *Event) { d.run.keep(fault) }
+
+// JustSaved tries for a while to make a backup, and demands it of each site alone.
+func (d *Demands) JustSaved(patience time.Duration) { _ = d.run.justSaved(d.ctx, patience) }
+
+// AllSaved demands every backup of each site of a cluster that has just been found healthy.
+func (d *Demands) AllSaved() { _ = d.run.allSaved(d.ctx) }
 
 // simulatedShare is how much smaller a simulation's large files are, since it runs thousands of times.
 const simulatedShare = 64
@@ -39,6 +56,9 @@ func (r *run) chooseJobs() []func(*worker, context.Context) error {
 	const simulatedJobs = 4
 	jobs := specialists()
 	switch {
+	case r.options.Stewards > 0:
+		return append(slices.Repeat([]func(*worker, context.Context) error{(*worker).steward}, r.options.Stewards),
+			(*worker).outliveAPolicy, (*worker).answerCase, (*worker).backUpUnderPolicy)
 	case r.options.Churn > 0:
 		if jobs = slices.Repeat([]func(*worker, context.Context) error{(*worker).churn}, r.options.Churn); r.options.Officer {
 			jobs = append(jobs, (*worker).hurryCase)
@@ -78,7 +98,12 @@ func (e *Event) ClosedCase() bool { return e.Verb == verbCloseCase && e.Answer =
 
 // Loss returns the event of a fault in which every cell of a site, 1 or 2, lost the end of its log.
 func Loss(what string, site int, start, lostAt, end time.Duration) *Event {
-	return &Event{Verb: verbFault, What: what, Answer: done, LosesLog: true, Site: site, Cell: everyCell, Start: start, LostAt: lostAt, End: end}
+	return &Event{Verb: verbFault, What: what, Answer: done, LosesLog: true, Site: site, Cell: everyCell, Start: start, LostAt: lostAt, End: end, Amid: true}
+}
+
+// Mild returns the event of faults in which no client should see an error.
+func Mild(what string, start, end time.Duration) *Event {
+	return &Event{Verb: verbFault, What: what, Answer: done, Mild: true, Start: start, End: end}
 }
 
 // The promises that a simulation also checks from inside.
