@@ -17,8 +17,8 @@ import (
 const hangLimit = 5 * time.Minute
 
 // call makes one request and records it.
-func (r *run) call(ctx context.Context, e *Event, request func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, hangLimit)
+func (r *run) call(life context.Context, e *Event, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(life, hangLimit)
 	defer cancel()
 	e.Jammed = ctx.Value(jammed{}) != nil
 	r.begin(e)
@@ -26,7 +26,7 @@ func (r *run) call(ctx context.Context, e *Event, request func(context.Context) 
 	if r.now()-e.Start >= hangLimit {
 		e.Answer = hung
 	}
-	e.Killed = e.Killed || errors.Is(ctx.Err(), context.Canceled)
+	e.Killed = e.Killed || life.Err() != nil
 	r.add(e, err)
 	return err
 }

@@ -220,7 +220,7 @@ func TestTheCheckCatchesFaultsInRedactionsCasesAndPolicies(t *testing.T) {
 		{"0-9 backup done; 3-20 fault done wipe; 10-11 list done first-try", savedTwice, "only ID"},
 		{"0-1 backup done; 2-9 redact done; 3-8 fault done wipe twin; 4-5 list done twin copy; 11-12 list done", swapIsWhole, "neither"},
 		{"0-1 backup done; 2-3 lock done lock=120 committed=122; 4-5 lock done lock=100 committed=122", locksHold, "nothing explains"},
-		{"0-1 backup done; 2-3 erase unknown; 4-5 restore not-found twin; 6-7 list done unconfirmed", listingsAgree, "nothing explains"},
+		{"0-1 backup done; 2-3 erase unknown; 3-4 list done twin; 5-6 restore not-found twin; 7-8 list done unconfirmed", listingsAgree, "nothing explains"},
 		{"0-1 backup done held; 2-3 erase done", locksHold, "nothing explains"},
 		{"0-1 backup done held; 2-3 erase unknown; 8-9 list done", locksHold, "nothing explains"},
 		{"0-1 hold-source done; 2-3 backup done; 4-5 redact done", locksHold, "hold on its source"},

@@ -25,7 +25,6 @@ func (w *worker) churn(ctx context.Context) error {
 		var interrupt context.CancelFunc
 		life, interrupt = context.WithTimeout(ctx, w.between(0, 500*time.Millisecond))
 		defer interrupt()
-		e.Killed = true
 	} else if w.oneIn(6) {
 		e.Lock = w.between(time.Second, 8*time.Second)
 	}

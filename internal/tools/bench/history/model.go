@@ -131,13 +131,14 @@ func (l *life) shows(e *Event) bool {
 		e.Verb == verbList && slices.ContainsFunc(e.Listed, func(b Listed) bool { return b.Bytes == l.backup.Bytes })
 }
 
-// returnsAfter reports whether the twin left the backup out of a listing before its site lost a log, and
+// returnsAfter reports whether the twin said that the backup was gone before its site lost a log, and
 // someone saw it later. That is allowed only if no client had been told that the removal was complete.
 func (l *life) returnsAfter(loss *Event) bool {
 	return loss.Site != l.home &&
 		slices.ContainsFunc(l.events, func(e *Event) bool { return e.End > loss.Start && l.shows(e) }) &&
 		slices.ContainsFunc(l.events, func(e *Event) bool {
-			return e.Verb == verbList && !l.shows(e) && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
+			gone := e.Verb == verbList && !l.shows(e) || e.Verb == verbRestore && e.Answer == notFound
+			return gone && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
 		})
 }
 
@@ -224,7 +225,16 @@ func (l *life) missing(e *Event, s *state) bool {
 	if s.phase == offered {
 		return e.Site != otherSite(l.home) && (!s.shownAtHome || l.lostLogBy(e.End))
 	}
-	return s.phase != live && (s.phase != removing || e.Verb != verbRestore)
+	return s.phase != live && (s.phase != removing || e.Verb != verbRestore || !l.beganAfterRemoval(e))
+}
+
+// beganAfterRemoval says whether the twin had stopped listing the backup before a restore began. Only one
+// that was running may hear that it is gone before the home has settled that, and must then leave nothing behind.
+func (l *life) beganAfterRemoval(restore *Event) bool {
+	return slices.ContainsFunc(l.events, func(e *Event) bool {
+		return e.Verb == verbList && e.Site == otherSite(l.home) && !l.shows(e) && l.backup.Answer == done && l.backup.End < e.Start && e.End < restore.Start &&
+			!slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.Site != l.home && e.Start < loss.End && loss.Start < restore.End })
+	})
 }
 
 // lostLogBy says whether its cell lost a log between the backup's start and a time.
