@@ -15,6 +15,7 @@ import (
 const (
 	// handshakeWrites come before any request.
 	handshakeWrites = 2
+	holdsPerRound   = 4
 	latestCopy      = 8 * time.Second
 )
 
@@ -79,10 +80,11 @@ func (c *jammedConn) Close() error {
 	return c.Conn.Close()
 }
 
-// jam holds up one call in five, so that each of a request's calls comes to be held: its ticket, the change, a repeat or the withdrawal.
-func (r *run) jam() client.Network {
-	return &Jam{Network: r.network(), Copies: &r.copies, Delay: func(write int64) time.Duration {
-		if write <= handshakeWrites || rand.N(5) > 0 {
+// jam holds up one call in four, so that each of a request's calls comes to be held: its ticket, the change, a repeat or the withdrawal.
+// It stops at holdsPerRound, or a large backup would never end.
+func (w *worker) jam() client.Network {
+	return &Jam{Network: w.network(), Copies: &w.copies, Delay: func(write int64) time.Duration {
+		if write <= handshakeWrites || rand.N(4) > 0 || w.held.Add(1) > holdsPerRound {
 			return 0
 		}
 		return 1 + rand.N(latestCopy)

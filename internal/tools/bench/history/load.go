@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
@@ -54,7 +55,8 @@ type worker struct {
 	random *rand.Rand
 	users  [3]user // by Event.Site: the prompt ones, or for a round the late
 	prompt [3]user
-	late   [3]user // behind a jam
+	late   [3]user      // behind a jam
+	held   atomic.Int64 // how many calls that has held in this round
 
 	source     string
 	generation int
@@ -134,6 +136,7 @@ func (w *worker) work(ctx, stop context.Context) (err error) {
 		}
 		ctx := ctx
 		if w.users = w.prompt; w.options.Churn == 0 && w.oneIn(6) {
+			w.held.Store(0)
 			w.users, ctx = w.late, context.WithValue(ctx, jammed{}, true)
 		}
 		switch special := w.number - w.options.Clients - w.options.Machines; {
