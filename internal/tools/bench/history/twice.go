@@ -136,7 +136,7 @@ func (r *run) restoreApart(ctx context.Context, what string, short bool, ids []c
 					if _, known := answered.Load(id); known {
 						return nil
 					}
-					if err := r.read(ctx, u, id, 0); err != nil && !errors.Is(err, client.NotFound) && !r.inDoubt(ctx, sites[id.Home()], id) {
+					if err := r.readUnlessInDoubt(ctx, u, sites[id.Home()], id); err != nil {
 						return fmt.Errorf("%s: %w", id, err)
 					}
 					answered.Store(id, true)
@@ -146,6 +146,29 @@ func (r *run) restoreApart(ctx context.Context, what string, short bool, ids []c
 		})
 	}
 	return errors.Join(both.Wait(), mend())
+}
+
+// readUnlessInDoubt succeeds if a backup restores, is gone, or is in doubt. A restore of the last would wait long for the cut to end.
+func (r *run) readUnlessInDoubt(ctx context.Context, u, home user, id client.BackupID) error {
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	result := make(chan error, 1)
+	go func() { result <- r.read(reading, u, id, 0) }()
+	for {
+		select {
+		case err := <-result:
+			if err == nil || errors.Is(err, client.NotFound) || r.inDoubt(ctx, home, id) {
+				return nil
+			}
+			return err
+		case <-time.After(2 * time.Second):
+			if r.inDoubt(ctx, home, id) {
+				stop()
+				<-result
+				return nil
+			}
+		}
+	}
 }
 
 // inDoubt says whether a backup's home does not list it as committed. The cut has then caught its commit or its removal midway.
