@@ -81,10 +81,14 @@ type striker struct {
 	failed      error
 }
 
+// restoringShare is how many times longer a run is than its restores of every backup, which grow with it.
+const restoringShare = 5
+
 // strike deals faults from a shuffled deck, so that even a short run has every kind.
 func (r *run) strike(ctx, stop context.Context) (err error) {
 	random := rand.New(rand.NewPCG(r.options.Seed, 0))
 	var deck []fault
+	var restoring time.Duration
 	for n := 0; n < r.options.Faults && err == nil && stop.Err() == nil; n++ {
 		if len(deck) == 0 {
 			deck = slices.DeleteFunc(faults(), func(f fault) bool { return !strings.Contains(f.name, r.options.Only) })
@@ -109,8 +113,10 @@ func (r *run) strike(ctx, stop context.Context) (err error) {
 		if err = s.failed; err == nil {
 			err = r.heal(ctx)
 		}
-		if r.add(s.event, err); err == nil && s.struckDisks {
+		if r.add(s.event, err); err == nil && s.struckDisks && restoring*restoringShare <= r.now() {
+			began := r.now()
 			err = r.allSaved(ctx)
+			restoring += r.now() - began
 		}
 		if s.next != nil {
 			deck = slices.Insert(deck, 0, *s.next)
