@@ -136,7 +136,7 @@ func (r *run) restoreApart(ctx context.Context, what string, short bool, ids []c
 					if _, known := answered.Load(id); known {
 						return nil
 					}
-					if err := r.readUnlessInDoubt(ctx, u, sites[id.Home()], id); err != nil {
+					if err := r.readUnlessInDoubt(ctx, u, id); err != nil {
 						return fmt.Errorf("%s: %w", id, err)
 					}
 					answered.Store(id, true)
@@ -149,7 +149,7 @@ func (r *run) restoreApart(ctx context.Context, what string, short bool, ids []c
 }
 
 // readUnlessInDoubt succeeds if a backup restores, is gone, or is in doubt. A restore of the last would wait long for the cut to end.
-func (r *run) readUnlessInDoubt(ctx context.Context, u, home user, id client.BackupID) error {
+func (r *run) readUnlessInDoubt(ctx context.Context, u user, id client.BackupID) error {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	result := make(chan error, 1)
@@ -157,12 +157,12 @@ func (r *run) readUnlessInDoubt(ctx context.Context, u, home user, id client.Bac
 	for {
 		select {
 		case err := <-result:
-			if err == nil || errors.Is(err, client.NotFound) || r.inDoubt(ctx, home, id) {
+			if err == nil || errors.Is(err, client.NotFound) || r.inDoubt(ctx, u, id) {
 				return nil
 			}
 			return err
 		case <-time.After(2 * time.Second):
-			if r.inDoubt(ctx, home, id) {
+			if r.inDoubt(ctx, u, id) {
 				stop()
 				<-result
 				return nil
@@ -171,12 +171,13 @@ func (r *run) readUnlessInDoubt(ctx context.Context, u, home user, id client.Bac
 	}
 }
 
-// inDoubt says whether a backup's home does not list it as committed. The cut has then caught its commit or its removal midway.
-func (r *run) inDoubt(ctx context.Context, home user, id client.BackupID) bool {
+// inDoubt says whether a site does not list a backup as committed. The cut has then caught its commit or its removal
+// midway, or else that listing breaks a promise.
+func (r *run) inDoubt(ctx context.Context, u user, id client.BackupID) bool {
 	r.known.mu.Lock()
 	source := r.known.owners[id]
 	r.known.mu.Unlock()
-	rows, err := r.list(ctx, home, source)
+	rows, err := r.list(ctx, u, source)
 	return err == nil && !slices.ContainsFunc(rows, func(row Listed) bool { return row.ID == id && !row.Unconfirmed })
 }
 
