@@ -44,5 +44,5 @@ could take away its majority, and so cause the next. Leaving before the new life
 **Attacked.** Old disks also hold an old roster. In a cell of fourteen, five former voters began a life while the seven of the newest roster went on out of their reach, and
 those denied a backup that the others had committed. Now a life [ends once its twin is ahead](bug-D30-twin-ahead-of-running-cell.md): within a second or two of a commit, and two minutes of a lock or hold.
 `TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt` shows it. Neither life can lose or erase anything meanwhile: the twin decides each change, and an erasure needs all but two of the cell's nodes.
-A life that is cut off from the twin too lists what it has, until it is not.
+A life that is cut off from the twin marks its answers, and the client then finds it behind by the twin's counts, or by the backup that it denies. Only its locks and holds can be listed as they were.
 Demanding so many answers that no rival could exist was rejected: a cell of sixteen would then not start with four nodes down.

@@ -33,6 +33,7 @@ type hearsay struct {
 	decided, mapVersion      uint64
 	removed                  map[string]bool
 	settled                  bool // some node knows that a home has logged one of those removals too
+	live                     bool // some node has one of the backups
 	newestMap                wire.Caller
 }
 
@@ -57,6 +58,7 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids
 			if reply.Serving && reply.MapVersion > h.mapVersion {
 				h.mapVersion, h.newestMap = reply.MapVersion, node
 			}
+			h.live = h.live || len(reply.Live) > 0
 			h.settled = h.settled || len(reply.Removed) > len(reply.InDoubt)
 			for _, id := range reply.Removed {
 				h.removed[string(id)] = true
@@ -120,7 +122,7 @@ func (c *Cluster) checkBackup(ctx context.Context, s vault.Site, node wire.Calle
 }
 
 // CallNode makes one call to a node of a site. "No such backup" carries no mark, so it stands only if the other site
-// does not know the node to be replaced.
+// does not know the node to be replaced, or to have missed the backup.
 func (c *Cluster) CallNode(ctx context.Context, s vault.Site, node wire.Caller, method wire.Spec, request, reply wire.Message) error {
 	err := node.Call(ctx, method, request, reply)
 	about, isAboutOne := request.(interface{ GetBackup() []byte })
@@ -134,11 +136,25 @@ func (c *Cluster) CallNode(ctx context.Context, s vault.Site, node wire.Caller, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	if _, replaced := c.hearOfTwin(ctx, s, node, id.Cell(), nil); replaced != nil {
+	h, untrue := c.hearOfTwin(ctx, s, node, id.Cell(), [][]byte{id[:]})
+	if untrue == nil && h.live && len(h.removed) == 0 && c.hasMissed(ctx, node, id) {
+		untrue = c.errBehind(s)
+	}
+	if untrue != nil {
 		reply.Reset()
-		return replaced
+		return untrue
 	}
 	return err
+}
+
+// hasMissed reports whether a node says that it has no record of a backup. A hold or a path may be all that it lacks.
+func (c *Cluster) hasMissed(ctx context.Context, node wire.Caller, id vault.BackupID) bool {
+	own, err := api.AskNode.Call(ctx, node, &api.BackupIDs{Ids: [][]byte{id[:]}})
+	return err == nil && len(own.Live)+len(own.Removed) == 0
+}
+
+func (c *Cluster) errBehind(s vault.Site) error {
+	return vault.Errorf(vault.Unavailable, "%s is behind the other site, and cannot reach it to catch up", c.Map().Sites[s].Name)
 }
 
 // Unheard reports whether the last answer that a restarted cell gave alone could not be checked with the other site.
@@ -159,22 +175,28 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		other *hearsay
 	)
 	err := r.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
-		reply.Reset()
-		if err = r.cluster.CallNode(ctx, s, node, method, request, reply); err != nil || !reply.GetAlone() {
+		from = s
+		if own, err = r.askNode(ctx, s, node, method, request, reply); own == nil {
 			return err
 		}
-		if own, err = api.AskNode.Call(ctx, node, &api.BackupIDs{}); err == nil {
-			from = s
+		if other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply)); err != nil || !own.Compared || !other.outruns(own, 0) {
+			return err
+		}
+		// A cell that has not restarted is behind only if a part of it has gone on elsewhere, or its memory has gone back too.
+		// More likely the twin has moved on since the answer, which a later one shows.
+		if own, err = r.askNode(ctx, s, node, method, request, reply); own != nil {
+			decided := other.decided
 			other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply))
+			other.decided = decided
 		}
 		return err
 	})
-	if err != nil || !reply.GetAlone() || own.Compared {
+	if err != nil || own == nil || own.Compared && !other.outruns(own, 0) {
 		return err
 	}
 	r.cluster.unheard.Store(!other.heard)
 	mended, whole := dropRemoved(request, reply, other.removed)
-	old := !whole || other.decided > own.Decided+own.Undecided+mended || other.mapVersion > own.MapVersion
+	old := !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
 	if other.compared || other.serving && old {
 		theirs := reply.ProtoReflect().New().Interface().(answer)
 		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, theirs) })
@@ -186,9 +208,23 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		old = old || err == nil && protectsOtherwise(reply, theirs)
 	}
 	if old {
-		return vault.Errorf(vault.Unavailable, "%s is behind the other site, and cannot reach it to catch up", r.cluster.Map().Sites[from].Name)
+		return r.cluster.errBehind(from)
 	}
 	return context.Cause(ctx)
+}
+
+// askNode also returns how far the node is, if it has marked its answer.
+func (r Route) askNode(ctx context.Context, s vault.Site, node wire.Caller, method wire.Spec, request wire.Message, reply answer) (*api.Hearsay, error) {
+	reply.Reset()
+	if err := r.cluster.CallNode(ctx, s, node, method, request, reply); err != nil || !reply.GetAlone() {
+		return nil, err
+	}
+	return api.AskNode.Call(ctx, node, &api.BackupIDs{})
+}
+
+// outruns reports whether the cell knows of more commits and removals than a node of its twin can account for, with some more.
+func (h *hearsay) outruns(own *api.Hearsay, more uint64) bool {
+	return h.decided > own.Decided+own.Undecided+more
 }
 
 func backupsIn(reply answer) (ids [][]byte) {

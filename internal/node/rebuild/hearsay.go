@@ -21,6 +21,9 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 		if err != nil {
 			return nil, err
 		}
+		if catalog.GetBackup(state, id) != nil && !catalog.Withheld(state, id) {
+			reply.Live = append(reply.Live, id[:])
+		}
 		if !catalog.WasRemoved(state, id) {
 			continue
 		}

@@ -79,7 +79,9 @@ type Hearsay struct {
 	Decided   uint64 `protobuf:"varint,113,opt,name=decided,proto3" json:"decided,omitempty"`
 	Undecided uint64 `protobuf:"varint,114,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	// Those of the removed ones of which it has yet to hear that their home has logged that too.
-	InDoubt       [][]byte `protobuf:"bytes,115,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt [][]byte `protobuf:"bytes,115,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Those of the backups asked about that it has, and does not withhold.
+	Live          [][]byte `protobuf:"bytes,116,rep,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Hearsay) GetUndecided() uint64 {
 func (x *Hearsay) GetInDoubt() [][]byte {
 	if x != nil {
 		return x.InDoubt
+	}
+	return nil
+}
+
+func (x *Hearsay) GetLive() [][]byte {
+	if x != nil {
+		return x.Live
 	}
 	return nil
 }
@@ -278,7 +287,7 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
 	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\"\x1d\n" +
 	"\tBackupIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xcd\x01\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xe1\x01\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -287,7 +296,8 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"mapVersion\x12\x18\n" +
 	"\adecided\x18q \x01(\x04R\adecided\x12\x1c\n" +
 	"\tundecided\x18r \x01(\x04R\tundecided\x12\x19\n" +
-	"\bin_doubt\x18s \x03(\fR\ainDoubt\"B\n" +
+	"\bin_doubt\x18s \x03(\fR\ainDoubt\x12\x12\n" +
+	"\x04live\x18t \x03(\fR\x04live\"B\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\"F\n" +

@@ -1,6 +1,7 @@
 package olddisks_test
 
 import (
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -78,6 +79,7 @@ func TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt(t *testing.T) {
 		c.Prepare(returning)
 		nodetest.Split(returning, running)
 		c.Run(returning)
+		nodetest.Split(running, c.Site(1))
 		time.Sleep(30 * time.Second)
 
 		within := func(half, other []*nodetest.Machine) *client.Client {
@@ -88,10 +90,13 @@ func TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt(t *testing.T) {
 		saved, err := within(returning, running).Backup(ctx, nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)
-		_, err = within(running, returning).Describe(ctx, saved.ID)
-		require.NotErrorIs(t, err, client.NotFound)
+		cutOff := within(running, returning)
+		_, err = cutOff.Describe(ctx, saved.ID)
+		require.ErrorIs(t, err, client.Unavailable)
+		require.ErrorIs(t, cutOff.WriteTar(ctx, io.Discard, saved.ID, client.ReadOptions{}, nil), client.Unavailable)
 
 		c.CutPower(returning, 100, random)
+		nodetest.Join(running, c.Site(1))
 		time.Sleep(time.Minute)
 		_, err = c.Client("east").Describe(ctx, saved.ID)
 		require.NoError(t, err)
