@@ -8,7 +8,8 @@ and a hold, and restored a backup whose erasure had been acknowledged. That last
 **Cause.** Only a cell that started compared itself, and it only took.
 
 **Fix.** `rebuild/ahead.go`. Each second the leader asks for the twin's fence and its count of commits and removals. When the fence has moved, when the count exceeds its own, and
-every two minutes, it reads the twin's summaries. `catalog.Missed` picks only records that adoption is sure to change, so no cell starts again twice for one.
+every two minutes, it reads the twin's summaries. `catalog.Missed` picks only records that adoption should change.
+In case it does not, the cell logs a digest of them first. A later life that finds the same goes on serving, and `status` names one of them.
 
 Adopting in a cell that serves was rejected: cleanup, leases and tickets are made safe for that only at a start.
 

@@ -1,13 +1,18 @@
 package rebuild
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -37,6 +42,7 @@ type signs struct{ fence, surplus uint64 }
 
 // watchTwin runs on the leader of a cell that has compared itself.
 func (s *Service) watchTwin(ctx context.Context, _ uint64) {
+	defer s.unadopted.Store(nil)
 	var searched signs
 	var due time.Time
 	for pace.Sleep(ctx, watchGap) {
@@ -45,16 +51,33 @@ func (s *Service) watchTwin(ctx context.Context, _ uint64) {
 			continue
 		}
 		began := time.Now()
-		id, found, err := s.findLack(ctx)
-		if found {
-			s.Logger.Warn("the twin has a record that this cell lacks, so it starts again", "backup", id.String())
-			s.Log.EndLife()
-			return
-		}
-		if err == nil {
+		missed, err := s.findMissed(ctx)
+		if err == nil && s.actOn(ctx, missed) == nil {
 			searched, due = now, time.Now().Add(max(searchEvery, searchRest*time.Since(began)))
 		}
 	}
+}
+
+// actOn ends the cell's life, unless an earlier one was ended for just these records. That must not go on for ever.
+func (s *Service) actOn(ctx context.Context, missed *missedRecords) error {
+	sought, token := view(s, func(r rsm.Reader) []byte { return slices.Clone(r.Get(soughtKey)) }), view(s, requests.Token)
+	seek := binary.BigEndian.AppendUint64(append([]byte{seekCommand}, missed.digest[:]...), token)
+	switch s.unadopted.Store(nil); {
+	case missed.count == 0 && sought == nil:
+		return nil
+	case missed.count == 0:
+		_, err := s.Log.Propose(ctx, rsm.Rebuild, []byte{endSeekCommand})
+		return err
+	case bytes.HasPrefix(sought, seek[:1+sha256.Size]) && !bytes.Equal(sought, seek):
+		s.unadopted.Store(new(fmt.Sprintf("Its cell has failed to take up %d of its twin's records, such as that of backup %s.", missed.count, missed.last)))
+		return nil
+	}
+	if _, err := s.Log.Propose(ctx, rsm.Rebuild, seek); err != nil {
+		return err
+	}
+	s.Logger.Warn("the twin has a record that this cell lacks, so it starts again", "backup", missed.last.String(), "records", missed.count)
+	s.Log.EndLife()
+	return nil
 }
 
 func (s *Service) readSigns(ctx context.Context) (signs, error) {
@@ -69,24 +92,30 @@ func (s *Service) readSigns(ctx context.Context) (signs, error) {
 	return signs{theirs.Fence, theirs.Decided - min(theirs.Decided, own.GetDecided()+own.GetUndecided())}, err
 }
 
-// findLack looks for a record in which the twin is ahead, though no change to it is under way.
-func (s *Service) findLack(ctx context.Context) (id vault.BackupID, found bool, err error) {
+// missedRecords are those in which the twin is ahead, though no change to them is under way.
+type missedRecords struct {
+	count  int
+	last   vault.BackupID
+	digest [sha256.Size]byte // of their summaries
+}
+
+func (s *Service) findMissed(ctx context.Context) (*missedRecords, error) {
+	missed := new(missedRecords)
 	for page, err := range summaryPages(ctx, summariesCall, s.twin()) {
 		if err == nil {
 			err = s.Log.Barrier(ctx) // so that this state is the later
 		}
 		if err != nil {
-			return id, false, err
+			return nil, err
 		}
 		state, release := s.Log.Snapshot()
 		for summary := range slices.Chunk(page, catalog.SummarySize) {
-			if id, found = vault.BackupID(summary), catalog.Missed(state, s.Peers.Self().SiteID(), summary); found {
-				break
+			if catalog.Missed(state, s.Peers.Self().SiteID(), summary) {
+				missed.count, missed.last = missed.count+1, vault.BackupID(summary)
+				missed.digest = sha256.Sum256(slices.Concat(missed.digest[:], summary))
 			}
 		}
-		if release(); found {
-			break
-		}
+		release()
 	}
-	return id, found, nil
+	return missed, nil
 }

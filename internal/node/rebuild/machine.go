@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -8,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
-// The first byte of a command. Each but the last is stored whole, as the value of its key.
+// The first byte of a command. Each is stored whole, as the value of its key, but for those that end another.
 const (
 	// establishCommand says that the cell has caught up with its twin. Until it has once, it is not known to hold anything.
 	establishCommand = 1
@@ -18,11 +19,16 @@ const (
 	pardonCommand = 3
 	// endPardonCommand says that the marks have been lowered, so that the pardon covers no later loss.
 	endPardonCommand = 4
+	// seekCommand is followed by a digest of the records for which a life is being ended, and by the token of its tickets.
+	seekCommand = 5
+	// endSeekCommand says that the twin is no longer ahead.
+	endSeekCommand = 6
 )
 
 var (
 	establishedKey = []byte{byte(rsm.Rebuild), 'e'}
 	acceptedKey    = []byte{byte(rsm.Rebuild), 'a'}
+	soughtKey      = []byte{byte(rsm.Rebuild), 's'}
 	pardonKey      = []byte{byte(rsm.Rebuild), 'p'}
 )
 
@@ -40,6 +46,10 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 		store.Set(pardonKey, command)
 	case len(command) == 1 && command[0] == endPardonCommand:
 		store.Delete(pardonKey)
+	case len(command) == 1+sha256.Size+8 && command[0] == seekCommand:
+		store.Set(soughtKey, command)
+	case len(command) == 1 && command[0] == endSeekCommand:
+		store.Delete(soughtKey)
 	default:
 		return nil, vault.Errorf(vault.Invalid, "a rebuild command is not known to this program: %w", rsm.ErrNewerFormat)
 	}

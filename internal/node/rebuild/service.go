@@ -75,6 +75,7 @@ type Service struct {
 	wasBehind atomic.Bool            // as leader, it found the twin ahead
 	spare     atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
+	unadopted atomic.Pointer[string] // what the leader has found that a comparison did not take up
 	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
 	twinCame  pace.Bell              // the twin has called
 	grew      pace.Bell              // the cell has gained a backup or a pack
@@ -147,6 +148,9 @@ func (s *Service) Report(report *api.NodeReport) {
 		report.Problems = append(report.Problems, *doing)
 	} else if report.Leader && s.joined.Load() && (stage < Stage_SETTLED || !view(s, packdir.SiteWhole)) {
 		report.Problems = append(report.Problems, "Its site is catching up with the other.")
+	}
+	if problem := s.unadopted.Load(); problem != nil {
+		report.Problems = append(report.Problems, *problem)
 	}
 	if report.Cell != nil && !view(s, s.complete) && !s.spare.Load() {
 		report.Cell.WorstMissingShards = vault.TotalShards

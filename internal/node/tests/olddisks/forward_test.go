@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -120,5 +122,31 @@ func TestR16_ABackupThatReturnsGetsItsChunksInEveryCell(t *testing.T) {
 		s.Healthy()
 		s.Halt(west)
 		require.NoError(t, s.ReadAt("east", id))
+	})
+}
+
+func TestR16_ACellStartsAgainOnlyOnceForARecordThatItFailsToAdopt(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east, old := s.Site(0), s.CopyDisks(s.Machines)
+		id := s.Save("east", "later")
+		own := s.CopyDisks(east)
+		s.PutBack(s.Machines, old)
+		s.Boot(s.Machines)
+		s.Healthy()
+		var tries atomic.Int32
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if request, ok := h.Request.(*rebuild.CopyRequest); ok && h.FromSite(1) {
+				tries.Add(1)
+				request.Ids = nil
+			}
+			return h.Send()
+		})
+		s.PutBack(east, own)
+		s.BootAndSettle(east)
+		atFirst := tries.Load()
+		require.Positive(t, atFirst)
+		require.ErrorContains(t, s.Client("").WaitHealthy(t.Context(), nodetest.Patience), id.String())
+		require.Equal(t, atFirst, tries.Load())
+		s.Save("west", "meanwhile")
 	})
 }
