@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -41,7 +43,7 @@ func (s *Service) drive(
 			return err
 		}
 		m := s.config.Peers.Map()
-		if m.Policies.GetRevision() != set.GetRevision() {
+		if !proto.Equal(m.Policies, set) {
 			return vault.Errorf(vault.Busy, "the policies have changed meanwhile")
 		}
 		dated.HoldsRevision = m.HoldsRevision

@@ -37,7 +37,7 @@ func (s *Service) confirmBatch(waiting []struct{}) ([]struct{}, error) {
 	answers := make(chan error, vault.Sites)
 	for at := range vault.Site(vault.Sites) {
 		go func() {
-			reply, err := confirmMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Have: s.Map().Version})
+			reply, err := confirmMethod.Call(ctx, s.config.Peers.Cell(at, 0), s.having())
 			if err == nil {
 				err = s.use(reply.Map)
 			}
@@ -85,6 +85,9 @@ func (s *Service) serveConfirm(ctx context.Context, _ *vault.Identity, request *
 		return nil, vault.Errorf(vault.Unavailable, "%s has yet to catch up with the other site", s.config.Peers.Self().Name)
 	}
 	m, err := s.readCurrent(ctx)
+	if s.meetsRival(request, m) {
+		return nil, vault.Errorf(vault.Unavailable, "the caller's map is not the one that cell 0 has of that version")
+	}
 	if m.GetVersion() <= request.Have {
 		m = nil
 	}

@@ -43,6 +43,8 @@ type Service struct {
 	current atomic.Pointer[site.Map]
 	logged  pace.Bell // cell 0's log has a new map
 	changed pace.Bell // current has; for the leader
+	// rivalled tells cell 0 that a node has another map of its version.
+	rivalled pace.Bell
 
 	clientsNeed   atomic.Uint64
 	confirmations *batch.Batcher[struct{}, struct{}]
@@ -58,7 +60,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, saved: m.Version, logged: pace.NewBell(), changed: pace.NewBell()}
+	s := &Service{config: config, saved: m.Version, logged: pace.NewBell(), changed: pace.NewBell(), rivalled: pace.NewBell()}
 	s.clientsNeed.Store(m.Version)
 	if s.current.Store(m); m != config.Peers.Map() {
 		config.OnChange(m)

@@ -147,7 +147,9 @@ type FetchRequest struct {
 	// Reads cell 0's log linearizably, instead of the node's cache.
 	Logged bool `protobuf:"varint,2,opt,name=logged,proto3" json:"logged,omitempty"`
 	// With logged: the reply says whether it has acted.
-	Request       *requests.Request `protobuf:"bytes,150,opt,name=request,proto3" json:"request,omitempty"`
+	Request *requests.Request `protobuf:"bytes,150,opt,name=request,proto3" json:"request,omitempty"`
+	// The change that made the caller's map, if it has that version.
+	Change        uint64 `protobuf:"varint,170,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *FetchRequest) GetRequest() *requests.Request {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
 }
 
 type FetchReply struct {
@@ -401,11 +410,12 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x126\n" +
 	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\"%\n" +
 	"\aOutcome\x12\x1a\n" +
-	"\bconflict\x18\x01 \x01(\bR\bconflict\"r\n" +
+	"\bconflict\x18\x01 \x01(\bR\bconflict\"\x8b\x01\n" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x16\n" +
 	"\x06logged\x18\x02 \x01(\bR\x06logged\x126\n" +
-	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\"b\n" +
+	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x17\n" +
+	"\x06change\x18\xaa\x01 \x01(\x04R\x06change\"b\n" +
 	"\n" +
 	"FetchReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x18\n" +

@@ -49,6 +49,8 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.logged:
+		case <-s.rivalled:
+			s.outrankRival(ctx)
 		}
 	}
 }
@@ -72,7 +74,7 @@ func (s *Service) warn(err error) {
 // fetch leaves both nodes with the newer of their maps. One whose disk is old or empty
 // may know no node that still exists, and so cannot ask for itself.
 func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
-	reply, err := fetchMethod.Call(ctx, from, &FetchRequest{Have: s.Map().Version})
+	reply, err := fetchMethod.Call(ctx, from, s.having())
 	if err != nil {
 		return err
 	}
@@ -100,7 +102,7 @@ func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *Fe
 			})
 		}
 	}
-	if m.GetVersion() <= request.Have {
+	if s.meetsRival(request, m); m.GetVersion() <= request.Have {
 		m = nil
 	}
 	return &FetchReply{Map: m, Version: s.Map().Version, Used: used}, err

@@ -52,14 +52,12 @@ func (s *Service) Supersede(ctx context.Context, request *requests.Request, chan
 // UpdateAlone changes the map at this site alone. The change must retire the other site's cell 0.
 func (s *Service) UpdateAlone(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 	here := s.config.Peers.Self().SiteID()
-	// The lost cell may have logged one version that never arrived, so that number is skipped. So are its revisions, which its site's other cells may go by.
+	// The lost cell may have logged one version that never arrived, so that number is skipped.
 	return s.swap(ctx, []vault.Site{here}, 2, request, func(m *site.Map) error {
 		if err := change(m); err != nil {
 			return err
 		}
-		if m.HoldsRevision += 2; m.Policies != nil {
-			m.Policies.Revision += 2
-		}
+		skipRevisions(m)
 		return nil
 	})
 }

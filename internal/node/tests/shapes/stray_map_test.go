@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -61,4 +62,38 @@ func TestR8_ACellGivesUpAMapThatItsLostCell0NeverPassedOn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Here it comes back on empty disks while that other cell is cut off, and so gives later changes the same numbers.
+func TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged(t *testing.T) {
+	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+		ctx, lost, stays, id := t.Context(), c.First[:config.MinCellNodes], c.Second[:config.MinCellNodes], c.Save("east", c.Source)
+		west := slices.Concat(c.First[config.MinCellNodes:], c.Second[config.MinCellNodes:])
+		hold := func(at, name string) error { _, err := c.Client(at).HoldSources(ctx, "*", name, "why"); return err }
+		c.Steer(func(h *nodetest.HeldCall) error {
+			err := h.Send()
+			if h.Method == "escrow.take" {
+				nodetest.Split(slices.Concat(lost, stays), west)
+			}
+			return err
+		})
+		require.ErrorIs(t, hold("east", "stray"), client.Unknown)
+		c.Steer(nil)
+		c.Halt(lost)
+		for _, m := range lost {
+			m.Disk = disktest.New()
+		}
+		c.Boot(lost)
+		nodetest.Split(lost, stays)
+		nodetest.Join(lost, west)
+		time.Sleep(nodetest.SettleTime)
+		require.ErrorIs(t, c.Client("").SetQuota(ctx, client.Quota{Sources: "*", Bytes: 1 << 30}), client.Unknown)
+		require.ErrorIs(t, hold("", "order"), client.Unknown)
+		nodetest.Join(stays, slices.Concat(lost, west))
+		c.Healthy()
+
+		require.NoError(t, hold("", "order"))
+		_, err := c.Client("east").Erase(ctx, id)
+		require.ErrorContains(t, err, `"order"`)
+	})
 }
