@@ -26,3 +26,6 @@ A new call, three more fields in an export, and a library in the program. An exp
 ## What was rejected
 
 Passing an unsigned export with a note: whoever alters one would only have to remove its signatures.
+
+**Attacked.** Each kind of receipt that the 0.4.0 program writes was checked with this one, also with other line ends and with its keys sorted. All that verified then verify now, and its exports do with `--receipts-only`.
+No alteration was found that passes. But `verify-receipt` read only 16 MiB, and so refused a true export of over 8,000 receipts. It now reads 512, and `e2e/locks` checks a file of 20.

@@ -227,6 +227,8 @@ func erasureGivesAReceipt(c *e2e.Cluster, folder string) {
 	again := c.OK("receipt", id)
 	e2e.WriteFile(c.T, file, []byte(again))
 	c.OK("verify-receipt", file)
+	e2e.WriteFile(c.T, file, []byte(again+strings.Repeat("\n", 20<<20))) // as long as an export of ten thousand
+	c.OK("verify-receipt", file)
 	e2e.WriteFile(c.T, file, []byte(strings.Replace(again, `"requested_by": "`, `"requested_by": "not `, 1)))
 	c.Fails(1, "verify-receipt", file)
 }

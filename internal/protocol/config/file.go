@@ -93,17 +93,20 @@ func checkKeys(raw []byte, into checker) error {
 }
 
 // ReadFile reads a file of settings, whose size is bounded. Its errors leave out the path.
-func ReadFile(path string) (raw []byte, err error) {
+func ReadFile(path string) ([]byte, error) { return ReadUpTo(path, maxFileBytes) }
+
+// ReadUpTo is ReadFile with another limit.
+func ReadUpTo(path string, limit int) (raw []byte, err error) {
 	file, err := os.Open(path)
 	if err == nil {
 		defer file.Close()
-		raw, err = io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+		raw, err = io.ReadAll(io.LimitReader(file, int64(limit)+1))
 	}
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
 		return nil, pathErr.Err
 	}
-	if len(raw) > maxFileBytes {
-		return nil, fmt.Errorf("it is larger than %d MiB", maxFileBytes>>20)
+	if len(raw) > limit {
+		return nil, fmt.Errorf("it is larger than %d MiB", limit>>20)
 	}
 	return raw, err
 }

@@ -173,6 +173,10 @@ func TestMutatedRequestsHarmNoNodeAndNoOtherBackup(t *testing.T) {
 				"catalog.details": &api.DetailsRequest{Backups: [][]byte{h.Begun.Upload}}, "catalog.stream": &api.StreamRequest{Source: "m", Name: []byte("file")},
 				"credential.issue": &api.IssueRequest{Credentials: []*api.Credential{{Serial: pki.NewSerial(), Name: "n", Roles: 1, Source: "n", PublicKey: key[:]}}},
 				"credential.renew": &api.CertifyRequest{PublicKey: key[:]}, "hearsay.removed": &api.BackupIDs{Ids: [][]byte{own[:]}},
+				"case.export": &api.ExportRequest{Reference: ref}, "case.closings": &api.ClosingsRequest{Source: "m", Age: 1e9},
+				"backup.locks": &api.LocksRequest{Backups: [][]byte{own[:]}}, "backup.receipt": &api.ReceiptRequest{Backup: own[:]},
+				"backup.reinstate": &api.ReinstateRequest{Backup: own[:], Reason: "r"}, "audit.read": &api.TrailRequest{CheckUpTo: 2},
+				"request.ticket": &api.TicketRequest{Request: own[:]}, "request.withdraw": &api.Ticket{Request: own[:]},
 			}
 			for range 120 {
 				next := clientCalls[m.IntN(len(clientCalls))]
@@ -191,6 +195,12 @@ func TestMutatedRequestsHarmNoNodeAndNoOtherBackup(t *testing.T) {
 					save.Begin.Nonce = m.Uint64()
 					if again, err := api.Hello.Call(o.Ctx, to, save.Begin); err == nil {
 						save.Parent, save.CutOff = again.Parent, again.CutOff
+					}
+				}
+				// The first commit that passes ends the upload, so most other steps get one of their own.
+				if field := request.ProtoReflect().Descriptor().Fields().ByName("upload"); field != nil && next.Name != "upload.commit" && m.IntN(4) > 0 {
+					if begun, err := api.Begin.Call(o.Ctx, h.Route, &api.BeginRequest{Source: "m"}); err == nil {
+						request.ProtoReflect().Set(field, protoreflect.ValueOfBytes(begun.Upload))
 					}
 				}
 				if field := request.ProtoReflect().Descriptor().Fields().ByName("ticket"); field != nil && field.Message() != nil {
