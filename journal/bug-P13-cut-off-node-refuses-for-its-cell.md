@@ -11,3 +11,6 @@ Fixed. Such a node ends only its own try, and the client goes on to a cellmate.
 **Test.** `TestANodeThatLosesItsCellMidwayRefusesNothingForIt`.
 
 **Cost.** None: a cell that has truly lost its leader could not log the refusal either.
+
+**Attacked.** A node that reached its cell and the twin, but no cell 0, refused an erasure for its whole cell, since it could not confirm the map. As leader it let nothing expire.
+It now asks its cellmates to confirm the map for it, once its own try has failed or taken 2 s. `TestNodesThatCannotReachACell0StopNoErasureAndNoExpiry` fails without that.

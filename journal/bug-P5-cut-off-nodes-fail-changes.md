@@ -14,3 +14,7 @@ Before it logs a refusal for want of the twin, a node asks whether a cellmate re
 **Cost.** Exit 5 for a change may come up to 2 s later, just after the twin has gone silent. `gc --wait` exits 5 while such a link is cut: the follower still cannot catch up until it mends.
 
 **Not enough.** The limit of 20 s alone ended `gc --wait`, but after over 100 s, since the client tries several nodes.
+
+**Attacked.** Eleven kinds of command ran from eight clients under 32 cuts: a leader or two nodes, of either cell at either site, from their cell, the twin, the other cells or everything.
+Thirteen more calls between cells that need the log were not marked, so two cut-off nodes held them up or failed them. Nodes of the other site then could not vouch for a recovery credential, took themselves to be out of touch, and
+backups stalled for 20 s. They are marked now (`TestNodesThatAreCutOffKeepNobodyFromTheirCell`). See also [P13](bug-P13-cut-off-node-refuses-for-its-cell.md).

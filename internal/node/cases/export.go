@@ -18,7 +18,7 @@ import (
 // exportSkew is how far the date of an export may be from the one that a signer takes it for.
 const exportSkew = time.Hour
 
-var signCall = wire.NewMethod[api.CaseExport, api.Signature]("cases.sign", vault.RoleNode, wire.Ordinary)
+var signCall = wire.NewMethod[api.CaseExport, api.Signature]("cases.sign", vault.RoleNode, wire.NeedsLeader)
 
 // export has each site sign a case as its own log holds it.
 func (s *service) export(ctx context.Context, _ *vault.Identity, request *api.ExportRequest) (_ *api.CaseExport, err error) {

@@ -18,7 +18,7 @@ import (
 // namesBytes is about the most that one command adds.
 const namesBytes = 256 << 10
 
-var namesCall = wire.NewMethod[NamesRequest, api.Case]("cases.names", vault.RoleNode, wire.Ordinary)
+var namesCall = wire.NewMethod[NamesRequest, api.Case]("cases.names", vault.RoleNode, wire.NeedsLeader)
 
 func namesPrefix(reference string) []byte {
 	return append(append([]byte{byte(rsm.Cases), 'n'}, reference...), 0)

@@ -13,7 +13,7 @@ import (
 
 const allSources = "*"
 
-var releaseMethod = wire.NewMethod[ReleaseRequest, Empty]("cleanup.release", vault.RoleNode, wire.Ordinary)
+var releaseMethod = wire.NewMethod[ReleaseRequest, Empty]("cleanup.release", vault.RoleNode, wire.NeedsLeader)
 
 func (s *Service) countLeftovers() (counts catalog.LeftoverCounts) {
 	s.Log.View(func(r rsm.Reader) { counts = catalog.CountLeftovers(r, s.Clock.Now().UnixMilli()) })

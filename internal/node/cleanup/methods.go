@@ -13,7 +13,7 @@ import (
 
 // Any node of a cell takes these calls, and all may be repeated.
 var (
-	runMethod     = wire.NewMethod[RunRequest, Empty]("cleanup.run", vault.RoleNode, wire.Ordinary)
+	runMethod     = wire.NewMethod[RunRequest, Empty]("cleanup.run", vault.RoleNode, wire.NeedsLeader)
 	sweepMethod   = wire.NewMethod[SweepRequest, Empty]("cleanup.sweep", vault.RoleNode, wire.Ordinary)
 	marksMethod   = wire.NewMethod[MarksRequest, MarksReply]("cleanup.marks", vault.RoleNode, wire.Ordinary)
 	surveyMethod  = wire.NewMethod[Empty, Survey]("cleanup.survey", vault.RoleNode, wire.Ordinary)

@@ -35,7 +35,7 @@ const callPatience = 30 * time.Second
 
 var (
 	logRecords  = wire.NewMethod[Command, api.Empty]("enrol.log", vault.RoleNode, wire.NeedsLeader)
-	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList]("enrol.find", vault.RoleNode, wire.ForClient)
+	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList]("enrol.find", vault.RoleNode, wire.ForClient|wire.NeedsLeader)
 )
 
 // Config is what the service needs. The log must run Apply as rsm.Enrol.

@@ -16,7 +16,7 @@ import (
 // drainPatience is how long the twin waits for its own commits of the source, which take one trip across the link.
 const drainPatience = time.Second
 
-var reserveCall = wire.NewMethod[catalog.Command, api.Empty]("quota.reserve", vault.RoleNode, wire.Ordinary)
+var reserveCall = wire.NewMethod[catalog.Command, api.Empty]("quota.reserve", vault.RoleNode, wire.NeedsLeader)
 
 // reserve returns once the twin holds back its commits of the source, and this replica lists all its earlier ones.
 func (s *Service) reserve(ctx context.Context, upload vault.BackupID, source string) error {

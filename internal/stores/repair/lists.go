@@ -18,7 +18,7 @@ import (
 // new, may have lost the end of its log, or may have heard last from a deposed leader.
 const lossRepeat = time.Minute
 
-var listMethod = wire.NewMethod[packdir.Listing, Empty]("repair.list", vault.RoleNode, wire.Ordinary)
+var listMethod = wire.NewMethod[packdir.Listing, Empty]("repair.list", vault.RoleNode, wire.NeedsLeader)
 
 // keepLossesKnown is the leader's job. It finds out which of this cell's missing slots are lost, and tells
 // every cell of the site, this one included, so that no backup inherits them (R3).

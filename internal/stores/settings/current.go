@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -19,8 +20,11 @@ const otherSiteWait = time.Second
 
 var (
 	confirmMethod = wire.NewMethod[FetchRequest, FetchReply]("settings.confirm", vault.RoleNode, wire.NeedsLeader)
+	borrowMethod  = wire.NewMethod[FetchRequest, FetchReply]("settings.confirm-for", vault.RoleNode, wire.Ordinary)
 	confirmLimits = batch.Limits{InFlight: 4, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
 )
+
+var errRival = vault.Errorf(vault.Unavailable, "the caller's map is not the one that cell 0 has of that version")
 
 // Confirm returns once this node's map has every change that was acknowledged before the call.
 // It fails as Unavailable if no cell 0 that has caught up with its twin is in reach.
@@ -34,24 +38,69 @@ func (s *Service) Confirm(ctx context.Context) error {
 func (s *Service) confirmBatch(waiting []struct{}) ([]struct{}, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*site.ElectionPatience)
 	defer cancel()
-	answers := make(chan error, vault.Sites)
-	for at := range vault.Site(vault.Sites) {
+	// A node may have no way to cell 0 while its cellmates have. Its failure would be taken for the whole cell's.
+	members := s.config.Peers.Members()
+	answers, failed := make(chan error, 1+len(members)), make(chan struct{})
+	go func() {
+		err := s.askCellsZero(ctx)
+		if answers <- err; err != nil {
+			close(failed)
+		}
+	}()
+	for _, member := range members {
 		go func() {
-			reply, err := confirmMethod.Call(ctx, s.config.Peers.Cell(at, 0), s.having())
-			if err == nil {
-				err = s.use(reply.Map)
+			select {
+			case <-failed:
+			case <-time.After(2 * otherSiteWait):
+			case <-ctx.Done():
+				answers <- context.Cause(ctx)
+				return
 			}
-			answers <- err
+			answers <- s.ask(ctx, borrowMethod, s.config.Peers.Node(member.NodeID()))
 		}()
 	}
+	var first error
+	for range cap(answers) {
+		err := <-answers
+		if err == nil {
+			return waiting, nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return waiting, first
+}
+
+func (s *Service) ask(ctx context.Context, method wire.Method[FetchRequest, FetchReply], to wire.Caller) error {
+	reply, err := method.Call(ctx, to, s.having())
+	if err != nil {
+		return err
+	}
+	return s.use(reply.Map)
+}
+
+func (s *Service) serveBorrow(ctx context.Context, from *vault.Identity, request *FetchRequest) (*FetchReply, error) {
+	if err := s.askCellsZero(ctx); err != nil {
+		return nil, err
+	}
+	if s.meetsRival(request, s.Map()) {
+		return nil, errRival
+	}
+	return s.serveFetch(ctx, from, request)
+}
+
+func (s *Service) askCellsZero(ctx context.Context) error {
+	answers := make(chan error, vault.Sites)
+	for at := range vault.Site(vault.Sites) {
+		go func() { answers <- s.ask(ctx, confirmMethod, s.config.Peers.Cell(at, 0)) }()
+	}
 	if <-answers != nil {
-		return waiting, <-answers
+		return <-answers
 	}
 	select {
 	case <-answers: //nolint:errcheck // one site is enough
 	case <-time.After(otherSiteWait):
 	}
-	return waiting, nil
+	return nil
 }
 
 // use is take for a caller that needs the map in force, and not on disk.
@@ -86,7 +135,7 @@ func (s *Service) serveConfirm(ctx context.Context, _ *vault.Identity, request *
 	}
 	m, err := s.readCurrent(ctx)
 	if s.meetsRival(request, m) {
-		return nil, vault.Errorf(vault.Unavailable, "the caller's map is not the one that cell 0 has of that version")
+		return nil, errRival
 	}
 	if m.GetVersion() <= request.Have {
 		m = nil

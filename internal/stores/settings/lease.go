@@ -41,7 +41,7 @@ func (s *Service) Fresh(ctx context.Context) error {
 
 func (s *Service) renewLease(waiting []struct{}) ([]struct{}, error) {
 	if s.Map().Cells[s.config.Peers.Self().Cell].Joining {
-		return waiting, s.askCellZero()
+		return waiting, s.borrowLease()
 	}
 	began, voters := time.Now(), s.config.Log.Voters()
 	answers := make(chan error, len(voters))
@@ -49,11 +49,7 @@ func (s *Service) renewLease(waiting []struct{}) ([]struct{}, error) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 			defer cancel()
-			reply, err := fetchMethod.Call(ctx, s.config.Peers.Node(id), &FetchRequest{Have: s.Map().Version})
-			if err == nil {
-				err = s.use(reply.Map)
-			}
-			answers <- err
+			answers <- s.ask(ctx, fetchMethod, s.config.Peers.Node(id))
 		}()
 	}
 	for needed, pending := len(voters)/2+1, len(voters); needed <= pending; pending-- {
@@ -68,15 +64,14 @@ func (s *Service) renewLease(waiting []struct{}) ([]struct{}, error) {
 	return nil, vault.Errorf(vault.Unavailable, "%s cannot reach most of its cell, and so cannot tell which credentials have been revoked", s.config.Peers.Self().Name)
 }
 
-// askCellZero stands in for a lease in a cell that is no catalog cell, for which Spread does not wait.
-func (s *Service) askCellZero() (err error) {
+// borrowLease stands in for a lease in a cell that is no catalog cell, for which Spread does not wait.
+func (s *Service) borrowLease() (err error) {
 	self := s.config.Peers.Self()
 	for _, at := range []vault.Site{self.SiteID(), self.SiteID().Other()} {
 		ctx, cancel := context.WithTimeout(context.Background(), site.ElectionPatience)
-		var reply *FetchReply
-		reply, err = freshMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Have: s.Map().Version})
+		err = s.ask(ctx, freshMethod, s.config.Peers.Cell(at, 0))
 		if cancel(); err == nil {
-			return s.use(reply.Map)
+			return nil
 		}
 	}
 	return vault.Errorf(vault.Unavailable, "%s cannot reach a cell 0, and so cannot tell which credentials have been revoked: %v", self.Name, err.Error())

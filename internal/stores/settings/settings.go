@@ -71,6 +71,7 @@ func New(config Config) (*Service, error) {
 	s.confirmations = batch.New(confirmLimits, s.confirmBatch)
 	s.lease.renewals = batch.New(leaseLimits, s.renewLease)
 	api.CurrentMap.Handle(config.Server, s.serveCurrent)
+	borrowMethod.Handle(config.Server, s.serveBorrow)
 	confirmMethod.Handle(config.Server, s.serveConfirm)
 	enforceMethod.Handle(config.Server, s.serveEnforce)
 	informMethod.Handle(config.Server, s.serveInform)

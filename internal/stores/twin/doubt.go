@@ -22,7 +22,7 @@ const (
 	doubtsPerCall = 1 << 14
 )
 
-var settledCall = wire.NewMethod[Subject, catalog.Settled]("twin.settled", vault.RoleNode, wire.Ordinary)
+var settledCall = wire.NewMethod[Subject, catalog.Settled]("twin.settled", vault.RoleNode, wire.NeedsLeader)
 
 // Confirm tells the twin of those commits that this home has settled. A commit is acknowledged only afterwards,
 // so that both sites list it as committed by then (R6).

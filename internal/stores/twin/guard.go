@@ -14,7 +14,7 @@ import (
 // maxNamedHeldBack bounds the lines that a status gives to backups that are held back.
 const maxNamedHeldBack = 20
 
-var reinstateCall = wire.NewMethod[api.ReinstateRequest, api.Empty]("twin.reinstate", vault.RoleNode, wire.Ordinary)
+var reinstateCall = wire.NewMethod[api.ReinstateRequest, api.Empty]("twin.reinstate", vault.RoleNode, wire.NeedsLeader)
 
 // serveReinstate tries this site, and then the other. Any try may be repeated.
 func (s *Service) serveReinstate(ctx context.Context, from *vault.Identity, request *api.ReinstateRequest) (*api.Empty, error) {

@@ -17,7 +17,7 @@ const (
 	inTouchFor = 4 * time.Second
 )
 
-var touchCall = wire.NewMethod[api.Empty, api.Empty]("twin.touch", vault.RoleNode, wire.Ordinary)
+var touchCall = wire.NewMethod[api.Empty, api.Empty]("twin.touch", vault.RoleNode, wire.NeedsLeader)
 
 // KeepInTouch calls the twin until ctx ends.
 func (s *Service) KeepInTouch(ctx context.Context) {

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-var erasingCall = wire.NewMethod[api.ErasingRequest, api.BackupIDs]("twin.erasing", vault.RoleNode, wire.Ordinary)
+var erasingCall = wire.NewMethod[api.ErasingRequest, api.BackupIDs]("twin.erasing", vault.RoleNode, wire.NeedsLeader)
 
 // serveErasing asks the twin too, since only a backup's home knows whether both sites have finished (R15).
 func (s *Service) serveErasing(ctx context.Context, from *vault.Identity, request *api.ErasingRequest) (*api.BackupIDs, error) {

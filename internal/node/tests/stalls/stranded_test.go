@@ -5,6 +5,7 @@ package stalls_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -164,5 +167,47 @@ func loseTheCellMidway(t *testing.T, lasts time.Duration) {
 		_, err := s.ClientOn("east", network).Hold(t.Context(), id, "inquest", "the coroner")
 		require.NoError(t, err)
 		require.Nil(t, network.Only.Load(), "the follower drove the first try")
+	})
+}
+
+func TestNodesThatCannotReachACell0StopNoErasureAndNoExpiry(t *testing.T) {
+	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+		ctx, east := t.Context(), c.Second[:len(c.Second)/2]
+		erased := c.Save("east", c.Source)
+		brief, err := c.Client("east").Backup(ctx, nodetest.Text("chart"), client.BackupOptions{Source: c.Source, Keep: client.Span{Duration: 30 * time.Second}})
+		require.NoError(t, err)
+		status, err := c.Admin.Status(ctx)
+		require.NoError(t, err)
+		spared := slices.IndexFunc(east, func(m *nodetest.Machine) bool { return !slices.Contains(status.Sites[0].Leaders, m.Config.Self().Name) })
+		cut := slices.Delete(slices.Clone(east), spared, spared+1)
+		nodetest.Split(cut, c.First)
+
+		network := &nodetest.NarrowNetwork{Network: &c.Network}
+		network.Only.Store(&cut[len(cut)-1].Config.Self().Address)
+		_, err = c.ClientOn("east", network).Erase(ctx, erased)
+		require.NoError(t, err)
+		c.Await("the other has expired", func() (gone bool) {
+			c.View(east[0], func(r rsm.Reader) { gone = catalog.WasRemoved(r, brief.ID) })
+			return gone
+		})
+	})
+}
+
+// The first two nodes of the twin that some of east's would call are cut from their cell.
+func TestNodesThatAreCutOffKeepNobodyFromTheirCell(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id, west := s.Save("east", "db"), s.Site(1)
+		issued, err := s.Client("west").Issue(t.Context(), []client.Grant{{Name: "db", Roles: client.RoleSource, Recovery: time.Hour}})
+		require.NoError(t, err)
+		nodetest.Split(west[1:3], slices.Concat(west[:1], west[3:]))
+		time.Sleep(20 * time.Second)
+		network := &nodetest.NarrowNetwork{Network: &s.Network}
+		network.Only.Store(&s.Site(0)[1].Config.Self().Address)
+		holder, err := client.New(issued[0], client.Options{Site: "east", Cache: client.NoCache{}, Network: network})
+		require.NoError(t, err)
+		defer holder.Close()
+		require.NoError(t, holder.WriteTar(t.Context(), io.Discard, id, client.ReadOptions{}, nil))
+		s.Halt(s.Site(0))
+		require.Equal(t, 1, s.Recorded("west", "restore"), "its entry was copied")
 	})
 }
