@@ -20,6 +20,7 @@ import (
 
 // holders returns the machines of east's only cell that have the shards of its largest pack.
 func holders(n *nodetest.Nightly) (machines []*nodetest.Machine) {
+	time.Sleep(time.Second) // a backup does not wait for every node to apply it
 	n.View(n.Site(0)[0], func(r rsm.Reader) {
 		var largest *packdir.Pack
 		for p := range packdir.Stored(r) {
