@@ -18,3 +18,5 @@ Past the merge's budget, a folder that was there already needs the cluster after
 **Attacked.** Folders were not bounded. With one file in each, 12,000 folders of 60 KB took 492 MB to restore, and 600 of 1 MB took 647 MB, or 617 MB to back up when nested.
 A restore's batches now count folders' attributes, and past 8 MiB the stager reads them again; a backup lets go of them once they are recorded. All of these now peak at 255 MB or less, and 600 FIFOs of 1 MB at 300 MB.
 The tests are `TestAttributesOfFoldersThatWaitForTheirFilesAreBounded` and `TestAFolderLetsGoOfItsAttributesOnceItIsRecorded`. The first fix had also caused [C39](bug-C39-restore-hung-on-attributes.md).
+A million hard-linked names took 407 MB to roll back in place. An inode that is made now keeps only a hash and a number, and what was replaced is removed without a listing.
+The heap then stayed under 210 MB: `TestFilesWithSeveralNamesTakeLittleMemoryOnceTheyAreMade`.

@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
@@ -50,4 +51,24 @@ func TestAFileWithAsManyNamesAsItsVolumeAllows(t *testing.T) {
 	_, err := g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{})
 	require.NoError(t, err)
 	require.EqualValues(t, mostOnExt4, statOf(t, dest+"/0").Nlink)
+}
+
+func TestFilesWithSeveralNamesTakeLittleMemoryOnceTheyAreMade(t *testing.T) {
+	const count = 30_000
+	g := newGateways(t)
+	entries := []tree.Entry{g.file("z", []byte("z"))}
+	for i := range count {
+		entries = append(entries, linked(stamped(tree.Entry{Path: strconv.Itoa(i), Kind: tree.FIFO, Mode: 0o600}), uint64(i)))
+	}
+	id := g.save(entries...)
+	before, atTheEnd := liveHeap(), int64(0)
+	_, err := restoreTo(t, g.client(""), id, client.RestoreOptions{Progress: func(done, _ uint64) {
+		if done == 1 { // the last such call follows every batch
+			atTheEnd = liveHeap()
+		}
+	}})
+	require.NoError(t, err)
+	runtime.KeepAlive(entries)
+	require.NotZero(t, atTheEnd)
+	require.Less(t, (atTheEnd-before)/count, int64(200))
 }

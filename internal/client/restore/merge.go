@@ -219,12 +219,15 @@ func (j *job) commit(in *merged) error {
 	return nil
 }
 
-// dropKept removes a replaced folder. Other entries go with the staging.
+// dropKept removes what was replaced. To leave that to the staging's removal would list it all in memory.
 func (j *job) dropKept(in *merged, step moved) error {
+	kept := j.keptName(step.kept)
 	if !step.wasFolder {
+		if step.kept != 0 {
+			_ = in.staging.unlink(kept) // the staging's removal tries again
+		}
 		return nil
 	}
-	kept := j.keptName(step.kept)
 	found, err := in.staging.stat(kept)
 	if err == nil {
 		err = j.reportRemoved(in.staging, kept, tree.Join(in.path, step.name), found)
