@@ -62,6 +62,15 @@ func (c *Client) changePolicy(ctx context.Context, change *api.PolicyChange) (*P
 // PreviewPolicies yields what a set of policies would expire and lock, once all its changes took effect.
 func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*PolicyEffect, error] {
 	return func(yield func(*PolicyEffect, error) bool) {
+		for _, p := range set.GetPolicies() {
+			if p.Pending.GetNotBefore() != 0 { // not a draft
+				continue
+			}
+			if err := c.checkNotGlobs(ctx, p.Pending.GetRules().GetSources()...); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
 		for cell := range c.cluster.Map().Cells {
 			for request := (&api.PreviewRequest{Rules: set.Coming()}); ; {
 				reply, err := api.PreviewPolicy.Call(ctx, c.anywhere(vault.CellID(cell)).With(remote.Query), request)

@@ -11,3 +11,5 @@ Fixed. A period's own backup is always locked, at the first look after it is con
 **Tests.** `TestR17_ABackupWithItsOwnRetentionTakesNothingFromAnother` (400 seeds), `TestR17_APeriodsFirstBackupIsLockedThoughALaterOneWasConfirmedSooner`.
 
 **Cost.** A period that begins with a `--keep` backup has two locked backups.
+
+**Attacked.** By reading, with the period's first backup at either home, withheld, in doubt or redacted. Nothing was found, but one source's failure could hold up others' locks: see P15.

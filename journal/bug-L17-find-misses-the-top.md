@@ -8,3 +8,5 @@ A backup of `/letters/4471.pdf` was placed as if that file were its top, so its 
 A restore no longer takes a folder `app`, whose only file is `app`, for that file.
 
 Test: `TestFindAndRestoresPlaceAPathAsACaseDoes`. The cost is up to two more lookups in a backup of one path.
+
+**Attacked.** A redacted copy could be taken for a backup of one file: see L27.

@@ -5,3 +5,5 @@ Fixed. The look-up of cases reads a restore's paths as the restore does.
 `restore --path /patients/9` falls back on `patients/9` when the source has no such absolute path. The look-up did not, and gave `open_cases: []`. Both now call `Layout.Select`.
 
 Test: `TestFindAndRestoresPlaceAPathAsACaseDoes`. The fix costs nothing.
+
+**Attacked.** A restore named no case for a backup that only may hold its files: see L27.

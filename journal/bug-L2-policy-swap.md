@@ -13,3 +13,5 @@ Fixed. Nothing expires that a waiting change would keep or lock, so the preview 
 **Cost.** A policy that is being lengthened or removed stops expiring up to one `policy-delay` sooner.
 
 **Not enough.** Planning by the union of both sets of rules lets a policy whose removal is waiting expire what the preview shows as kept.
+
+**Attacked.** A plan was applied day by day against its first preview, which found L28. By reading, an expiry that a cut had left undecided is cancelled, and no later plan takes it over. A waiting policy that 0.4.0 had set took effect after an upgrade, as previewed.

@@ -13,3 +13,5 @@ Fixed. A lock is refused if it ends sooner by its date and is shorter than what 
 **Cost.** None. Entries without `Intent.strict` are judged as before.
 
 **Not enough.** A tick before each `lock` misses the lock that a backup is committed with.
+
+**Attacked.** By reading, with the dates ahead of the countdown and behind it. No lock is shortened.

@@ -12,3 +12,5 @@ Fixed. A source's first backup in a cell is compared with the cells that it woul
 
 **Cost.** A source's first backup asks about ln N other cells of N, and waits up to 4 s for one that is silent. It then commits without the mark, which loses nothing: the other cell keeps its own newest backups.
 A source that backed up while a cell with a lower number was still joining may have been in a cell that is not asked.
+
+**Attacked.** Only its script was run again, and it passed.

@@ -14,3 +14,5 @@ Fixed. The countdown runs on the slower of the monotonic and the raw clock, and 
 
 **What it uncovered.** With the longer lease, `TestR16_ARolledBackCellHeedsATwinThatHasNoLeader` failed 47 times of 60. A lock was the last entry of an idle cell's log, and a commit index reaches the disk only with the next entry.
 So after a power cut, nodes without a leader did not tell their twin of the lock. Every change to a backup now wakes the leader to tick, at most ten times a second. The test is unchanged.
+
+**Attacked.** By reading: a tick counts no more than either clock, and a new leader starts from its own reading. No real clock was slewed.

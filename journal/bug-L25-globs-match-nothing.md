@@ -11,3 +11,5 @@ Fixed. `find --source` takes the globs that `list` does, and a policy or a quota
 **Test.** `TestAGlobForSourcesIsFollowedOrRefused`.
 
 **Cost.** A source with such a character in its name needs a backup before a policy or a quota can name it in full. The trail's entry for a search by glob names no source.
+
+**Attacked.** `policy set`, `quota set`, `hold --source` and `find` were given globs and lists on real nodes, and refused or followed them. `audit list --source` left out holds on patterns: see T14. `policy preview` took a glob and showed nothing: it now refuses one too, which the same test checks.

@@ -15,3 +15,5 @@ Two tests that fixed the old behaviour were changed. `TestR17_AShrunkBackupFills
 **Cost.** A source keeps up to two more backups, and one more for each period and step back of the clocks. New fields: `Baseline.counted`, and `Intent.strict`, without which an entry is judged as 0.4.0 did.
 
 **Rejected.** Correcting each date from the one before it: one backup dated in the future would then shift every later period for as long as it was kept.
+
+**Attacked.** The newest sound backup stayed in every case tried, but the month of the one before a shrunk backup could end early: see L28.

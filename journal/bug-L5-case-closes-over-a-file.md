@@ -31,3 +31,5 @@ A hard link that no backup holds beside a known name is not found. To match it b
 
 Each review, and each backup that is noted in a case, reads the whole tree of a holder whose files have hard links. A copy without an origin holds up every case with an absolute path on its source until it is
 erased or expires. Cases have one more kind of row.
+
+**Attacked.** Cases and copies that 0.4.0 had made were upgraded and answered, with relative paths, hard links, symlinks and lone files, and all closed only once the files were gone. New ways to close too soon are in L27, and L26 is a loss that this fix brought.

@@ -13,3 +13,5 @@ Fixed. The client sends months, and the servers count them from their own date.
 **Cost.** Two fields in `api.Span`. A client of 0.4.0 still counts by its own clock.
 
 **Rejected.** Always taking the longest months is simpler, but locks for up to three days more than the calendar's months that the manual promises.
+
+**Attacked.** By reading the spans of backups, `lock` and policies, and with `lock --for 2mo` on real nodes. Nothing was found.

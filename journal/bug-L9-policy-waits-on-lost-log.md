@@ -11,3 +11,5 @@ Fixed. A change whose countdown was in a lost log starts its delay again.
 **Tests.** `TestR17_AChangeThatWaitedOnALostLogTakesEffectAfterAnotherDelay`, `TestAMomentOfAnotherLogHasNotPassed`.
 
 **Cost.** Such a change waits for up to two delays. If a much longer, earlier log comes back in place of the one that timed the change, only the date holds the change back.
+
+**Attacked.** By reading, for a lost log that is shorter than the new one, longer, or past the ticks that are remembered. Nothing was found beyond the cost above.

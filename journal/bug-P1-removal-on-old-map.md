@@ -20,3 +20,5 @@ Revocations and quotas exit 6 while any catalog cell of either site is down. The
 **What is left.** A node that was away from its leader during a revocation gets the map within about a second of its return, and may serve a read in that time.
 
 **Rejected.** Withholding a policy's locks too until cell 0 confirms it: a cut would then leave new backups unlocked, to spare only the rare lock of a policy that was removed during it.
+
+**Attacked.** With two cells a site, one site was killed and the other restarted alone, and thirteen commands were compared with 0.4.0. That found T11. See also P14, P15 and the stray map of P18.

@@ -9,3 +9,5 @@ A search cuts its findings where the order changes. A preview can end within a s
 Tests: `TestPagesOfFindingsAndOfEffectsEndByTheirBytes` and `TestARestoreHearsOfItsCaseAmongMoreThanFitInAMessage`. The backups past a cut are searched again for the next page.
 
 The script that first showed the last of these opens cases for paths that no backup holds, which now needs `--allow-absent`. With that flag, and no other change, it passes.
+
+**Attacked.** By reading, each reply about cases was added up at its limits. One case's list of noted backups is still sent whole, which would fail past some 930,000.

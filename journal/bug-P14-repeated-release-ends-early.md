@@ -10,4 +10,4 @@ Fixed. Each says that there is nothing to remove only once every cell knows.
 
 **Test.** `TestR20_ARepeatSaysThatThereIsNoHoldOrQuotaOnlyOnceEveryCellKnows`.
 
-**Cost.** While a cell is away, a mistyped name exits 6 and not 4.
+**Cost.** While a cell is away, a name that has no hold or quota exits 6 and not 4, and a release exits 0 if the cell returns just then.

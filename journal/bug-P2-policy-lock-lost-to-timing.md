@@ -16,3 +16,5 @@ While the twin is down, each node asks its cellmates every 2 s. A follower that 
 
 **A run that failed.** With the lock set first, the case still erased its backup, because the policy had never taken effect. The leader woke for the change's entry before it had taken up the new map, slept for 30 s, and was cut off meanwhile.
 It now looks at every tenth of the delay (`TestR17_AChangeTakesEffectSoonAfterAShortDelay`).
+
+**Attacked.** An erasure came straight after the commit, with one site's clocks 48 hours fast or slow and two nodes down, and with all fast. Each exited 3. `status` misjudged a stranded node's cell: see T13.

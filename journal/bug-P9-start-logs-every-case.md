@@ -6,3 +6,5 @@ With 10,220 backups noted in a case, and disks that take 5 ms to sync, a site fi
 A start still logs two or three commands for each case, about 10 s for a thousand on such disks.
 
 Test: `TestAStartDoesNotLogEveryCaseAgain`. No format changes.
+
+**Attacked.** By reading: a case's names are copied in commands of bounded size too. Nothing was found.

@@ -12,3 +12,5 @@ so it needs no memory of series that have gone.
 **Test.** `TestAlertRules`, which fails with the old rules. Its healthy case had one node, and now has six.
 
 **Cost.** Operators must install the new `alerts.yml`.
+
+**Attacked.** A real Prometheus watched nodes that were cut from their cell or from the twin, and its critical alerts matched whether backups worked. Folders that failed their writes raised none: see T12.

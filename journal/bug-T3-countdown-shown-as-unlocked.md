@@ -12,3 +12,5 @@ Fixed. The report, the dashboard and `case show` ask both sites about a lock, as
 
 **Cost.** A report makes one more call for each cell and 4,096 backups, which reads each locked one at both sites. Each can wait 3 seconds for a twin that has just fallen silent.
 A case still turns from `retained` to `overdue` at the lock's date: a countdown that is behind does not excuse it.
+
+**Attacked.** On real nodes, with west down for longer than a lock, `erase`, `case show`, `report` and the pages in Chromium agreed. A site that had started alone gave no report: see T11.

@@ -16,3 +16,5 @@ The client takes the middle of its own date and the two sites'. A backup's recor
 **Cost.** Each new backup is opened once for each open case that covers its source and has no due or held backup at that home. A new leader searches from the start. A list of cases can wait 3 seconds.
 
 **Not taken.** A whole search for each report would open every backup. Dating backups by the later site would let one site's fast clocks age them.
+
+**Attacked.** The pages in Chromium and the metrics followed a case through a new backup, a hold and a site's loss. See T15 and T16 for what broke.

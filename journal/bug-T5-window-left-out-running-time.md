@@ -11,3 +11,5 @@ Fixed. The window is used from the start of its first backup to the end of its l
 **Test.** `TestTheWindowsUseIncludesTheBackupsRunningTime`, and `TestThePagesSayWhatTheCommandsWould` for the page and the metric.
 
 **Cost.** A few bytes in each record and manifest. Backups by clients up to 0.4.0 still count from their commit, and a backup that started again counts from its last start.
+
+**Attacked.** A real stream of 65 seconds showed as that on the page and in the metric.

@@ -11,3 +11,5 @@ Fixed. A hold shows its scope and date, a failed listing shows no count or state
 **Test.** `TestThePagesSayWhatTheCommandsWould`, in Chromium. Beside it are tests of the end of a login, summer time, days of space history and lists of over 200,000 backups, which found nothing.
 
 **Cost.** None.
+
+**Attacked.** A hold on a pattern, and a source's page with all nodes paused, were right in Chromium on real nodes.

@@ -11,3 +11,5 @@ Fixed. A result is kept only by the site that was read.
 **Test.** `TestARehearsalCountsOnlyForTheSiteThatItRead` (`e2e/backups`), which fails without the fix.
 
 **Cost.** While a site is down, `status` shows the other's last rehearsal.
+
+**Attacked.** After a pass at one site, the other's alert stood while `status` and the dashboard showed only the pass. They now warn of the failure, and the alert names its site. The same test checks the warning.

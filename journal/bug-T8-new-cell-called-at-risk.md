@@ -11,3 +11,5 @@ Fixed. A cell that takes no packs yet counts for neither risk nor what works.
 **Test.** `TestACellThatWaitsForAHostFailsNoCommandAndPutsNoDataAtRisk`, which fails without the fix.
 
 **Cost.** One field in the reply.
+
+**Attacked.** The alerts still called such a cell critical: see T12.

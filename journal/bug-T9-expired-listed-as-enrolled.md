@@ -22,3 +22,5 @@ The records of earlier releases have no date until then, since their renewals le
 ## Cost
 
 One more entry in each log for a renewal.
+
+**Attacked.** Its script was run again. By reading, the report still expects the source of an expired credential, as it should.

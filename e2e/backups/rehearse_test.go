@@ -23,6 +23,7 @@ func TestARehearsalCountsOnlyForTheSiteThatItRead(t *testing.T) {
 	c.OK("recover", plan, "--rehearse")
 	passed := c.Status().Rehearsal
 	require.True(t, passed.Met)
+	require.Regexp(t, "the last rehearsal that read (east|west) failed", c.Status().Warnings)
 
 	c.Dev("kill", passed.Site)
 	other := c.Status().Rehearsal

@@ -89,7 +89,7 @@ groups:
         expr: max by (site) (lockvault_rehearsal_met) == 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: 'The last rehearsal of a recovery missed its deadline, or could not read every source.'}
+        annotations: {summary: 'The last rehearsal of a recovery from {{ $labels.site }} missed its deadline, or could not read every source.'}
       - alert: LockvaultNoReport
         expr: absent(lockvault_report_age_seconds < 3 * 3600)
         for: 30m

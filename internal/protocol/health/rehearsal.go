@@ -57,7 +57,7 @@ func (r *Rehearsal) Verdict() string {
 func lastRehearsal(reply *api.StatusReply) *Rehearsal {
 	var last *api.Rehearsal
 	for report := range reply.Reports() {
-		if r := report.GetCell().GetRehearsal(); r.GetFinished() > last.GetFinished() {
+		if r := report.GetCell().GetRehearsal(); r != nil && (last == nil || r.Finished > last.Finished) {
 			last = r
 		}
 	}
@@ -65,4 +65,13 @@ func lastRehearsal(reply *api.StatusReply) *Rehearsal {
 		return nil
 	}
 	return RehearsalOf(last)
+}
+
+// warnOfMissedRehearsals names a site whose own last rehearsal failed before the other's, since its alert stands.
+func (j *judge) warnOfMissedRehearsals(reply *api.StatusReply) {
+	for report := range reply.Reports() {
+		if r := report.GetCell().GetRehearsal(); r != nil && !r.Passed() && r.Site != j.Rehearsal.Site {
+			j.Warnings = append(j.Warnings, fmt.Sprintf("the last rehearsal that read %s failed. %s", r.Site, RehearsalOf(r).Verdict()))
+		}
+	}
 }

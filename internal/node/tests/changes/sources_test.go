@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -57,6 +58,12 @@ func TestAGlobForSourcesIsFollowedOrRefused(t *testing.T) {
 			seen, err := admin.Policies(ctx)
 			require.NoError(t, err)
 			rules := &client.PolicyRules{Sources: []string{pattern}, Zone: "UTC", Within: int64(time.Hour), Tiers: []*client.PolicyTier{{}, {}, {}, {}}}
+			draft := seen.CloneVT()
+			require.NoError(t, draft.Propose("p", &policy.Pending{Rules: rules}))
+			for _, failure := range admin.PreviewPolicies(ctx, draft) {
+				err = failure
+			}
+			require.Equal(t, want, client.KindOf(err), pattern)
 			_, err = admin.SetPolicy(ctx, seen, "p", rules)
 			require.Equal(t, want, client.KindOf(err), pattern)
 			require.Equal(t, want, client.KindOf(admin.SetQuota(ctx, client.Quota{Sources: pattern, Bytes: 1 << 30})), pattern)
