@@ -52,3 +52,16 @@ All 32 workers shared one token bucket and paid after each reply. The average wa
 turns in small steps, so at 32 KiB/s no batch finished for over 30 s, and an interrupted restore had nothing to
 resume from. The erasure tests took 200 s for it. With four calls at most under a limit they take 56 s, most of that
 waiting for leases and timeouts.
+
+## Seeded runs for 0.5.0
+
+These programs are not part of the project. They ran against real clusters, once before and once after the last fixes of the resume.
+
+| Program | Seeds | Ran |
+| --- | --- | --- |
+| `generations.py` | 54, from 70000 and 72000 | 853 backups and 2,606 restores, and 526 more that were killed or interrupted; on ext4, XFS, compressed btrfs and tmpfs |
+| `busy-source.py` | 18, among those | 128 backups of a tree that was being rewritten, each followed by a quiet one |
+| `racing-twins.py` | 10, from 70040 and 72200 | Five sources at once; in half of the seeds a node was killed in each round |
+| `scopes.py` | 120, from 70100 and 72100 | Random paths, patterns, caches and mounts |
+
+None differed. `scopes.py links` misjudges: see [C8](bug-C8-link-replaced-by-folder.md). Its replacement passed 80 seeds, and fails 6 of 20 on 0.4.0.
