@@ -10,6 +10,8 @@ and the models are as they were. Changes that only add cases or follow a new sig
 | `TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching` | It waited for a listing that the home now withholds. Rewritten, it passed one time in three with its fix removed. | Both sites lose power at the end. Without the fix it failed 16 times of 16. |
 | The twin's rig, `states` | A withheld commit counted as absent. | It is told apart. |
 | The history check, `missing` and `offeredAlone` | Any loss of a log, at any time, excused a commit that vanished. | Only a loss during the backup's life does. |
+| The history check, `mayBeOneSided` | Any earlier loss at the twin excused `unconfirmed` there. | Likewise. |
+| The simulation's watcher, `checkKept` | After old disks, it never again looked at an erased parent's chunks. | It skips only uploads that began while the site was behind. |
 
 ## As strict, with another expectation
 
@@ -24,6 +26,9 @@ and the models are as they were. Changes that only add cases or follow a new sig
 | `TestDeleteEndsEqualToTheBackup...` | An empty `lost+found` below a volume's top is deleted. | It is no volume's own, and another test spares the one that is. |
 | `TestPatternFilesAsEditorsSaveThem` | UTF-16 without a mark is refused. | Guessing misread other files. The refusal is demanded. |
 | `TestOneFindIsOneEntryInTheTrail` | Reads are in the trail too. | The counts are exact, before and after. |
+| `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | A revoked name stays until its room is needed. | Dropping it was [a bug](bug-A21-revocation-misses-secrets-credential.md). The room must still come free. |
+| `TestR17_StampsProveNothing...` | On FAT, `--ignore-inode` proves nothing. | It demands more reading. |
+| The known bugs L11 and X4 | Each has a harder scenario. | The earlier one now passes as an ordinary test. |
 | Tests that open cases | They give `--allow-absent`. | They reach the same refusals as before. |
 | The alerts' test of a healthy node | It has six nodes. | One alone is now rightly critical. |
 
@@ -38,3 +43,9 @@ and the models are as they were. Changes that only add cases or follow a new sig
 | `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` | A locked backup's tombstone may have 33 bytes, not 25. | It holds the lock that the removal was judged against. That is a cost of the [last guard](bug-D1-last-guard-for-locks.md). |
 | The planted bug `TwinLetsGo` | It also has the commit matched by number. | The product now refuses the first half. The bug must still be caught. |
 | The simulation's watcher | It skips nodes that may have a history which the cell has left, and a redacted copy that waits for its key. | The first applies only to the new kinds of fault. The second is what it always did for commits. |
+
+## Less strict, as the cost of a fix
+
+| Checker | Change | Why it stands |
+| --- | --- | --- |
+| The simulation's `untidy` | After old disks, key shards may stay if neither site's log has heard of their upload. | Destroying such shards was [D5](bug-D5-old-data-destroys-keys.md). They open no backup. Any other leftover still fails, as does each in a run without old disks. |
