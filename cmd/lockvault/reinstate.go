@@ -11,9 +11,10 @@ import (
 func (a *app) reinstateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reinstate ID --reason TEXT",
-		Short: "Give back a locked backup that one site has wrongly removed",
+		Short: "Give back a backup that one site has wrongly removed",
 		Long: `A site that finds a backup removed at the other, while its own record shows a later lock in force,
 keeps the key and the data and serves none of it. "status" then names the backup.
+So does one that never accepted a removal which the other made under release 0.4.0 or earlier.
 
 This lists it again at both sites, with its lock, and goes into the audit trail. It can be erased once the lock has ended.`,
 		Example: `  lockvault reinstate 3f9c2a71 --reason "Both sites were restored from images, incident 4471"`,

@@ -12,9 +12,10 @@ import (
 // record, is later than the one that the removal was judged against and has not passed. It files the tombstone, so that
 // it serves nothing, but keeps the record in it, with the key and the refs. Only dates count: countdowns are stale on old disks.
 
-// holdBack keeps a backup that is being removed, if its lock outlasts the date up to which the removal has cleared it.
+// holdBack keeps a backup that is being removed, if its lock outlasts the date up to which the removal has cleared it,
+// or if the home of an earlier release has removed it by itself.
 func (m *machine) holdBack(b *Backup, refs [][]byte, removal *Intent, gone *Tombstone) {
-	if len(removal.Passed) == 0 || b.Lock == nil || b.Lock.Until <= slices.Min(removal.Passed) {
+	if len(removal.Passed) == 0 || (b.Lock == nil || b.Lock.Until <= slices.Min(removal.Passed)) && !m.neverAccepted(b, removal) {
 		return
 	}
 	m.fileRoot(b, refs)

@@ -75,3 +75,8 @@ func (b *Backup) shows(in *Intent) bool {
 		return in.Action == Action_RELEASE && held < 0
 	}
 }
+
+// neverAccepted reports whether a twin's live record shows that the number of the home's removal had another outcome.
+func (m *machine) neverAccepted(b *Backup, removal *Intent) bool {
+	return removal.Decided && b.History == nil && b.ID().Home() != m.at.Site && b.Sequence >= removal.Sequence
+}

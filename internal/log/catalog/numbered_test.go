@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +95,27 @@ func TestR5_AHoldThatAnEarlierReleaseLeftHalfMadeIsAudited(t *testing.T) {
 			require.Len(t, GetBackup(w.at(east), id).Holds, 1-i)
 		}
 	}
+}
+
+// The start after an upgrade must not destroy the last copy.
+func TestR13_ATwinHoldsBackARemovalThatAnEarlierReleaseMadeWithoutIt(t *testing.T) {
+	w := newWorld(t)
+	id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+	w.intend(id, w.intent(Action_ERASE))
+	old := w.state[east].Clone()
+	w.do(east, w.decideAs(false, id, true))
+	w.state[west] = rsm.Mem{}
+	w.byNumber(west, ToAdopt(w.at(east), id)...)
+	w.state[east] = *old
+	w.byNumber(east, ToAdopt(w.at(west), id)...)
+	require.True(t, WasRemoved(w.at(east), id))
+
+	w.catchUp(west)
+	require.Equal(t, []vault.BackupID{id}, slices.Collect(HeldBack(w.at(west))))
+	w.do(west, ToReinstate(id, "carol", "it was cancelled", w.date))
+	w.quiesce()
+	require.Equal(t, atBoth, w.exists(id))
+	require.Zero(t, w.erase(id))
+	w.quiesce()
+	require.Empty(t, slices.Collect(HeldBack(w.at(west))))
 }

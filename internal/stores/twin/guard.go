@@ -61,7 +61,7 @@ func (s *Service) reinstate(ctx context.Context, _ *vault.Identity, request *api
 // heldBack is the alarm of the last guard for locks (R13).
 func heldBack(state rsm.Reader) (problems []string) {
 	for id := range catalog.HeldBack(state) {
-		problem := fmt.Sprintf("Backup %s is locked, and yet the other site has removed it. This site keeps it: see lockvault reinstate --help.", id)
+		problem := fmt.Sprintf("Backup %s is locked, or its removal was never accepted here, and yet the other site has removed it. This site keeps it: see lockvault reinstate --help.", id)
 		if problems = append(problems, problem); len(problems) == maxNamedHeldBack {
 			break
 		}
