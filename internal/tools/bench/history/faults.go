@@ -82,7 +82,7 @@ type striker struct {
 }
 
 // restoringShare is how many times longer a run is than its restores of every backup, which grow with it.
-const restoringShare = 5
+const restoringShare = 10
 
 // strike deals faults from a shuffled deck, so that even a short run has every kind.
 func (r *run) strike(ctx, stop context.Context) (err error) {
