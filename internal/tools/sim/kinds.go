@@ -27,6 +27,7 @@ func init() {
 		"mild":      {strike: (*striker).oneAtATime, adjust: calmWeather, mild: true},
 		"split":     {strike: (*striker).splitCells},
 		"cuts":      {strike: (*striker).cutLinks, adjust: stewardsOfTwoCells, lasts: 2 * stormFor},
+		"late":      {strike: func(s *striker, _ vault.Site) { s.dealFor(time.Hour) }, adjust: everyCallMayBeLate, lasts: 2 * stormFor},
 		"short":     {strike: (*striker).loseCells, adjust: func(p *plan) { p.cellCount = 2 }, witnesses: true},
 		"some":      {strike: (*striker).someDisks, witnesses: true},
 		"alone":     {strike: (*striker).someDisksAlone, witnesses: true},
@@ -48,6 +49,12 @@ func calmWeather(p *plan) {
 func stewardsOfTwoCells(p *plan) {
 	p.cellCount, p.packCell = 2, false
 	p.people, p.nightly, p.churn, p.stewards, p.pause, p.cleanupGap = 2, 0, 0, 4, 200*time.Millisecond, time.Second
+}
+
+// everyCallMayBeLate has few other faults, so that a change is often undone before its copy arrives.
+func everyCallMayBeLate(p *plan) {
+	stewardsOfTwoCells(p)
+	p.cellCount, p.stewards, p.lateOneIn, p.lost, p.late, p.slow, p.gap = 1, 8, 1, 0, 0.001, "", stormFor
 }
 
 // oneAtATime crashes or pauses one node, often a leader, and lets the cluster heal before the next.

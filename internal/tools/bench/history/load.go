@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -135,7 +136,7 @@ func (w *worker) work(ctx, stop context.Context) (err error) {
 			return err
 		}
 		ctx := ctx
-		if w.users = w.prompt; w.options.Churn == 0 && w.oneIn(6) {
+		if w.users = w.prompt; w.options.Churn == 0 && w.oneIn(cmp.Or(w.options.LateOneIn, 6)) {
 			w.held.Store(0)
 			w.users, ctx = w.late, context.WithValue(ctx, jammed{}, true)
 		}
