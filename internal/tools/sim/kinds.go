@@ -31,7 +31,6 @@ func init() {
 		"short":     {strike: (*striker).loseCells, adjust: func(p *plan) { p.cellCount = 2 }, witnesses: true},
 		"some":      {strike: (*striker).someDisks, witnesses: true},
 		"alone":     {strike: (*striker).someDisksAlone, witnesses: true},
-		"settings":  {strike: (*striker).someDisksAlone, adjust: stewardsOfTwoCells, witnesses: true},
 		"forward":   {strike: (*striker).backAndForward, lasts: 2 * stormFor, witnesses: true},
 		"keys":      {strike: (*striker).backAndForward, keysApart: true, witnesses: true},
 		"turns":     {strike: (*striker).sitesInTurn, lasts: 2 * stormFor, witnesses: true},
@@ -48,12 +47,16 @@ func calmWeather(p *plan) {
 
 func stewardsOfTwoCells(p *plan) {
 	p.cellCount, p.packCell = 2, false
+	withStewards(p)
+}
+
+func withStewards(p *plan) {
 	p.people, p.nightly, p.churn, p.stewards, p.pause, p.cleanupGap = 2, 0, 0, 4, 200*time.Millisecond, time.Second
 }
 
 // everyCallMayBeLate has few other faults, so that a change is often undone before its copy arrives.
 func everyCallMayBeLate(p *plan) {
-	stewardsOfTwoCells(p)
+	withStewards(p)
 	p.cellCount, p.stewards, p.lateOneIn, p.lost, p.late, p.slow, p.gap = 1, 8, 1, 0, 0.001, "", stormFor
 }
 
