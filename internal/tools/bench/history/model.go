@@ -44,6 +44,8 @@ type state struct {
 	shownAtHome bool
 	// undecided means that the twin lost a removal which the home had not heard of.
 	undecided bool
+	// refused means that such a removal was refused in the end, and so cannot be made again.
+	refused bool
 	// now is a time that has surely passed.
 	now time.Duration
 }
@@ -86,12 +88,7 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 	}
 	perhaps := func(start time.Duration, steps ...step) {
 		for _, s := range steps {
-			add(start, never, func(before *state) bool {
-				if after := *before; s(&after) {
-					*before = after
-				}
-				return true
-			})
+			add(start, never, optional(s))
 		}
 	}
 	for _, e := range l.events {
@@ -113,11 +110,16 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 		if l.returnsAfter(loss) {
 			add(loss.Start, loss.End, func(s *state) bool {
 				if s.phase == removing {
-					s.phase, s.undecided = live, true
+					s.phase, s.undecided, s.refused = live, s.undecided || !s.refused, false
 				}
 				return true
 			})
 			perhaps(loss.Start, func(s *state) bool { return s.undecided && remove(s) })
+			for _, e := range l.events {
+				if e.removes() && !e.mayAct() && e.End <= until && e.Start < loss.End && loss.LostAt < e.End {
+					add(e.Start, e.End, optional(func(s *state) bool { s.refused = true; return s.phase == live && remove(s) }))
+				}
+			}
 		}
 	}
 	if l.expires != never {
@@ -140,6 +142,16 @@ func (l *life) returnsAfter(loss *Event) bool {
 			gone := e.Verb == verbList && !l.shows(e) || e.Verb == verbRestore && e.Answer == notFound
 			return gone && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
 		})
+}
+
+// optional is a step that happens if it can.
+func optional(s step) step {
+	return func(before *state) bool {
+		if after := *before; s(&after) {
+			*before = after
+		}
+		return true
+	}
 }
 
 func advance(from, to phase) step {
