@@ -6,8 +6,8 @@ Fixed. Each says that there is nothing to remove only once every cell knows.
 
 **Cause.** Both looked only at the map.
 
-**Fix.** A repeated release takes the unfinished one over, as a hold does. `quota remove` always waits for every cell. Neither adds to the trail.
+**Fix.** A repeated release exits 5 until every cell has the change ([L29](bug-L29-misspelt-release-exits-0.md)). `quota remove` always waits for every cell. Neither adds to the trail.
 
 **Test.** `TestR20_ARepeatSaysThatThereIsNoHoldOrQuotaOnlyOnceEveryCellKnows`.
 
-**Cost.** While a cell is away, a name that has no hold or quota exits 6 and not 4, and a release exits 0 if the cell returns just then.
+**Cost.** While a cell is away, a mistyped name exits 5 or 6 and not 4.

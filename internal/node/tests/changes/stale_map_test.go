@@ -80,8 +80,8 @@ func TestR20_ARepeatSaysThatThereIsNoHoldOrQuotaOnlyOnceEveryCellKnows(t *testin
 		require.NoError(t, err)
 		require.NoError(t, c.Admin.SetQuota(ctx, client.Quota{Sources: "*", Bytes: 1 << 30}))
 		nodetest.Split(c.First, c.Second)
-		for try := range 2 {
-			require.ErrorIs(t, release(), client.Unknown, try)
+		for try, answer := range []client.Kind{client.Unknown, client.Unavailable} {
+			require.ErrorIs(t, release(), answer, try)
 			require.ErrorIs(t, c.Admin.RemoveQuota(ctx, "*"), client.Unknown, try)
 		}
 		nodetest.Join(c.First, c.Second)
@@ -91,6 +91,18 @@ func TestR20_ARepeatSaysThatThereIsNoHoldOrQuotaOnlyOnceEveryCellKnows(t *testin
 		require.ErrorIs(t, c.Admin.RemoveQuota(ctx, "*"), client.NotFound)
 		require.Equal(t, 1, c.Recorded("east", "release"))
 		require.Equal(t, 2, c.Recorded("east", "quota"))
+	})
+}
+
+func TestR20_AMisspeltReleaseNeverSucceedsThoughACellComesBackMeanwhile(t *testing.T) {
+	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+		c.Save("east", c.Source)
+		_, err := c.Admin.HoldSources(t.Context(), c.Source, "inquest", "the coroner")
+		require.NoError(t, err)
+		nodetest.Split(c.First, c.Second)
+		defer time.AfterFunc(8*time.Second, func() { nodetest.Join(c.First, c.Second) }).Stop() // just after the first wait for it
+		_, err = c.Admin.ReleaseSources(t.Context(), c.Source, "inqeust", "over")
+		require.Contains(t, []client.Kind{client.NotFound, client.Unavailable}, client.KindOf(err), err)
 	})
 }
 
