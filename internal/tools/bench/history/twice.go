@@ -164,7 +164,7 @@ func (r *run) readUnlessInDoubt(ctx context.Context, u user, id client.BackupID)
 		case <-time.After(2 * time.Second):
 			if r.inDoubt(ctx, u, id) {
 				stop()
-				<-result
+				<-result //nolint:errcheck // its answer is in the record
 				return nil
 			}
 		}
