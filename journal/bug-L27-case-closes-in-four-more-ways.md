@@ -17,6 +17,7 @@ A restore also named no case for a backup that `case show` called `unreadable`.
 `case show` and `case redact` ask for a review before they say that no backup holds the paths (`TestErasureRequests`).
 
 **Tests.** `TestACopyIsNotTakenForABackupOfOneFile`, three more ways in `TestACaseClosesOnlyOnceItsFileIsGoneByEveryWay`, and more checks in `TestR13_ALockedBackupSurvivesAnErasureInAnotherHistory` and `TestABackupThatMayHoldARelativePathUnderAnotherTopKeepsTheCaseOpen`.
+`TestACaseTakesWhatTheKernelFindsThroughSymlinks` checks random links against the kernel, and passed for 240 seeds.
 Links in two backups can point into each other, which would make ever longer names: `TestACaseClosesThoughTwoBackupsSymlinksPointIntoEachOther`.
 
 **Cost.** Each source with a symlink on a path's way adds a name to the case, of the 25,000 that it takes. One field in `api.Finding`.
