@@ -69,8 +69,9 @@ func tangle(c clinic, random *rand.Rand) (path, target string) {
 		}
 	}
 	for range 10 {
-		from, text := c.at([]string{"a", "b", "c", "a/x", "b/y"}[random.IntN(5)]), ""
-		if text, _ = walk(from); random.IntN(4) == 0 {
+		from := c.at([]string{"a", "b", "c", "a/x", "b/y"}[random.IntN(5)])
+		text, _ := walk(from)
+		if random.IntN(4) == 0 {
 			text = from + "/" + text
 		}
 		if err := os.Symlink(text, from+"/"+[]string{"k", "l"}[random.IntN(2)]); !os.IsExist(err) {
