@@ -22,4 +22,4 @@ The script `delete-removes-excluded-in-replaced-folder` took a dry run that exit
 
 **Not taken.** Recording the redacted paths' folders as left out. One redacted file at the top would then make the whole copy useless for a rollback.
 
-**Attacked.** 600 random trees were edited and rolled back after a dry run: as root, without root, and from backups by 0.4.0. No file was lost that the backup lacked, and each dry run matched. Aimed cases found [C31](bug-C31-link-saved-as-folder.md), [C33](bug-C33-rollback-left-an-acl.md), [C34](bug-C34-dry-run-differed.md) and [C35](bug-C35-full-disk-taken-for-refusal.md).
+**Attacked.** 1,050 random trees were edited and rolled back after a dry run: as root, without root, and from backups by 0.4.0. No file was lost that the backup lacked, and each dry run matched. Aimed cases found [C31](bug-C31-link-saved-as-folder.md), [C33](bug-C33-rollback-left-an-acl.md), [C34](bug-C34-dry-run-differed.md) and [C35](bug-C35-full-disk-taken-for-refusal.md).

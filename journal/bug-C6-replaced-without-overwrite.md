@@ -13,4 +13,4 @@ When `recover` finishes an earlier try of a step without `overwrite`, it replace
 
 **Cost.** None on local disks.
 
-**Attacked.** By reading, and by the 600 random rollbacks of [C3](bug-C3-delete-removed-what-was-left-out.md); it held. A kill between the removal of the hidden folder and the exit leaves a whole copy, perhaps without the top's mode and time, which the same command calls not empty. Some step must be the last, and to accept an equal `DEST` would break the rule that one with files needs `--overwrite`. That flag finishes it.
+**Attacked.** By reading, and by the random rollbacks of [C3](bug-C3-delete-removed-what-was-left-out.md); it held. A kill between the removal of the hidden folder and the exit leaves a whole copy, perhaps without the top's mode and time, which the same command calls not empty. Some step must be the last, and to accept an equal `DEST` would break the rule that one with files needs `--overwrite`. That flag finishes it.
