@@ -26,3 +26,6 @@ One more entry of the log for each pass that copies the trail. Each node reads i
 ## What was rejected
 
 Failing on every move: a site that serves restores on old disks moves entries rightly. Keeping the own entries in place: if they are the rewritten ones, the true copy would be the one to give way.
+
+**Attacked.** By reading: an edit, a cut or a gap at either site fails the check before a restart, and is recorded after it, and the own site's true entries are never dropped.
+One rewrite is not told from old disks: entries added to the end of the twin's copy. `audit verify` fails on them until the first site restarts, which then takes them for its own lost end, if it has recorded nothing since. A site that has lost its log has nothing to compare them with.

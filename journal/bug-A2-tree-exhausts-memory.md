@@ -32,4 +32,5 @@ The tree format has one more limit, which no release's client has reached.
 
 Checking order at each level, the first idea, mends only overlapping nodes.
 
-**Attacked.** By reading: understated sizes, repeated refs, long paths and many leaves at once are each bounded, and a builder's largest node is far below the limit. It held.
+**Attacked.** By reading: understated sizes, repeated refs, long paths and many leaves at once are each bounded, and a builder's largest node is far below the limit.
+But a commit opened its root before it waited for its turn, and searches had no turns: [A23](bug-A23-crowd-of-small-requests.md).

@@ -22,3 +22,5 @@ The history check now demands every expiry's entry, and the row of its own test 
 ## Cost
 
 One crossing of the link for each restore, search and refusal, and up to 1.5 seconds just after the twin has failed. One more record at each site for each expiry.
+
+**Attacked.** Two nodes that were cut from their cell made some of the other site's take themselves for out of touch, and so not wait for the copy: see [P5](bug-P5-cut-off-nodes-fail-changes.md). A restore in the seconds after a cut is in [X4](bug-X4-trail-of-cut-off-site.md).

@@ -13,3 +13,5 @@ Fixed. A plan takes 8,192 disks a site, and the map may be 6 MiB, which holds al
 **Cost.** A change of a full map holds cell 0's log up for as long as 6 MiB take to write.
 
 **Rejected.** Logging the map in parts or as changes needs a new format, for a change that comes a few times a day.
+
+**Attacked.** By reading: the deposit of a map ([L13](bug-L13-interrupted-changes.md)) has the same limit as the map's own command, and no more in it. It held.

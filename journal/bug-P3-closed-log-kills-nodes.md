@@ -11,3 +11,5 @@ Fixed. A node outlives SIGPIPE and SIGHUP, and systemd restarts one that does no
 **Test.** `TestANodeOutlivesTheReaderOfItsLog` (`e2e/operate`), which fails without the fix. The unit's line was not run under systemd.
 
 **Cost.** A node that was started from a terminal runs on when the terminal closes.
+
+**Attacked.** Its script passed three times. By reading, a node writes nothing to standard output, and the signals are caught before its first line. It held.

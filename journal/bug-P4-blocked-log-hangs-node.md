@@ -12,3 +12,6 @@ Fixed. A node logs through a bounded queue, which drops lines and never waits.
 **Tests.** `TestANodeOutlivesTheReaderOfItsLog` (`e2e/operate`), which fails without the fix, and `TestANodesLogNeverWaitsForItsReader`.
 
 **Cost.** A node that is killed or panics may lose its last queued lines. The panic's own text does not pass through the queue.
+
+**Attacked.** Its script passed three times. By reading, the libraries' loggers, the default one and the ballast's all go through the queue. It held.
+Pebble's pause after a failed compaction still holds its mutex for a second on a full disk. That delays a flush or a snapshot, and was not changed: without it the compaction spins.

@@ -12,3 +12,5 @@ times out, after 20 ticks. An open transfer did not count as waiting, so a tick 
 **Test.** `TestAPlannedHandoverStallsTheLogBriefly` failed in all of five runs without the fix. With it the slowest write of 60 handovers took 0.1 s.
 
 **Cost.** None.
+
+**Attacked.** Its script passed three times, with 31 replacements. By reading, the request is repeated only once the heir has the whole log, and one that has stood for election ignores it. It held.

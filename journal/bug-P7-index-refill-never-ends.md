@@ -11,3 +11,5 @@ Fixed. A rebuild sends again the rows that a slow or briefly absent owner missed
 **Test.** `TestARefillEndsThoughItsOwnersAreSlowerThanItsSenders`.
 
 **Cost.** A rebuild goes at the pace of its slowest owner.
+
+**Attacked.** By reading only: each round that gets rows through resets the tries, and only an owner that is down for a minute, or misses twelve in a row, leaves a gap. It held.

@@ -89,7 +89,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err := checkManifest(manifest); err != nil {
 		return commit, err
 	}
-	root, err := g.takeRoot(u, request)
+	root, err := g.takeRoot(ctx, u, request)
 	if err != nil {
 		return commit, err
 	}
@@ -149,11 +149,11 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 // treeRoot is a tree's root. One that came with the commit has its bytes, and no ref until it is flushed.
 type treeRoot struct {
 	vault.Pointer
-	plain []byte
-	flush *packs.Pending
+	sealed []byte // opened, it could take megabytes while the commit waits for its turn
+	flush  *packs.Pending
 }
 
-func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot, err error) {
+func (g *Gateway) takeRoot(ctx context.Context, u *upload, request *api.CommitRequest) (root treeRoot, err error) {
 	if root.Pointer, err = vault.ParsePointer(request.Manifest.GetRoot()); err != nil {
 		return root, err
 	}
@@ -163,7 +163,8 @@ func (g *Gateway) takeRoot(u *upload, request *api.CommitRequest) (root treeRoot
 	if !root.Ref.IsZero() {
 		return root, nil
 	}
-	if root.plain, err = g.openSent(nil, &root.Key, request.SealedRoot); err != nil {
+	root.sealed = request.SealedRoot
+	if err := g.verify(ctx, []pack.Chunk{{Sealed: root.sealed}}, root.Key[:]); err != nil {
 		return root, err
 	}
 	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {

@@ -15,15 +15,15 @@ var (
 	ExportCase = wire.NewMethod[ExportRequest, CaseExport]("case.export", vault.RoleCompliance, wire.Ordinary)
 	// ListCases shows a single case only to RoleCompliance.
 	ListCases = wire.NewMethod[CasesRequest, CasesReply]("case.list", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin, wire.Ordinary)
-	Search    = wire.NewMethod[SearchRequest, SearchReply]("case.search", vault.RoleCompliance, wire.NeedsTwin)
+	Search    = wire.NewMethod[SearchRequest, SearchReply]("case.search", vault.RoleCompliance, wire.NeedsTwin|wire.Heavy)
 	Redact    = wire.NewMethod[RedactRequest, ChangeReply]("backup.redact", vault.RoleCompliance, wire.NeedsTwin)
 )
 
 // Find searches one backup's names. A source may search only its own.
-var Find = wire.NewMethod[FindRequest, FindReply]("backup.find", vault.RoleSource|vault.RoleRestore|vault.RoleCompliance, wire.Recovery)
+var Find = wire.NewMethod[FindRequest, FindReply]("backup.find", vault.RoleSource|vault.RoleRestore|vault.RoleCompliance, wire.Recovery|wire.Heavy)
 
 // CasesIn tells someone who may restore a backup which open cases it bears on.
-var CasesIn = wire.NewMethod[CasesInRequest, CasesInReply]("backup.cases", vault.RoleSource|vault.RoleRestore, wire.Recovery)
+var CasesIn = wire.NewMethod[CasesInRequest, CasesInReply]("backup.cases", vault.RoleSource|vault.RoleRestore, wire.Recovery|wire.Heavy)
 
 // CheckClosings is for a backup that starts again after ClosingGrace or more.
 var CheckClosings = wire.NewMethod[ClosingsRequest, Empty]("case.closings", vault.RoleSource, wire.Ordinary)

@@ -50,4 +50,7 @@ const (
 	Prompt
 	// AnyMember can be served by any node of the cell, so a slow one sends callers from other cells on.
 	AnyMember
+	// Heavy is a read that can take many megabytes to answer, however small its request. A credential's take turns
+	// at each node, and a large reply may be dropped for want of room.
+	Heavy
 )

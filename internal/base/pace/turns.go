@@ -1,4 +1,4 @@
-package gateway
+package pace
 
 import (
 	"context"
@@ -7,12 +7,11 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// turnsEach is how many of one credential's trees a node reads at once. A tree of a few
-// kilobytes can open to a hundred megabytes, which no budget of requests sees.
-const turnsEach = 4
+// Turns makes each credential wait for its own work, and for nobody else's.
+type Turns struct {
+	// Each is how much of one credential's work runs at once.
+	Each int
 
-// turns makes each credential wait for its own work, and for nobody else's. The zero value is ready.
-type turns struct {
 	mu    sync.Mutex
 	lines map[string]*line
 }
@@ -22,14 +21,15 @@ type line struct {
 	callers int
 }
 
-func (t *turns) enter(ctx context.Context, credential string) (leave func(), _ error) {
+// Enter waits for a turn.
+func (t *Turns) Enter(ctx context.Context, credential string) (leave func(), _ error) {
 	t.mu.Lock()
 	if t.lines == nil {
 		t.lines = map[string]*line{}
 	}
 	l := t.lines[credential]
 	if l == nil {
-		l = &line{running: make(chan struct{}, turnsEach)}
+		l = &line{running: make(chan struct{}, t.Each)}
 		t.lines[credential] = l
 	}
 	l.callers++
@@ -46,6 +46,6 @@ func (t *turns) enter(ctx context.Context, credential string) (leave func(), _ e
 		return func() { <-l.running; depart() }, nil
 	case <-ctx.Done():
 		depart()
-		return nil, vault.Errorf(vault.Unavailable, "waiting behind the credential's other backups: %v", context.Cause(ctx))
+		return nil, vault.Errorf(vault.Unavailable, "waiting behind the credential's other calls: %v", context.Cause(ctx))
 	}
 }

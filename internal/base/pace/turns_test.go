@@ -1,4 +1,4 @@
-package gateway
+package pace
 
 import (
 	"context"
@@ -13,16 +13,16 @@ import (
 
 func TestACredentialWaitsOnlyForItsOwnSurveys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var all turns
+		all := Turns{Each: 4}
 		var leaves []func()
 		for _, name := range []string{"a", "a", "a", "a", "b"} {
-			leave, err := all.enter(t.Context(), name)
+			leave, err := all.Enter(t.Context(), name)
 			require.NoError(t, err)
 			leaves = append(leaves, leave)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := all.enter(ctx, "a")
+		_, err := all.Enter(ctx, "a")
 		require.ErrorIs(t, err, vault.Unavailable)
 		for _, leave := range leaves {
 			leave()
