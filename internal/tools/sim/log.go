@@ -68,8 +68,9 @@ func (p *process) observe(machine rsm.Machine, apply rsm.Apply) rsm.Apply {
 		noting := &notingWriter{Writer: store}
 		result, err := apply(noting, at, command)
 		p.count("commands")
-		p.cell.remember(bytes.Clone(command))
-		p.note("%v logs %d: %v: %v", p.cell, at.Index, described{machine, bytes.Clone(command)}, err)
+		logged := described{machine, bytes.Clone(command)}
+		p.cell.remember(logged)
+		p.note("%v logs %d: %v: %v", p.cell, at.Index, logged, err)
 		if err != nil && noting.wrote {
 			p.fail(history.TrueAnswers, "%v changed its state for a command that it refused: %v", p.cell, err)
 		}

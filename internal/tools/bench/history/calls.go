@@ -42,6 +42,10 @@ func (r *run) connect(site int, options client.Options) (user, error) {
 }
 
 func (r *run) connectAs(config *client.Config, site int, options client.Options) (user, error) {
+	return r.connectBy(r.shape.Load(), config, site, options)
+}
+
+func (r *run) connectBy(shape *client.Shape, config *client.Config, site int, options client.Options) (user, error) {
 	if site > 0 {
 		options.Site = r.siteName(site)
 	}
@@ -49,17 +53,24 @@ func (r *run) connectAs(config *client.Config, site int, options client.Options)
 		options.Network = r.network()
 	}
 	own := *config
-	own.Map = r.shape.Load()
+	own.Map = shape
 	c, err := client.New(&own, options)
 	return user{c, site}, err
 }
 
-// connectToEach returns a client for each site, by vault.Site.
+// connectToEach returns a client for each site, by vault.Site. They have the newest map, since one that names
+// only replaced and dead nodes of a site cannot lead to it.
 func (r *run) connectToEach() (sites [2]user, disconnect func(), err error) {
-	if sites[0], err = r.connect(1, client.Options{Cache: client.NoCache{}}); err != nil {
+	shape := r.shape.Load()
+	if r.dev != nil {
+		shape = r.dev.Secrets.Map
+	} else if r.simulation != nil {
+		shape, _ = r.simulation.Shape()
+	}
+	if sites[0], err = r.connectBy(shape, r.cluster.Config, 1, client.Options{Cache: client.NoCache{}}); err != nil {
 		return sites, nil, err
 	}
-	if sites[1], err = r.connect(2, client.Options{Cache: client.NoCache{}}); err != nil {
+	if sites[1], err = r.connectBy(shape, r.cluster.Config, 2, client.Options{Cache: client.NoCache{}}); err != nil {
 		sites[0].Close()
 		return sites, nil, err
 	}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// logged are a cell's commands, by era. They tell what its old disks explain from what it has done since.
+type logged struct {
+	mu    sync.Mutex
+	byEra map[int64][]described
+}
+
+func (c *cell) remember(command described) {
+	c.logged.mu.Lock()
+	defer c.logged.mu.Unlock()
+	if c.logged.byEra == nil {
+		c.logged.byEra = map[int64][]described{}
+	}
+	c.logged.byEra[c.era.Load()] = append(c.logged.byEra[c.era.Load()], command)
+}
+
+// heardOf reports whether the cell has logged an ID since it was last on old disks.
+func (c *cell) heardOf(id vault.BackupID) bool {
+	c.logged.mu.Lock()
+	defer c.logged.mu.Unlock()
+	return slices.ContainsFunc(c.logged.byEra[c.era.Load()], func(d described) bool { return bytes.Contains(d.command, id[:]) })
+}
+
+// reclaimedEarlier returns a pack's slots that the cell had reclaimed before it was last on old disks.
+func (c *cell) reclaimedEarlier(id vault.PackID) (slots refset.Slots) {
+	c.logged.mu.Lock()
+	defer c.logged.mu.Unlock()
+	for era := range c.era.Load() {
+		for _, d := range c.logged.byEra[era] {
+			command := new(packdir.Command)
+			if d.machine != rsm.Packdir || command.UnmarshalVT(d.command[1:]) != nil {
+				continue
+			}
+			for _, swept := range command.GetSweep().GetPacks() {
+				if bytes.Equal(swept.Pack, id[:]) {
+					slots = slots.Or((&packdir.Pack{Reclaimed: swept.Due}).ReclaimedSlots())
+				}
+			}
+		}
+	}
+	return slots
+}
