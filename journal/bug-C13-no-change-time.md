@@ -14,3 +14,5 @@ FUSE, it counts only where it is later than the modification time. Windows lists
 **Cost.** Every file on such a volume, and on Windows, is read in each backup. Unchanged chunks are not sent again. NTFS keeps a change time, which only an open handle shows; reading it was left, as it could not be tested.
 
 **Attacked.** `--ignore-inode` brought the bug back, since it also trusted size and time on these volumes. It now ignores only the inode, so it saves no reading there. The test's case for it demands that. With the flag, a file that was moved onto a name behind the walk was missed too, and is now named: `TestR17_AFileMovedOntoANameBehindTheWalkIsNamed`.
+
+**A further cost.** A user had asked for a way not to read an exFAT disk again after each mount, and `--ignore-inode` was that way. There is none now: it could only go by size and modification time, which is this bug.
