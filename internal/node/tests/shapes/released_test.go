@@ -4,6 +4,7 @@ package shapes_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -24,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/receipt"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
@@ -32,10 +34,10 @@ import (
 // that guard nothing else. None ever changes: every later release must open them.
 func TestTheReleasesStoresOpenWhole(t *testing.T) {
 	t.Run("release 0.1.0", func(t *testing.T) {
-		openStore(t, "store-v1.tar.gz", "7c9be63d89d9d9b316e417c745030000", []string{"locked", "held", "plain"}, func(*client.Client) {})
+		openStore(t, unpack(t, "store-v1.tar.gz"), "7c9be63d89d9d9b316e417c745030000", []string{"locked", "held", "plain"}, func(*client.Client) {})
 	})
 	t.Run("with shared packs, a quota and a case", func(t *testing.T) {
-		openStore(t, "store-v1-second.tar.gz", "a6a3bd784e5230b046b5bfc945030000", []string{"held", "plain", "locked"}, func(c *client.Client) {
+		openStore(t, unpack(t, "store-v1-second.tar.gz"), "a6a3bd784e5230b046b5bfc945030000", []string{"held", "plain", "locked"}, func(c *client.Client) {
 			require.Equal(t, packOfOwnFile(t, c, "locked"), packOfOwnFile(t, c, "plain"))
 			used, err := c.Usage(t.Context(), "plain")
 			require.NoError(t, err)
@@ -55,7 +57,7 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 	t.Run("release 0.4.0", func(t *testing.T) {
 		sources := []string{"locked", "member-4", "member-8", "member-2", "member-6", "member-3", "member-7", "member-5", "member-1",
 			"held", "plain", "redacted", "wide", "wide"}
-		openStore(t, "store-0.4.0.tar.gz", "ff2d73c36b74cbf752e3eecb45030000", sources, func(c *client.Client) {
+		openStore(t, unpack(t, "store-0.4.0.tar.gz"), "ff2d73c36b74cbf752e3eecb45030000", sources, func(c *client.Client) {
 			groups := map[vault.PackID]bool{}
 			for _, member := range sources[1:9] {
 				groups[packOfOwnFile(t, c, member)] = true
@@ -71,6 +73,71 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 			require.Equal(t, []client.SiteCheck{{Site: checks[0].Site, Backups: uint64(len(sources))}}, checks)
 		})
 	})
+	// It has named changes, the marks of requests, and two lives. An export and the trails' ends lie beside it.
+	t.Run("release 0.5.0", func(t *testing.T) {
+		dir, sources := unpack(t, "store-0.5.0.tar.gz"), []string{"locked", "held", "plain", "redacted", "member-1", "member-2"}
+		requireValidExport(t, dir)
+		openStore(t, dir, "afdbb92ff5c98e28c4f5a9d345030000", sources, func(c *client.Client) {
+			requireRedacted(t, c, "0390b7bc750dddd3abf7a9d345030000", "DSR-1")
+			requireSettings(t, c)
+			requireTrailsGoOn(t, c, dir)
+			changeAHeldBackup(t, c)
+			checks, err := c.Check(t.Context(), true)
+			require.NoError(t, err)
+			require.Equal(t, []client.SiteCheck{{Site: checks[0].Site, Backups: uint64(len(sources))}}, checks)
+		})
+	})
+}
+
+func requireValidExport(t *testing.T, dir string) {
+	secrets, err := config.LoadCluster(filepath.Join(dir, "dev-cluster.json"))
+	require.NoError(t, err)
+	raw, err := os.ReadFile(filepath.Join(dir, "export.json"))
+	require.NoError(t, err)
+	export, err := receipt.ParseExport(raw)
+	require.NoError(t, err)
+	require.Len(t, export.Receipts, 1)
+	_, err = export.Verify(secrets.Trust)
+	require.NoError(t, err)
+}
+
+func requireTrailsGoOn(t *testing.T, c *client.Client, dir string) {
+	raw, err := os.ReadFile(filepath.Join(dir, "trails.json"))
+	require.NoError(t, err)
+	var earlier []client.AuditTrail
+	require.NoError(t, json.Unmarshal(raw, &earlier))
+	require.Len(t, earlier, vault.Sites)
+	_, err = c.VerifyAudit(t.Context(), earlier)
+	require.NoError(t, err)
+}
+
+func requireSettings(t *testing.T, c *client.Client) {
+	quotas, err := c.Quotas(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []client.Quota{{Sources: "plain", Bytes: 1 << 30}}, quotas)
+	policies, err := c.Policies(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"nightly-*"}, policies.Named("nightly").GetRules().GetSources())
+	for _, name := range []string{"gone", "rescue"} {
+		credentials, err := c.Credentials(t.Context(), name)
+		require.NoError(t, err)
+		require.Len(t, credentials, 1)
+		require.Equal(t, "revoked", credentials[0].State)
+	}
+	open, err := c.Case(t.Context(), "DSR-2")
+	require.NoError(t, err)
+	require.Equal(t, []string{"own"}, open.Paths)
+}
+
+// changeAHeldBackup adds to a stored history of changes.
+func changeAHeldBackup(t *testing.T, c *client.Client) {
+	id := nodetest.Collect(t, c.List(t.Context(), "held"))[0].ID
+	_, err := c.Hold(t.Context(), id, "later", "a test")
+	require.NoError(t, err)
+	held, err := c.Release(t.Context(), id, "later", "a test")
+	require.NoError(t, err)
+	require.Len(t, held.Holds, 1)
+	require.Equal(t, "court", held.Holds[0].Name)
 }
 
 func requireRedacted(t *testing.T, c *client.Client, originalID, reference string) {
@@ -117,11 +184,16 @@ func storedFiles(source string) map[string]string {
 	return files
 }
 
-// openStore checks at each site the backups that every archive has, and then what else it holds.
-func openStore(t *testing.T, archive, erasedID string, oldestFirst []string, more func(*client.Client)) {
-	dir, network := t.TempDir(), &testnet.Memory{}
+func unpack(t *testing.T, archive string) (dir string) {
+	dir = t.TempDir()
 	out, err := exec.Command("/bin/sh", "-c", `PATH="$PATH:/usr/bin:/bin" tar -xzf "testdata/$1" -C "$0"`, dir, archive).CombinedOutput()
 	require.NoError(t, err, "%s", out)
+	return dir
+}
+
+// openStore checks at each site the backups that every archive has, and then what else it holds.
+func openStore(t *testing.T, dir, erasedID string, oldestFirst []string, more func(*client.Client)) {
+	network := &testnet.Memory{}
 	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))
 	require.NoError(t, err)
 	var running sync.WaitGroup
