@@ -223,6 +223,31 @@ func TestRevokingANameEndsWhatARepeatedRequestGotFromAClockThatWasAhead(t *testi
 	}
 }
 
+func TestR18_ALateCopyOfAnIssueEscapesNoRevocation(t *testing.T) {
+	f := newFixture(t)
+	s, asked := f.services[2], &api.Credential{Serial: pki.NewSerial(), Name: "bob", Roles: uint32(vault.RoleRestore), PublicKey: newKey().PublicKey}
+	issue := &api.IssueRequest{Ticket: testnet.Ticket(), Credentials: []*api.Credential{asked}}
+	reply, err := s.issue(t.Context(), admin, issue)
+	require.NoError(t, err)
+	// A revocation has changed the map, and has yet to mark the record.
+	revoked, err := s.config.UpdateMap(t.Context(), nil, func(m *site.Map) error {
+		return addRevocation(m, &site.Revocation{Serial: site.NameKey("bob"), Before: f.identify(reply.Certificates[0]).Made}, false)
+	})
+	require.NoError(t, err)
+	_, err = s.issue(t.Context(), admin, issue)
+	require.ErrorIs(t, err, vault.Denied)
+
+	// A node that lacked that map has let a copy through, before the record was marked.
+	asked.Made, asked.PublicKey, asked.Revoked = revoked.Credentials.LeastMade("bob"), nil, true
+	require.NoError(t, s.log(t.Context(), nil, bothSites, asked))
+	s.config.UpdateMap = func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error) {
+		return revoked, nil
+	}
+	repeated, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: "bob"})
+	require.NoError(t, err)
+	require.Len(t, repeated.Credentials, 1, "the client would say that no such credential is on record")
+}
+
 func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 	for _, offset := range []time.Duration{0, 10 * site.Year, -10 * site.Year} {
 		synctest.Test(t, func(t *testing.T) {
