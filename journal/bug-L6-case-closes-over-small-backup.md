@@ -26,6 +26,6 @@ The 2 seconds made `TestClosingACaseEndsTheSparingInItsSources` fail, which show
 
 ## Cost
 
-`case close` takes 2 seconds more. A small backup of a covered source that outlasts them fails, even if the case stays open. Clients up to 0.4.0 do not ask.
+`case close` takes 2 seconds more. A small backup of a covered source that outlasts them fails, even if the case stays open, and even if only a slow node held it up: the recorded check met one that took 4 seconds (seed 6005). Clients up to 0.4.0 do not ask.
 
 **Attacked.** By reading, each way for a backup to start again was followed against a closing: small then large, large twice, and at the other home. Nothing was found. A closing under fast clocks leaves its date ahead, which can only fail more backups that start again.

@@ -7,7 +7,7 @@ Two rules were wrong too. `CellFull` counted nodes that were catching up as havi
 
 **Cause.** Only a failure of the log's folder stopped a node. The others were only logged.
 
-**Fix.** After a failed write, each report tries a small file in that folder, until one succeeds (`trouble.Folder`). Meanwhile the node has a problem, and `lockvault_node_caught_up` is 0.
+**Fix.** After a failed write, each report tries a small file in that folder, until one succeeds (`trouble.Folder`). Meanwhile the node has a problem, counts against those that its cell can lose, and `lockvault_node_caught_up` is 0.
 `CellFull` counts working nodes only, and the rules leave out a cell with `lockvault_node_unused`.
 
 **Tests.** `TestStatusSaysSoWhileFoldersThatFailTheirWritesStopBackups`, and two more cases in `TestAlertRules`.

@@ -17,4 +17,4 @@ The client takes the middle of its own date and the two sites'. A backup's recor
 
 **Not taken.** A whole search for each report would open every backup. Dating backups by the later site would let one site's fast clocks age them.
 
-**Attacked.** The pages in Chromium and the metrics followed a case through a new backup, a hold and a site's loss. See T15 and T16 for what broke.
+**Attacked.** The pages in Chromium and the metrics followed a case through a new backup, a hold and a site's loss. See T15 and T16 for what broke. In 26 simulated hours, the daily search ran once.

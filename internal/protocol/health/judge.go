@@ -77,9 +77,11 @@ func (j *judge) site(status *api.SiteStatus) Site {
 	for id, cell := range status.Cells {
 		var lead *api.CellReport
 		var leader string
-		ready, full := 0, 0
+		ready, full, failing := 0, 0, 0
 		for _, node := range cell.Nodes {
-			j.node(&s, node)
+			if j.node(&s, node); node.Report.GetUnwritable() {
+				failing++
+			}
 			if node.Report.Works() {
 				if ready++; node.Report.Full() {
 					full++
@@ -108,7 +110,8 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		s.addCell(lead)
-		tolerated := failuresTolerated(lead, len(cell.Nodes))
+		// A disk that fails its writes may fail its reads too.
+		tolerated := min(failuresTolerated(lead, len(cell.Nodes)), max(vault.ParityShards-failing, 0))
 		if s.FailuresTolerated = min(s.FailuresTolerated, tolerated); tolerated >= 0 {
 			j.readable[id] = true
 		}

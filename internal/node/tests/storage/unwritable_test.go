@@ -28,6 +28,7 @@ func TestStatusSaysSoWhileFoldersThatFailTheirWritesStopBackups(t *testing.T) {
 				status, err := o.Status(o.Ctx)
 				require.NoError(t, err)
 				require.False(t, status.Writable)
+				require.Zero(t, status.Sites[0].FailuresTolerated)
 				require.Contains(t, status.Problems, east[5].Config.Self().Name+": It cannot store "+what+": injected error")
 
 				o.Cluster.Ail(nil)
