@@ -23,4 +23,4 @@ Both kinds of pattern share `choicesIn`.
 A pattern with more choices exits 2.
 
 **Attacked.** A pattern within the limits still takes 30 ms over a name of 255 bytes, and neither `list` nor `find` looked whether its caller had gone. One page of a search could take most of an hour.
-Both now look before each name. `find` refuses a path over which one match would take many seconds, which no path of up to 4,096 bytes with names of 255 does. `TestACostlyPatternStopsWithItsCaller` shows the search.
+Both now look before each name. `find` refuses a path over which one match would take many seconds, which no path of up to 4,096 bytes with names of 255 does. `TestACostlyPatternStopsWithItsCaller` and `TestAListingStopsOnceItsCallerHasGone` show it.

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -163,5 +164,18 @@ func TestAnIdleCellLogsOnlyAFewTicksAMinute(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.LessOrEqual(r, log.Applied()-before, uint64(4*60))
 		require.InDelta(r, time.Hour, view(r.at(east), catalog.Now).RunTime-began, float64(restFor))
+	})
+}
+
+// leaver is a caller that has gone, but ends no wait, as if it had left just after the last.
+type leaver struct{ context.Context }
+
+func (leaver) Err() error { return context.Canceled }
+
+func TestAListingStopsOnceItsCallerHasGone(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.backup(east, laptop())
+		_, err := r.at(east).serveList(leaver{r.Context()}, officer, &api.ListRequest{SourcePattern: "*"})
+		require.ErrorIs(r, err, vault.Unavailable)
 	})
 }
