@@ -110,6 +110,7 @@ func TestTheCheckAllowsWhatTheManualAllows(t *testing.T) {
 		"0-1 backup done; 2-9 restore done read=3; 4-5 erase done",
 		"0-1 backup done; 2-20 erase done; 3-4 list done twin; 5-9 fault done wipe twin; 10-11 list done twin committed",
 		"0-1 backup done; 2-20 erase unavailable; 3-4 list done twin; 5-9 fault done wipe twin; 10-11 list done twin committed",
+		"0-30 fault done wipe twin; 1-2 backup done lock=5; 3-4 erase locked; 5-6 list done committed=9; 8-9 erase done; 10-11 restore not-found twin",
 		"0-1 backup unknown; 2-3 list done alone; 4-5 fault done wipe site; 6-7 list done",
 		"0-1 backup done; 2-3 redact done named; 4-5 list done copy; 4-5 restore done of-copy; 4-5 restore not-found",
 		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin doubted-copy; 6-7 list done unconfirmed; 8-9 list done copy",

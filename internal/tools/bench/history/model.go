@@ -46,6 +46,8 @@ type state struct {
 	undecided bool
 	// refused means that such a removal was refused in the end, and so cannot be made again.
 	refused bool
+	// asking counts the requests under way that will be refused so.
+	asking int
 	// now is a time that has surely passed.
 	now time.Duration
 }
@@ -88,7 +90,12 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 	}
 	perhaps := func(start time.Duration, steps ...step) {
 		for _, s := range steps {
-			add(start, never, optional(s))
+			add(start, never, func(before *state) bool {
+				if after := *before; s(&after) {
+					*before = after
+				}
+				return true
+			})
 		}
 	}
 	for _, e := range l.events {
@@ -117,7 +124,9 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 			perhaps(loss.Start, func(s *state) bool { return s.undecided && remove(s) })
 			for _, e := range l.events {
 				if e.removes() && !e.mayAct() && e.End <= until && e.Start < loss.End && loss.LostAt < e.End {
-					add(e.Start, e.End, optional(func(s *state) bool { s.refused = true; return s.phase == live && remove(s) }))
+					add(e.Start, e.Start, func(s *state) bool { s.asking++; return true })
+					perhaps(e.Start, func(s *state) bool { s.refused = true; return s.asking > 0 && s.phase == live && remove(s) })
+					add(e.End, e.End, func(s *state) bool { s.asking--; return true })
 				}
 			}
 		}
@@ -142,16 +151,6 @@ func (l *life) returnsAfter(loss *Event) bool {
 			gone := e.Verb == verbList && !l.shows(e) || e.Verb == verbRestore && e.Answer == notFound
 			return gone && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
 		})
-}
-
-// optional is a step that happens if it can.
-func optional(s step) step {
-	return func(before *state) bool {
-		if after := *before; s(&after) {
-			*before = after
-		}
-		return true
-	}
 }
 
 func advance(from, to phase) step {
