@@ -21,3 +21,5 @@ which stops the replica, so later releases need no such luck.
 **Cost.** Cached map 2, log segment 2, catalog 3. Their layouts are the same, and the earlier versions are read as they are.
 
 **Attacked.** Its script was run again, and the first writes of a start were read. Nothing was found.
+
+**Attacked.** Both earlier programs were started on a node's folder after each of over twenty upgrades under load. They refused it, and changed no file. The state machines of both were also run beside this release's through their own tests, and every command wrote the same bytes, but for the counters' version.

@@ -27,8 +27,10 @@ and the models are as they were. Changes that only add cases or follow a new sig
 | `TestPatternFilesAsEditorsSaveThem` | UTF-16 without a mark is refused. | Guessing misread other files. The refusal is demanded. |
 | `TestOneFindIsOneEntryInTheTrail` | Reads are in the trail too. | The counts are exact, before and after. |
 | `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | A revoked name stays until its room is needed. | Dropping it was [a bug](bug-A21-revocation-misses-secrets-credential.md). The room must still come free. |
-| `TestR17_StampsProveNothing...` | On FAT, `--ignore-inode` proves nothing. | It demands more reading. |
+| `TestR17_StampsProveNothing...` | On FAT, `--ignore-inode` proves nothing. | It demands more reading. That [costs](bug-C13-no-change-time.md) the one way to spare it on exFAT. |
 | The known bugs L11 and X4 | Each has a harder scenario. | The earlier one now passes as an ordinary test. |
+| `TestR20_ARepeatSaysThatThereIsNoHoldOrQuota...` | The repeated release exits 5, not 6. | That request changes nothing. Exits 0 and 4 still fail. |
+| The history check's restores at a site alone | One may be unavailable if that site does not list the backup as committed. | The listing is itself judged, and the home now withholds a commit in doubt. |
 | Tests that open cases | They give `--allow-absent`. | They reach the same refusals as before. |
 | The alerts' test of a healthy node | It has six nodes. | One alone is now rightly critical. |
 
@@ -49,3 +51,4 @@ and the models are as they were. Changes that only add cases or follow a new sig
 | Checker | Change | Why it stands |
 | --- | --- | --- |
 | The simulation's `untidy` | After old disks, key shards may stay if neither site's log has heard of their upload. | Destroying such shards was [D5](bug-D5-old-data-destroys-keys.md). They open no backup. Any other leftover still fails, as does each in a run without old disks. |
+| The history check's model | A removal that is refused in the end may show at a twin that then loses its log. | The twin decides first, and no client had been told. It needs a loss during that very request, and no lock or hold. |
