@@ -1,8 +1,11 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
@@ -12,6 +15,9 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
+
+// poolsAtOnce keeps a whole pack that the twin has reclaimed from costing a crossing of the link for each of its slots in turn.
+const poolsAtOnce = 32
 
 var describeMethod = wire.NewMethod[DescribeRequest, packdir.Pack]("packs.describe", vault.RoleNode, wire.Ordinary)
 
@@ -33,12 +39,20 @@ func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want, sought refse
 	if err != nil {
 		return nil, nil, err
 	}
+	asking, askingCtx := errgroup.WithContext(ctx)
+	asking.SetLimit(poolsAtOnce)
 	for i, chunk := range fromTwin {
-		if chunk.Sealed == nil {
-			if chunk, err = s.poolPieces(ctx, w, at[i], lacking[i]); err != nil {
-				return nil, nil, err
-			}
+		if chunk.Sealed == nil && askingCtx.Err() == nil {
+			asking.Go(func() (err error) {
+				fromTwin[i], err = s.poolPieces(askingCtx, w, at[i], lacking[i])
+				return err
+			})
 		}
+	}
+	if err := cmp.Or(asking.Wait(), ctx.Err()); err != nil {
+		return nil, nil, err
+	}
+	for i, chunk := range fromTwin {
 		found[at[i]] = chunk
 	}
 	for slot := range sought.All() {

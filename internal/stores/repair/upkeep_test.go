@@ -320,6 +320,19 @@ func TestChunkThatNeitherSiteCanReadIsRebuiltFromThePiecesOfBoth(t *testing.T) {
 	})
 }
 
+func TestPoolingAWholePackTakesNoCrossingForEachSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1)
+		s := c.Store(0, 1000, 100)
+		c.Wipe(append(c.Holders(0, s)[:4], c.Holders(packstest.CellNodes, s)[2:]...)...)
+		for _, node := range c.Nodes {
+			node.Delay.Store(int64(100 * time.Millisecond))
+		}
+		time.Sleep(time.Minute)
+		c.MustBeWhole(0, s)
+	})
+}
+
 func TestALaggingNodeLeavesWholeAPackThatWasStoredAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := packstest.New(t, 1)
