@@ -15,3 +15,5 @@ A cell refuses to acknowledge other holds of its own revision, and the repeat ra
 **Cost.** One field in a call between nodes. If later changes have passed the stray version, its hold stays in that cell until the next change to the holds.
 
 **Rejected.** Putting the date in the version: with wrong clocks, the stray map could then replace one that was acknowledged.
+
+**Attacked.** With the stray map in the log of cell 0 itself, on disks that return, the acknowledged one stands. With no later change at all the stray one acted late: [L30](bug-L30-lost-map-change-returns.md).

@@ -106,6 +106,17 @@ func take(store rsm.Writer, d *Deposit) {
 	store.Set(depositKey(d.Key), encode(&Deposit{Key: d.Key, Events: d.Events, Machine: d.Machine, Taken: now}))
 }
 
+// Lodged yields a machine's commands that are deposited, and not yet made here.
+func Lodged(r rsm.Reader, machine rsm.Machine) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, d := range deposits(r) {
+			if command := r.Get(commandKey(d.Key)); command != nil && rsm.Machine(d.Machine) == machine && !yield(command) {
+				return
+			}
+		}
+	}
+}
+
 // Redeem is for another machine, as it makes a change that may have been deposited.
 func Redeem(store rsm.Writer, key uint64) {
 	d := decodeDeposit(store.Get(depositKey(key)))

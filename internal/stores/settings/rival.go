@@ -2,8 +2,11 @@ package settings
 
 import (
 	"context"
+	"math"
 
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 // A cell 0 that has lost its log may give a change the version of one that had reached only other cells.
@@ -29,6 +32,29 @@ func (s *Service) outrankRival(ctx context.Context) {
 	defer cancel()
 	_, err := s.Update(ctx, nil, func(m *site.Map) error { skipRevisions(m); return nil })
 	s.warn(err) // the rival's next poll repeats it
+}
+
+func lodgedVersion(r rsm.Reader) (version uint64) {
+	for raw := range escrow.Lodged(r, rsm.Settings) {
+		if command := new(Command); command.UnmarshalVT(raw[1:]) == nil {
+			version = max(version, command.Map.GetVersion())
+		}
+	}
+	return version
+}
+
+// outrankLost uses up the version of a change that this site was about to log, and does not have. Other disks of its own may,
+// and would carry it out long after its client has found it undone (R18).
+func (s *Service) outrankLost(ctx context.Context) error {
+	if self := s.config.Peers.Self(); self.SiteID() != ordering || self.Cell != 0 {
+		return nil
+	}
+	reply, err := fetchMethod.Call(ctx, site.Twin(s.config.Peers), &FetchRequest{Logged: true, Have: math.MaxUint64})
+	if err != nil || reply.Lodged <= max(reply.Version, s.Map().Version) {
+		return err
+	}
+	_, err = s.Update(ctx, nil, func(m *site.Map) error { skipRevisions(m); return nil })
+	return err
 }
 
 // skipRevisions passes those that a stray map may have, and that cells may go by.

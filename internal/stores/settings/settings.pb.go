@@ -216,8 +216,10 @@ type FetchReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Map   *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// The version that the node has.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Used          bool   `protobuf:"varint,150,opt,name=used,proto3" json:"used,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Used    bool   `protobuf:"varint,150,opt,name=used,proto3" json:"used,omitempty"`
+	// With logged: the highest version that the first site has said it was about to log.
+	Lodged        uint64 `protobuf:"varint,110,opt,name=lodged,proto3" json:"lodged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *FetchReply) GetUsed() bool {
 		return x.Used
 	}
 	return false
+}
+
+func (x *FetchReply) GetLodged() uint64 {
+	if x != nil {
+		return x.Lodged
+	}
+	return 0
 }
 
 // Offer is a map for a node that has an older one.
@@ -415,12 +424,13 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x16\n" +
 	"\x06logged\x18\x02 \x01(\bR\x06logged\x126\n" +
 	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x17\n" +
-	"\x06change\x18\xaa\x01 \x01(\x04R\x06change\"b\n" +
+	"\x06change\x18\xaa\x01 \x01(\x04R\x06change\"z\n" +
 	"\n" +
 	"FetchReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x13\n" +
-	"\x04used\x18\x96\x01 \x01(\bR\x04used\".\n" +
+	"\x04used\x18\x96\x01 \x01(\bR\x04used\x12\x16\n" +
+	"\x06lodged\x18n \x01(\x04R\x06lodged\".\n" +
 	"\x05Offer\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"\"\n" +
 	"\x06Notice\x12\x18\n" +

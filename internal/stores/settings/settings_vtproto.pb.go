@@ -104,6 +104,7 @@ func (m *FetchReply) CloneVT() *FetchReply {
 	r := new(FetchReply)
 	r.Version = m.Version
 	r.Used = m.Used
+	r.Lodged = m.Lodged
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *site.Map }); ok {
 			r.Map = vtpb.CloneVT()
@@ -432,6 +433,13 @@ func (m *FetchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Lodged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lodged))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -684,6 +692,9 @@ func (m *FetchReply) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.Lodged != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lodged))
 	}
 	if m.Used {
 		n += 3
@@ -1215,6 +1226,25 @@ func (m *FetchReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lodged", wireType)
+			}
+			m.Lodged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lodged |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1957,6 +1987,25 @@ func (m *FetchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lodged", wireType)
+			}
+			m.Lodged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lodged |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -89,13 +89,14 @@ func (s *Service) serveOffer(_ context.Context, _ *vault.Identity, offer *Offer)
 }
 
 func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *FetchRequest) (reply *FetchReply, err error) {
-	m, used := s.Map(), false
+	m, used, lodged := s.Map(), false, uint64(0)
 	if request.Logged {
 		if err = s.config.Log.Barrier(ctx); err == nil {
 			err = escrow.Finish(ctx, s.config.Log) // or the caller's change could take a version that one of those has
 		}
 		if err == nil {
 			s.config.Log.View(func(r rsm.Reader) {
+				lodged = lodgedVersion(r)
 				if used, err = request.Request.Used(r); err == nil {
 					m, err = logged(r)
 				}
@@ -105,7 +106,7 @@ func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *Fe
 	if s.meetsRival(request, m); m.GetVersion() <= request.Have {
 		m = nil
 	}
-	return &FetchReply{Map: m, Version: s.Map().Version, Used: used}, err
+	return &FetchReply{Map: m, Version: s.Map().Version, Used: used, Lodged: lodged}, err
 }
 
 // serveNotice fetches the newer map, and has the leader of this cell do so too.
@@ -136,10 +137,12 @@ type listener struct {
 // lead keeps this node's map the newest, and tells those who depend on it.
 func (s *Service) lead(ctx context.Context, _ uint64) {
 	var told sync.Map // of versions, by listener
-	for first := s.Map().Version; ; {
+	for first, outranked := s.Map().Version, false; ; {
 		step, cancel := context.WithTimeout(ctx, stepTimeout)
 		wait := pollInterval
-		if toldAll := s.tellAll(step, &told, first); s.poll(step) != nil || !toldAll {
+		toldAll, polled := s.tellAll(step, &told, first), s.poll(step) == nil
+		outranked = outranked || polled && s.outrankLost(step) == nil
+		if !toldAll || !polled || !outranked {
 			wait = retryInterval
 		}
 		cancel()

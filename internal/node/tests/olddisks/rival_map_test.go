@@ -1,0 +1,82 @@
+package olddisks_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/stores/settings"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// strayMap has east log a change to the map that west never gets, and then run on empty disks until its own return.
+func strayMap(s *nodetest.Steered, change func(*client.Client) error, meanwhile func()) {
+	east := s.Site(0)
+	s.Steer(func(h *nodetest.HeldCall) error {
+		if sent, ok := h.Request.(*settings.Command); ok && sent.Base != 0 {
+			nodetest.Split(east, s.Site(1))
+		}
+		return h.Send()
+	})
+	require.ErrorIs(s.T, change(s.Client("east")), client.Unknown)
+	s.Steer(nil)
+	s.Halt(east)
+	var own []*disktest.Disk
+	for _, m := range east {
+		own, m.Disk = append(own, m.Disk), disktest.New()
+	}
+	s.Boot(east)
+	nodetest.Join(east, s.Site(1))
+	s.Healthy()
+	meanwhile()
+	s.PutBack(east, own)
+	s.BootAndSettle(east)
+	s.Healthy()
+}
+
+// requireCourtsHold demands that both sites have that hold on a backup's source, and no other.
+func requireCourtsHold(s *nodetest.Steered, id client.BackupID) {
+	for _, name := range nodetest.SiteNames {
+		holds, err := s.Client(name).SourceHolds(s.T.Context())
+		require.NoError(s.T, err)
+		require.Len(s.T, holds, 1, name)
+		require.Equal(s.T, "court", holds[0].Name, name)
+		listing, err := s.Client(name).Describe(s.T.Context(), id)
+		require.NoError(s.T, err)
+		require.Len(s.T, listing.Holds, 1, name)
+	}
+}
+
+func TestR16_DisksThatReturnWithAnotherMapOfOneVersionUndoNoHold(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, id := t.Context(), s.Save("east", "records")
+		s.Save("east", "other")
+		strayMap(s, func(c *client.Client) error {
+			_, err := c.HoldSources(ctx, "other", "first", "never finished")
+			return err
+		}, func() {
+			_, err := s.Client("").HoldSources(ctx, "records", "court", "an order")
+			require.NoError(t, err)
+		})
+		requireCourtsHold(s, id)
+	})
+}
+
+func TestR18_AReleaseThatWasLostWithItsDisksDoesNotReturnWithThem(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, id := t.Context(), s.Save("east", "records")
+		_, err := s.Client("").HoldSources(ctx, "records", "court", "an order")
+		require.NoError(t, err)
+		strayMap(s, func(c *client.Client) error {
+			_, err := c.ReleaseSources(ctx, "records", "court", "a mistake")
+			return err
+		}, func() {
+			time.Sleep(nodetest.SettleTime)
+			requireCourtsHold(s, id)
+		})
+		requireCourtsHold(s, id)
+	})
+}

@@ -1,0 +1,15 @@
+# L30: A change to the map that was lost with its disks acted when they returned
+
+Fixed. A first site that lacks a change which it had announced uses that version of the map up.
+
+**How it showed.** East logged the release of a hold on a source as the link failed, and the client exited 6. East then ran on empty disks, and both sites listed the hold as standing.
+When east's own disks returned, the hold was lifted at both.
+
+**Cause.** The returning map had the higher version, and nothing else is asked of a map.
+
+**Fix.** The second site has a [deposit](bug-L13-interrupted-changes.md) of each such change. A new leader of the first site's cell 0 asks for the highest version among them, and if it has no such map, makes one that changes nothing.
+The returning map is then a [rival](bug-P18-stray-map-passed-for-current.md), and gives way.
+
+**Tests.** `TestR18_AReleaseThatWasLostWithItsDisksDoesNotReturnWithThem` in `olddisks` fails without the fix. The test beside it has a hold take that version.
+
+**Cost.** One call for each election of that cell, and one field in its reply.
