@@ -11,5 +11,6 @@ When east's own disks returned, the hold was lifted at both.
 The returning map is then a [rival](bug-P18-stray-map-passed-for-current.md), and gives way.
 
 **Tests.** `TestR18_AReleaseThatWasLostWithItsDisksDoesNotReturnWithThem` in `olddisks` fails without the fix. The test beside it has a hold take that version.
+`TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` needs two changes with one number, so it now loses the new call. It asserts what it did.
 
 **Cost.** One call for each election of that cell, and one field in its reply.

@@ -4,6 +4,7 @@ package shapes_test
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -78,7 +81,12 @@ func TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged(t *testing.T) {
 			return err
 		})
 		require.ErrorIs(t, hold("east", "stray"), client.Unknown)
-		c.Steer(nil)
+		c.Steer(func(h *nodetest.HeldCall) error { // or cell 0 would learn of the stray one from its deposit, and skip those numbers
+			if asked, ok := h.Request.(*settings.FetchRequest); ok && asked.Logged && asked.Have == math.MaxUint64 {
+				return vault.Errorf(vault.Unavailable, "the call was lost")
+			}
+			return h.Send()
+		})
 		c.Halt(lost)
 		for _, m := range lost {
 			m.Disk = disktest.New()
