@@ -48,7 +48,7 @@ The old rules stay in `catalog/numbered.go`, so that old log entries replay as t
 - Names alone left `failed-backup-returns-committed` failing, now at both sites. The home told its client of the abort, and was killed before the twin had heard.
 
 **Attacked.** `TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn` in `olddisks` stops a backup, erasure, redaction, hold or release at each of four crossings, with a client that waits or gives up.
-It then deals either site empty, old and returning disks in 20 orders, some with a later change between them. `-every-mix` runs all 960. They found a cancelled copy that came back ([D29](bug-D29-two-tries-of-one-removal.md)), and nothing else.
+It then deals either site empty, old and returning disks in 20 orders, some with a later change between them. `-every-mix` runs all 960, of which over 800 have been run. They found a cancelled copy that came back ([D29](bug-D29-two-tries-of-one-removal.md)), and nothing else.
 With a lock as the change, one that the twin had logged returns with its disks, though the home has cancelled it. That stays: the twin cannot tell it from a lock that was acknowledged before the home went back too.
 A site that keeps running while its twin gets newer disks was [D30](bug-D30-twin-ahead-of-running-cell.md).
 

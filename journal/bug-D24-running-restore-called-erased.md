@@ -15,6 +15,6 @@ Fixed. A site says "no such backup" to a restore, running or not, only if the ot
 
 **Fix.** `node/alone.go`, `catalog.KnownAbsent`, and `UnlessInDoubt` in the gateway's lease and read.
 
-**Tests.** `olddisks/unsure_test.go` has one for each of the three. They fail without the fix.
+**Tests.** `olddisks/unsure_test.go` has one for each of the three cases. They fail without the fix.
 
 **Cost.** A restore that is pinned to the twin stops for an erasure up to a second later.
