@@ -93,6 +93,9 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |
 | [Simulation](simulation.md) | Whole nodes run on simulated time under the history check, and a model checks cleanup. | |
 | [The wider simulation](wider-simulation.md) | Old, empty and returning disks in part of a cell, and every seed that failed. | |
+| [The recorded check](recorded-check.md) | An independent check of [0.4.0's promises](promises-0.4.0.md), with [its changes](recorded-check.patch) and every run. | |
+| [Changed tests](changed-tests.md) | Whether each test that a fix changed is as strict as before. | |
+| [What the fixes cost](cost-of-the-fixes.md) | A night of small backups takes a fifth longer than with 0.4.0. | |
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
 | [Timing every command](command-times.md) | Which commands grew with the store, and what was done. | |
@@ -130,7 +133,24 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D21 | [A second cluster, or a second cell, took over folders in use](bug-D21-folders-taken-over.md) | Fixed |
 | D22 | [A client that lost its cache could not find replaced sites](bug-D22-lost-cache-strands-client.md) | Fixed |
 | D23 | [Commands failed at random while a new cell waited for a host](bug-D23-waiting-cell-fails-commands.md) | Fixed |
+| D24 | [A running restore was told that its live backup had been erased](bug-D24-running-restore-called-erased.md) | Fixed |
+| D25 | [`audit verify` took old disks for tampering](bug-D25-old-disks-called-tampering.md) | Fixed |
 | D26 | [A redaction could be confirmed while the twin had lost the copy's key](bug-D26-redacted-copy-key-at-one-site.md) | Fixed |
+| D27 | [A replaced site that still ran denied the backups made since](bug-D27-replaced-site-denies-new-backups.md) | Fixed |
+| D28 | [A lock or hold that 0.4.0 had left at one site stayed there](bug-D28-one-sided-changes-outlived-upgrade.md) | Fixed |
+| D29 | [Disks that returned with another try of a removal spoilt its receipt, or brought a cancelled copy back](bug-D29-two-tries-of-one-removal.md) | Fixed |
+| D30 | [A running cell never learnt that its twin had got ahead of it](bug-D30-twin-ahead-of-running-cell.md) | Fixed |
+| D31 | [A backup that returned to a site lacked the chunks that cleanup had taken there](bug-D31-returned-backup-lacks-chunks.md) | Fixed |
+| D32 | [Repairs on the wrong disks lost old backups](bug-D32-repairs-on-the-wrong-disks.md) | Fixed |
+| D33 | [A cell that was made again dropped shards that its twin could not give](bug-D33-rebuilt-cell-dropped-last-shards.md) | Fixed |
+| D34 | [Unfinished removals could keep the leader from all later intents](bug-D34-removals-starve-other-intents.md) | Fixed |
+| D35 | [A cell kept a map that its lost cell 0 had never passed on](bug-D35-stray-map-outlives-cell-0.md) | Fixed |
+| D36 | [A client took the twin's unconfirmed removal for final](bug-D36-unconfirmed-removal-taken-for-final.md) | Fixed |
+| D37 | [A site with only its old configs was never found by a twin that had been replaced](bug-D37-expired-site-never-found.md) | Fixed |
+| D38 | [A node that 0.4.0 had let back in with another history kept it after the upgrade](bug-D38-stray-state-outlived-upgrade.md) | Fixed |
+| D39 | [A hold or release that 0.3.0 had half made took effect with no audit entry](bug-D39-half-made-hold-not-audited.md) | Fixed |
+| D40 | [A config without its `key_dir` left key shards behind](bug-D40-key-dir-dropped.md) | Fixed |
+| D41 | [The start after an upgrade destroyed the last copy of a backup that 0.4.0 had wrongly erased at its home](bug-D41-upgrade-destroyed-last-copy.md) | Fixed |
 
 ### Two whole copies, and space
 
@@ -142,7 +162,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S4 | [Repair gave up dead chunks, and a later backup reused them](bug-S4-given-up-chunks-reused.md) | Fixed |
 | S5 | [A rebuilt site gave up on chunks, and was healthy](bug-S5-rebuilt-site-lacked-data.md) | Fixed |
 | S6 | [Backups were confirmed into a key file or log that had been removed](bug-S6-removed-files-go-unnoticed.md) | Fixed |
-| S7 | [Lost keys had no state](bug-S7-lost-keys-had-no-state.md) | Partly fixed |
+| S7 | [Lost keys had no state](bug-S7-lost-keys-had-no-state.md) | Fixed |
 | S8 | [One lost chunk counted against a whole merged pack](bug-S8-loss-was-a-bit-on-a-pack.md) | Fixed |
 | S9 | [`check --read-data` called data under repair damaged](bug-S9-check-called-repair-damage.md) | Fixed |
 | S10 | [Erased chunks stayed on disk beside lost ones](bug-S10-dead-bytes-beside-lost-chunks.md) | Fixed |
@@ -150,9 +170,13 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S12 | [A hung or interrupted backup kept erased data past the deadline](bug-S12-uploads-kept-erased-data.md) | Fixed |
 | S13 | [An erased chunk's ID stayed in the index's files](bug-S13-erased-ids-in-the-index.md) | Fixed |
 | S14 | [Chunks under repair counted as nothing](bug-S14-chunks-under-repair-counted-as-nothing.md) | Fixed |
-| S15 | [With different cells down at each site, a restore failed](bug-S15-crossed-cells.md) | Partly fixed |
+| S15 | [With different cells down at each site, a restore failed](bug-S15-crossed-cells.md) | Fixed |
 | S16 | [Chunks were stored twice for as long as a lock lasted](bug-S16-chunks-stored-twice.md) | Partly fixed |
 | S17 | [A bad sector in the table of places kept a node down](bug-S17-bad-sector-in-places.md) | Fixed |
+| S18 | [Dead nodes held up repair and cleanup for good](bug-S18-silent-nodes-held-up-repair.md) | Fixed |
+| S19 | [A shard was dropped just after it had got a place](bug-S19-placed-shard-dropped.md) | Fixed |
+| S20 | [Two lacks passed for healthy](bug-S20-lacks-that-passed-for-healthy.md) | Fixed |
+| S21 | [The index's refill never ended beside a cell that was half added](bug-S21-refill-beside-half-added-cell.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -170,7 +194,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L10 | [A policy's lock went to the wrong backup, or came an hour late](bug-L10-policy-lock-misplaced-or-late.md) | Fixed |
 | L11 | [A cut in mid-redaction split the listings, and a committed copy could vanish](bug-L11-redaction-splits-listings.md) | Partly fixed |
 | L12 | [An uncommitted backup was listed, served as `latest`, and then vanished](bug-L12-uncommitted-backup-listed.md) | Fixed |
-| L13 | [Holds on sources, cases and policies changed with no audit entry, or at one site only](bug-L13-interrupted-changes.md) | Partly fixed |
+| L13 | [Holds on sources, cases and policies changed with no audit entry, or at one site only](bug-L13-interrupted-changes.md) | Fixed |
 | L14 | [Restores and expiries were missing from the trail after a site's loss](bug-L14-trail-loses-restores.md) | Fixed |
 | L15 | [Exit 8 was given for an erasure that was done](bug-L15-denied-repeat.md) | Fixed |
 | L16 | [Beside a redaction, `list` had both backups and `find` searched neither](bug-L16-listing-beside-redaction.md) | Fixed |
@@ -183,6 +207,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L23 | [The shrunk mark was missed in a cell that 0.3.0 added](bug-L23-shrunk-mark-after-upgrade.md) | Fixed |
 | L24 | [Clocks that were slewed fast shortened locks and leases](bug-L24-slewed-clocks.md) | Fixed |
 | L25 | [A glob for sources matched nothing, and exited 0](bug-L25-globs-match-nothing.md) | Fixed |
+| L26 | [Redacting a symlink destroyed what it pointed to](bug-L26-redaction-took-a-symlinks-target.md) | Fixed |
+| L27 | [A case still closed over its file in four ways](bug-L27-case-closes-in-four-more-ways.md) | Fixed |
+| L28 | [The last whole backup before a shrunk one went before its 30 days](bug-L28-whole-backup-goes-before-its-month.md) | Fixed |
+| L29 | [The release of a hold that never stood could exit 0](bug-L29-misspelt-release-exits-0.md) | Fixed |
 
 ### The user's files
 
@@ -218,6 +246,16 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C28 | [Diff called equal bytes modified](bug-C28-diff-called-holes-modified.md) | Fixed |
 | C29 | [SIGTERM and Close did not end what was waiting](bug-C29-stop-ignored.md) | Fixed |
 | C30 | [A restore into FUSE synced only 64 files](bug-C30-fuse-never-synced.md) | Fixed |
+| C31 | [A rollback deleted what had lain behind a link](bug-C31-link-saved-as-folder.md) | Fixed |
+| C32 | [A name came back with another file's bytes](bug-C32-links-with-other-bytes.md) | Fixed |
+| C33 | [A rollback left a newer ACL in place](bug-C33-rollback-left-an-acl.md) | Fixed |
+| C34 | [A dry run differed from the real run](bug-C34-dry-run-differed.md) | Fixed |
+| C35 | [A full disk passed for a refusal](bug-C35-full-disk-taken-for-refusal.md) | Fixed |
+| C36 | [A restored ACL could let in another account](bug-C36-acl-numbers.md) | Fixed |
+| C37 | [The package's units could cost a machine its backups](bug-C37-timer-loses-nights.md) | Fixed |
+| C38 | [A pattern such as ~mail/ left out an account's home](bug-C38-tilde-pattern.md) | Fixed |
+| C39 | [A restore of files with attributes could hang for good](bug-C39-restore-hung-on-attributes.md) | Fixed |
+| C40 | [A resume kept bytes that were not the backup's](bug-C40-resume-kept-foreign-bytes.md) | Fixed |
 
 ### Access, and requests from a faulty client
 
@@ -241,6 +279,12 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | A16 | [A full map blocked revocations and holds on sources](bug-A16-full-map.md) | Fixed |
 | A17 | [A trail that was rewritten at one site replaced the true one, and verified](bug-A17-rewritten-trail-adopted.md) | Fixed |
 | A18 | [A title line was invited as a machine](bug-A18-title-line-invited.md) | Fixed |
+| A19 | [A cell that holds only packs served a revoked credential](bug-A19-cell-of-packs-serves-revoked.md) | Fixed |
+| A20 | [A machine's hard link drew another source's file into a case](bug-A20-hard-link-draws-in-other-source.md) | Fixed |
+| A21 | [A revocation missed credentials that were made from the secrets file](bug-A21-revocation-misses-secrets-credential.md) | Fixed |
+| A22 | [A few sparse backups made the report's sums wrap](bug-A22-report-sums-wrap.md) | Fixed |
+| A23 | [A crowd of small requests from one machine took gigabytes](bug-A23-crowd-of-small-requests.md) | Fixed |
+| A24 | [`credential revoke` exited 4 for a credential that it had just revoked](bug-A24-revoke-exits-4-after-late-issue.md) | Fixed |
 
 ### Partitions, stalls and real size
 
@@ -259,6 +303,11 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | P11 | [Replies that were paged by count outgrew a message](bug-P11-pages-outgrow-a-message.md) | Fixed |
 | P12 | [The manual's own installation could not be planned, and its map not logged](bug-P12-sized-cluster-does-not-fit.md) | Fixed |
 | P13 | [A node that had lost its leader refused a change for its whole cell](bug-P13-cut-off-node-refuses-for-its-cell.md) | Fixed |
+| P14 | [A repeated release or removal of a quota exited 4 too soon](bug-P14-repeated-release-ends-early.md) | Fixed |
+| P15 | [One failure stopped the policies for other sources](bug-P15-one-failure-stops-all-policies.md) | Fixed |
+| P16 | [A change was refused for good while the twin held a slow election](bug-P16-change-refused-during-slow-election.md) | Fixed |
+| P17 | [A leader handed over although all disks were equally slow](bug-P17-leader-blamed-when-all-are-slow.md) | Fixed |
+| P18 | [A stray map passed for the current one](bug-P18-stray-map-passed-for-current.md) | Fixed |
 
 ### Status, reports and tests
 
@@ -274,6 +323,12 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T8 | [`status` said that data was at risk after `cell add`](bug-T8-new-cell-called-at-risk.md) | Fixed |
 | T9 | [An expired credential was listed as enrolled](bug-T9-expired-listed-as-enrolled.md) | Fixed |
 | T10 | [The simulation's watcher called an uncopied parent reclaimed](bug-T10-watcher-blames-uncopied-parent.md) | Fixed |
+| T11 | [A site that had started alone gave no report](bug-T11-no-report-on-outage-day.md) | Fixed |
+| T12 | [Folders that failed their writes stopped all backups, and no alert fired](bug-T12-failing-folders-called-healthy.md) | Fixed |
+| T13 | [`status` gave a cut-off node's view as the cell's](bug-T13-status-from-a-cut-off-node.md) | Fixed |
+| T14 | [`audit list --source` left out the holds on patterns](bug-T14-audit-list-omits-holds-on-patterns.md) | Fixed |
+| T15 | [One site's wrong clocks still set the time of `status` and the report](bug-T15-one-sites-clocks-set-the-time.md) | Fixed |
+| T16 | [A case was shown as retained while a later hard link was due](bug-T16-retained-while-a-later-link-is-due.md) | Fixed |
 
 ### Broken promises that may have no fix
 
@@ -281,5 +336,5 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | --- | --- | --- |
 | X1 | [A site that goes back together with its marks restores erased backups](bug-X1-whole-machines-go-back.md) | Open |
 | X2 | [A frozen restore finishes one write or rename after an erasure](bug-X2-frozen-restore.md) | Open |
-| X3 | [A machine can find another's short, predictable content by guessing](bug-X3-guessing-content.md) | Open |
-| X4 | [What a site recorded while cut off is lost with it](bug-X4-trail-of-cut-off-site.md) | Open |
+| X3 | [A machine can find another's short, predictable content by guessing](bug-X3-guessing-content.md) | Partly fixed |
+| X4 | [What a site recorded while cut off is lost with it](bug-X4-trail-of-cut-off-site.md) | Partly fixed |

@@ -1,0 +1,30 @@
+# What the fixes of 0.5.0 cost
+
+Nothing was tuned. 0.4.0 (45713c4) and the fixed code ran alternately, three times each, on an otherwise idle 32-core virtual machine. Every run is here, in order, and all passed their checks.
+Each bug's file has the costs that a night does not show.
+
+## `lockvault bench night`
+
+| Seed and commit | | 0.4.0 | Fixed |
+| --- | --- | --- | --- |
+| 7101, 2edb7d3 | Night 1, s | 19.75, 13.87, 12.51 | 19.14, 13.31, 13.90 |
+| | Night 5, s | 7.95, 5.81, 5.25 | 7.94, 6.43, 6.73 |
+| | The nodes' CPU in night 5, s | 110, 87, 83 | 123, 108, 113 |
+| 7103, bfd59ea | Night 1, s | 17.32, 12.08, 12.59 | 13.37, 13.10, 13.05 |
+| | Night 5, s | 7.27, 5.16, 5.30 | 6.48, 6.63, 6.28 |
+| | The nodes' CPU in night 5, s | 110, 82, 83 | 105, 111, 107 |
+
+In the first pair of seed 7101, and the first run of 7103, the processors waited for their host. Without those, night 5 takes 1.2 times as long, and the nodes 1.3 times the CPU.
+They hold about 0.8 GiB more in all, and 7% more bytes cross between the sites. The first run of 2edb7d3 had 53 retries in its first night, which were not traced. No other run had any.
+
+The cost was not split among the fixes. The likely parts are [asking every holding cell before a commit](bug-S3-saved-at-one-site.md), [one more crossing](bug-L12-uncommitted-backup-listed.md) and [the index's standby](bug-S16-chunks-stored-twice.md).
+
+## `lockvault bench night --real`
+
+| Seed 7102 | 0.4.0 | 2edb7d3 |
+| --- | --- | --- |
+| Night 1, s | 52.8, 27.0, 36.8 | 38.6, 38.9, 17.5 |
+| Nights 2 to 30, the median, s | 2.09, 1.68, 1.49 | 1.82, 1.76, 1.62 |
+| 640 restores, s | 53.0, 43.2, 39.0 | 46.2, 41.1, 39.5 |
+
+The difference lies within the spread between runs.
