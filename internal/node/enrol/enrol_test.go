@@ -179,6 +179,7 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 		s := f.services[2]
 		first, token, other := f.issue("laptop", 0), f.issue("laptop", day), f.issue("other", 0)
 		time.Sleep(200 * day)
+		desk := f.issue("desk", 0)
 		reply, err := s.renew(t.Context(), first, newKey())
 		require.NoError(t, err)
 		renewed := f.identify(reply.Certificate)
@@ -190,16 +191,26 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, revoked.Credentials, 2)
 		require.NoError(t, s.Admit(other, wire.Spec{}))
+		_, err = s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: desk.Serial})
+		require.NoError(t, err)
+		filled := func() *site.Map {
+			m := f.current.Load().CloneVT()
+			for i := range maxRevoked - len(m.Credentials.Revoked) {
+				m.Credentials.Revoked = append(m.Credentials.Revoked, &site.Revocation{Serial: fmt.Sprintf("z%05d", i)})
+			}
+			return m
+		}
 		for range 700 {
-			for _, id := range []*vault.Identity{first, renewed, token} {
+			for _, id := range []*vault.Identity{first, renewed, token, desk} {
 				require.ErrorIs(t, s.Admit(id, wire.Spec{}), vault.Denied)
+			}
+			if left := time.Until(time.Unix(renewed.Expires, 0)); left > 0 && left <= day {
+				require.ErrorIs(t, addRevocation(filled(), &site.Revocation{Serial: pki.NewSerial()}, true), vault.Full, "each keeps its room to the last day")
 			}
 			time.Sleep(day)
 		}
-		full := f.current.Load().CloneVT()
-		for i := range maxRevoked - 1 {
-			full.Credentials.Revoked = append(full.Credentials.Revoked, &site.Revocation{Serial: fmt.Sprintf("z%05d", i)})
-		}
+		require.Len(t, f.current.Load().Credentials.Revoked, 1, "only the name is left")
+		full := filled()
 		require.NoError(t, addRevocation(full, &site.Revocation{Serial: pki.NewSerial()}, true), "it has given up its room")
 		require.Nil(t, full.Credentials.RevocationOf(site.NameKey("laptop")))
 		require.ErrorContains(t, s.Admit(other, wire.Spec{}), "expired")
