@@ -12,3 +12,5 @@ It also wrote through a hard link to a file outside, and changed the mode of wha
 **Test.** `TestAResumeTrustsNothingThatWasInPlaceForAWhile`.
 
 **Cost.** A resume lists each staged file's attributes. On a system that labels every new file, other than by SELinux, it fetches those files again.
+
+**Attacked.** The undoing itself lost those writes: see [C41](bug-C41-stopped-restore-lost-writes.md).

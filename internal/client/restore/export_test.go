@@ -1,3 +1,3 @@
 package restore
 
-var AfterRename = &afterRename
+var AfterRename, BeforeTakingBack = &afterRename, &beforeTakingBack

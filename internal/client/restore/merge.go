@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strconv"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -31,6 +30,7 @@ type moved struct {
 	kept int // numbers what stood there, if anything did
 	// linked says that the entry took the name in one step, since what stood there got a further one.
 	linked, wasFolder bool
+	appearance        uint64 // as it was staged
 }
 
 // asideMark starts the name of an entry that waits beside its place.
@@ -86,8 +86,12 @@ func (j *job) mergeEntry(m *merged, name string) error {
 func (j *job) replace(m *merged, name, path string) error {
 	present, err := m.to.stat(name)
 	if errors.Is(err, fs.ErrNotExist) {
+		step, err := j.readyToMove(m, name)
+		if err != nil {
+			return err
+		}
 		if err = move(m.from, name, m.to, name); err == nil {
-			m.note(moved{name: name})
+			m.note(step)
 		} else if errors.Is(err, fs.ErrExist) && (!j.Overwrite || j.OnlyAlike) {
 			return inTheWay(path)
 		}
@@ -113,8 +117,12 @@ func (j *job) replace(m *merged, name, path string) error {
 	if err := j.obstacle(m.to, name, path, present, folder); err != nil {
 		return err
 	}
+	step, err := j.readyToMove(m, name)
+	if err != nil {
+		return err
+	}
 	j.replaced++
-	step := moved{name: name, kept: j.replaced, wasFolder: present.isDir()}
+	step.kept, step.wasFolder = j.replaced, present.isDir()
 	kept := j.keptName(step.kept)
 	if step.linked = !staged.isDir() && !present.isDir() && m.to.link(name, m.staging, kept) == nil; step.linked {
 		err = m.from.rename(name, m.to, name)
@@ -125,6 +133,12 @@ func (j *job) replace(m *merged, name, path string) error {
 		m.note(step)
 	}
 	return err
+}
+
+// readyToMove looks over a staged entry, which may take long, and then makes sure of the lease.
+func (j *job) readyToMove(m *merged, name string) (moved, error) {
+	appearance, _ := j.appearance(m.from, name, false) // what cannot be looked at counts as changed
+	return moved{name: name, appearance: appearance}, j.snapshot.EnsureLease()
 }
 
 func (m *merged) note(step moved) {
@@ -158,7 +172,11 @@ func (j *job) displace(m *merged, name, kept string) error {
 
 // putBack returns a replaced entry to its free name. If it cannot, the staging must stay.
 func (j *job) putBack(m *merged, name, kept string) error {
-	err := move(m.staging, kept, m.to, name)
+	return j.strand(m, name, kept, move(m.staging, kept, m.to, name))
+}
+
+// strand keeps the staging if an error leaves a replaced entry in it.
+func (j *job) strand(m *merged, name, kept string, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -248,41 +266,4 @@ func (j *job) commitFolder(in, m *merged) error {
 		return err
 	}
 	return m.to.sync()
-}
-
-// undoAfter undoes a merge, and returns why with any failure to do so.
-func (j *job) undoAfter(why error, top *merged) error {
-	if err := j.undo(top); err != nil {
-		return fmt.Errorf("%w; part of the backup is still in place: %v", why, err)
-	}
-	return why
-}
-
-// undo goes on after a failure, and returns the first.
-func (j *job) undo(in *merged) (err error) {
-	for _, m := range in.below {
-		err = cmp.Or(err, j.within(in, m, func() error {
-			defer m.to.relock(m.before)
-			return j.undo(m)
-		}))
-	}
-	for _, step := range slices.Backward(in.moves) {
-		err = cmp.Or(err, j.undoMove(in, step))
-	}
-	if len(in.moves) == 0 {
-		return err
-	}
-	_ = target{in: in.to, name: ".", self: in.to}.setModTime(in.before.modified) // only its owner may
-	return cmp.Or(err, in.to.sync())
-}
-
-func (j *job) undoMove(in *merged, step moved) error {
-	if step.linked {
-		_ = in.to.link(step.name, in.from, step.name) // or else a resume fetches it again
-		return in.staging.rename(j.keptName(step.kept), in.to, step.name)
-	}
-	if err := move(in.to, step.name, in.from, step.name); err != nil || step.kept == 0 {
-		return err
-	}
-	return j.putBack(in, step.name, j.keptName(step.kept))
 }

@@ -1,0 +1,189 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/client/restore"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+)
+
+// after has a test act once, when a hook is reached for the nth time.
+func after(t *testing.T, hook *func(), n int, act func()) {
+	was := *hook
+	t.Cleanup(func() { *hook = was })
+	*hook = func() {
+		if n--; n == 0 {
+			act()
+		}
+	}
+}
+
+func requireHolds(t *testing.T, pattern, want string) (path string) {
+	t.Helper()
+	paths, _ := filepath.Glob(pattern)
+	require.Len(t, paths, 1, pattern)
+	got, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.Equal(t, want, string(got), pattern)
+	return paths[0]
+}
+
+func TestAStoppedOverwriteKeepsWhatProgramsWroteMeanwhile(t *testing.T) {
+	long := strings.Repeat("é", 125)
+	for name, newDest := range map[string]func(*testing.T) string{
+		"on one volume":      func(t *testing.T) string { return t.TempDir() },
+		"with a mount":       func(t *testing.T) string { dest := t.TempDir(); mountSmall(t, dest+"/d"); return dest },
+		"without hard links": func(t *testing.T) string { dest, _ := mountExFAT(t); return dest },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, dest, old := newGateways(t), newDest(t), []byte("backup")
+			id := g.save(g.file("added", old), folder("d", 0o755), g.file("d/file", old), g.file("d/idle", old), folder("idle", 0o755), g.file("idle/f", old),
+				folder("new", 0o755), folder("new/sub", 0o755), g.file("removed", old), folder("wasFile", 0o755), g.file("wasFile/x", old), g.file(long, old))
+			write(t, dest, map[string]string{"d/file": "mine", "d/idle": "mine", "removed/x": "mine", "wasFile": "mine", long: "mine"})
+			ctx, interrupt := context.WithCancel(t.Context())
+			after(t, restore.AfterRename, 8, func() {
+				write(t, dest, map[string]string{"added": "edited", "d/file": "edited", "new/sub/made": "edited", "wasFile/x": "edited", long: "edited"})
+				require.NoError(t, os.Remove(dest+"/removed"))
+				interrupt()
+			})
+			_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{Overwrite: true})
+			require.ErrorIs(t, err, context.Canceled)
+			for _, path := range []string{"d/file", "d/idle", "removed/x", "wasFile", long} {
+				requireHolds(t, dest+"/"+path, "mine")
+			}
+			require.NoDirExists(t, dest+"/idle")
+			requireHolds(t, dest+"/added", "edited")
+			require.ErrorContains(t, err, `"added"`)
+			require.ErrorContains(t, err, filepath.Base(requireHolds(t, dest+"/d/file.*", "edited")))
+
+			_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+			require.NoError(t, err)
+			for _, path := range []string{"added", "d/file", "d/idle", "idle/f", "removed", "wasFile/x", long} {
+				requireHolds(t, dest+"/"+path, "backup")
+			}
+			for _, pattern := range []string{"d/*-changed-*", "new/sub/made", "wasFile.*/x", "é*-changed-*"} {
+				requireHolds(t, dest+"/"+pattern, "edited")
+			}
+		})
+	}
+}
+
+func TestAStoppedRestoreKeepsAWriteThatComesAsItTakesTheFileBack(t *testing.T) {
+	for name, mine := range map[string]map[string]string{"d/f": nil, "d/f.*": {"d/f": "mine"}} {
+		g, dest := newGateways(t), t.TempDir()
+		write(t, dest, mine)
+		ctx, interrupt := context.WithCancel(t.Context())
+		after(t, restore.AfterRename, 1, interrupt)
+		after(t, restore.BeforeTakingBack, 1, func() { write(t, dest, map[string]string{"d/f": "edited"}) })
+		_, err := g.client("").Restore(ctx, g.save(folder("d", 0o755), g.file("d/f", []byte("backup"))), dest, client.RestoreOptions{Overwrite: true})
+		require.ErrorIs(t, err, context.Canceled)
+		requireHolds(t, dest+"/"+name, "edited")
+	}
+}
+
+func TestAStoppedRestoreIntoAnEmptyFolderResumesAroundWhatWasChanged(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	id := g.save(g.file("a", []byte("backup")), g.file("b", []byte("backup")))
+	ctx, interrupt := context.WithCancel(t.Context())
+	after(t, restore.AfterRename, 2, func() { write(t, dest, map[string]string{"a": "edited"}); interrupt() })
+	_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
+	require.ErrorIs(t, err, context.Canceled)
+	require.NoFileExists(t, dest+"/b")
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	requireHolds(t, dest+"/a", "edited")
+	requireHolds(t, dest+"/b", "backup")
+}
+
+func TestR15_AnErasureTakesBackEvenWhatWasChangedAndNamesIt(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.leaseFor.Store(int64(shortLease))
+	id := g.save(g.file("added", []byte("erased")), g.file("file", []byte("erased")))
+	write(t, dest, map[string]string{"file": "mine"})
+	before := contents(t, dest)
+	after(t, restore.AfterRename, 2, func() {
+		write(t, dest, map[string]string{"added": "erased, and more", "file": "erased, and more"})
+		g.erase(id)
+	})
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.ErrorIs(t, err, client.NotFound)
+	require.Equal(t, before, contents(t, dest))
+	require.ErrorContains(t, err, `"added"`)
+	require.ErrorContains(t, err, `"file"`)
+}
+
+func TestWhatWasReplacedOutlastsAnUndoingThatFails(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.leaseFor.Store(int64(shortLease))
+	id := g.save(g.file("file", []byte("erased")))
+	write(t, dest, map[string]string{"file": "mine"})
+	after(t, restore.AfterRename, 1, func() { // no file can be renamed over a folder
+		require.NoError(t, os.Remove(dest+"/file"))
+		require.NoError(t, os.Mkdir(dest+"/file", 0o755))
+		g.erase(id)
+	})
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.ErrorIs(t, err, client.NotFound)
+	require.ErrorContains(t, err, filepath.Base(requireHolds(t, dest+"/"+tree.StagingMark+"*/*.old-*", "mine")))
+}
+
+// stopWhileOpen stops a restore while a program holds something that it has placed.
+func stopWhileOpen(t *testing.T, path string, flags int) (dest string, held *os.File, resume func()) {
+	g, dest := newGateways(t), t.TempDir()
+	id := g.save(folder("d", 0o755), g.file("d/log", []byte("backup")))
+	ctx, interrupt := context.WithCancel(t.Context())
+	after(t, restore.AfterRename, 1, func() {
+		var err error
+		held, err = os.OpenFile(dest+"/"+path, flags, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = held.Close() })
+		interrupt()
+	})
+	_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
+	require.ErrorIs(t, err, context.Canceled)
+	return dest, held, func() {
+		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+		require.NoError(t, err)
+	}
+}
+
+func TestAStoppedRestoreLeavesAFileThatIsOpenForWriting(t *testing.T) {
+	dest, log, resume := stopWhileOpen(t, "d/log", os.O_WRONLY|os.O_APPEND)
+	_, err := log.WriteString(", and a line")
+	require.NoError(t, err)
+	resume()
+	requireHolds(t, dest+"/d/log", "backup, and a line")
+}
+
+// Nothing shows that a folder is some program's working folder.
+func TestKnownBug_C41_AProgramWritesLaterIntoAFolderThatWasTakenBack(t *testing.T) {
+	dest, folder, resume := stopWhileOpen(t, "d", os.O_RDONLY)
+	require.NoError(t, unix.Mkdirat(int(folder.Fd()), "made", 0o755))
+	resume()
+	_, err := os.Stat(dest + "/d/made")
+	knowntest.Expect(t, err == nil, "a stopped restore loses nothing that a program writes")
+}
+
+// A kill after the hidden folder has gone leaves just what a finished restore does.
+func TestKnownBug_C42_ARestoreIsKilledJustBeforeItExits(t *testing.T) {
+	g := newGateways(t)
+	id := g.save(g.file("file", []byte("backup")))
+	dest, err := restoreTo(t, g.client(""), id, client.RestoreOptions{})
+	require.NoError(t, err)
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	if err != nil {
+		require.ErrorIs(t, err, restore.ErrNotEmpty)
+	}
+	knowntest.Expect(t, err == nil, "after a kill, the same command resumes")
+}

@@ -1,0 +1,20 @@
+# C41: A stopped restore lost what programs had written
+
+Partly fixed. What was changed or is open for writing stays and is named; a later write into a folder that was taken back is still lost.
+
+**How it showed.** A restore placed a file or a folder, a program wrote to it, and Ctrl-C, an outage or a full disk had the restore take it back. The resume, or the removal of the hidden folder, then dropped the writes in silence. Release 0.4.0 took nothing back under `--overwrite`.
+Also, if taking back failed, the hidden folder could be removed with the user's old file in it.
+
+**Cause.** The undoing that came with [L7](bug-L7-bytes-after-erasure.md) took each entry for the restore's own.
+
+**Fix.** `restore/undo.go`. Before an entry is placed, the names, sizes, times, modes and owners in it are hashed. It is looked at again before it is taken back, and once more afterwards. One that differs, or that has a file open for writing, stays: under its name, or beside it if what it replaced comes back.
+If the backup is gone, it goes all the same, and is named. Any failure to put an old entry back keeps the hidden folder.
+
+**Tests.** Those of `restore/undo_test.go`.
+
+**Cost.** One more `stat` of each restored entry, and 8 bytes for each that is renamed. A folder stays whole for one changed file, and a later erasure does not reach it.
+
+**Still open.** A program may hold a folder that is taken back, as its working folder, and write there later. No call shows that, and the write lands in the hidden folder: `TestKnownBug_C41_AProgramWritesLaterIntoAFolderThatWasTakenBack`.
+The same goes for an open file where no lease tells of it: on a share, on FUSE, or outside Linux. An edit that puts back both size and time is missed too.
+
+**Not taken.** Taking nothing back unless the backup is gone. A restore that is cut off cannot know that, and would leave erased files in place.
