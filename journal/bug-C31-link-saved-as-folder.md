@@ -13,3 +13,5 @@ Fixed. A link that is saved as a folder is recorded as left out, and in older ba
 **Cost.** By an older backup, a real folder that held only a named path is not pruned, with exit 1.
 
 **Not taken.** Saving the link, and the named path under its real name. That can move the backup's top, and with it the meaning of every `DEST`.
+
+**Attacked.** The test for older backups fails once the doubt is taken out.

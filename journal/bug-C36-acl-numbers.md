@@ -11,3 +11,5 @@ Fixed. A backup records the names in its ACLs.
 **Tests.** `TestABackupRecordsTheNamesInItsACLs` and `TestOwnersGoByNameUnlessTheirOwnAccountsComeBack`.
 
 **Cost.** One field in the manifest, with room for some 3,000 accounts. Older backups have no such names, and accounts that only LDAP knows have none to record.
+
+**Attacked.** Each test fails once its half of the fix, the backup's or the restore's, is taken out.

@@ -11,3 +11,5 @@ Fixed. No failure and no hang blocks a later night, and a purge disables the tim
 **Cost.** A backup that keeps failing is tried every 15 minutes, and its unit shows as restarting rather than failed.
 
 **Not taken.** A plain time limit. A source that takes longer to read would never be saved.
+
+**Attacked.** The tests fail without the life signs, with a start limit, and without the purge. No systemd was run.

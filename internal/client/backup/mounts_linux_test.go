@@ -24,7 +24,7 @@ func mayMount(t *testing.T) bool {
 	if os.Getenv(inside) != "" {
 		return true
 	}
-	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
 	var output strings.Builder
 	again.Env, again.Stdout, again.Stderr = append(os.Environ(), inside+"=1"), &output, &output
 	again.SysProcAttr = &syscall.SysProcAttr{
@@ -36,6 +36,9 @@ func mayMount(t *testing.T) bool {
 	}
 	err := again.Wait()
 	require.NoError(t, err, output.String())
+	if t.Log(output.String()); strings.Contains(output.String(), "--- SKIP: "+t.Name()+" ") {
+		t.SkipNow()
+	}
 	return false
 }
 

@@ -68,7 +68,8 @@ func (r *run) claimAttributes(n *source.Node, f *file) {
 
 // linkedFile is what was saved under the first name of a file that has several.
 type linkedFile struct {
-	changed int64
+	changed int64  // as saved
+	own     int64  // as found
 	version uint64 // see tree.Entry.Version
 }
 
@@ -85,8 +86,9 @@ func (r *run) joinLinks(saved *tree.Entry, n *source.Node) (torn bool) {
 	key := [2]uint64{n.Device, n.Inode}
 	switch first, seen := r.links[key]; {
 	case !seen:
-		r.links[key] = linkedFile{saved.ChangeTime.UnixNano(), version}
-	case first.version == version:
+		r.links[key] = linkedFile{saved.ChangeTime.UnixNano(), n.ChangeTime.UnixNano(), version}
+	// A long file's version leaves out its bytes. If its change time differed from the start, it is another file.
+	case first.version == version && (n.Content.Level == 0 || first.own == n.ChangeTime.UnixNano() || source.Settled(&n.Entry).After(r.began)):
 		saved.ChangeTime = time.Unix(0, first.changed)
 	case n.ChangeTime.After(r.began):
 		saved.Torn = true

@@ -10,11 +10,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // during runs a script in dir just before the folder "m" is listed.
@@ -293,4 +295,39 @@ func TestAFolderLetsGoOfItsAttributesOnceItIsRecorded(t *testing.T) {
 		require.Empty(t, n.Xattrs)
 		require.Len(t, g.entries()[n.Path].Xattrs, 1)
 	}
+}
+
+// Two branches of a union may use one inode number, and a long file's entry does not show its bytes.
+func TestLongFilesAreJoinedOnlyIfTheirChangeTimeMovedDuringTheBackup(t *testing.T) {
+	began := time.Now()
+	for changed, joined := range map[time.Time]bool{began.Add(-time.Hour): false, began.Add(time.Second): true} {
+		r := &run{began: began}
+		first := source.Node{Entry: tree.Entry{Kind: tree.File, Linked: true, Inode: 7, ChangeTime: began.Add(-2 * time.Hour), Content: tree.Content{Level: 1}}}
+		second := first
+		second.ChangeTime = changed
+		saved := second.Entry
+		require.False(t, r.joinLinks(&first.Entry, &first) || r.joinLinks(&saved, &second))
+		require.Equal(t, joined, saved.ChangeTime.Equal(first.ChangeTime))
+	}
+}
+
+func TestKnownBug_C43_OneOfThousandsOfMountsIsMissingAfterAStream(t *testing.T) {
+	const count = 20
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	home := func(i int) string { return fmt.Sprintf("%s/%04d", dir, i) }
+	var unmountLast func()
+	for i := range count {
+		unmountLast = mountMemory(t, home(i))
+		writeFiles(t, home(i), map[string]string{"f": "1"})
+	}
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+	record := g.backups[0].manifest.Coverage // as if it had room only for 10 paths and a digest
+	record.Mounts, record.MoreMounts = record.Mounts[:10], []uint64{1}
+	_, err := g.stream(t.Context(), strings.NewReader("a dump"))
+	require.NoError(t, err)
+	unmountLast()
+	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, dir)) == 1, "a missing mount is named")
 }

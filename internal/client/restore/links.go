@@ -50,13 +50,14 @@ func (all *inodes) find(key tree.LinkKey, on *volume) (_ *inode, later bool) {
 }
 
 // contentOf returns what must be written for n: nothing if it is a further name of an inode.
-func (s *stager) contentOf(n *node) tree.Content {
-	if key, linked := n.entry.LinkKey(); linked {
+func (s *stager) contentOf(n *node) (tree.Content, error) {
+	key, linked, err := s.snapshot.LinkKey(n.entry)
+	if linked {
 		if n.inode, n.later = s.inodes.find(key, n.volume); n.later {
-			return tree.Content{}
+			return tree.Content{}, nil
 		}
 	}
-	return n.entry.Content
+	return n.entry.Content, err
 }
 
 // await waits for an inode's first name, which is in an earlier batch, or earlier in this one.

@@ -3,6 +3,10 @@
 package restore_test
 
 import (
+	"archive/tar"
+	"bytes"
+	"maps"
+	"path"
 	"runtime"
 	"strconv"
 	"syscall"
@@ -71,4 +75,33 @@ func TestFilesWithSeveralNamesTakeLittleMemoryOnceTheyAreMade(t *testing.T) {
 	runtime.KeepAlive(entries)
 	require.NotZero(t, atTheEnd)
 	require.Less(t, (atTheEnd-before)/count, int64(200))
+}
+
+func TestLongFilesWithoutAChangeTimeAreJoinedOnlyIfTheirBytesAreEqual(t *testing.T) {
+	g, head := newGateways(t), string(random(1, 1100*chunkBytes))
+	want, entries := map[string]string{"a": head + "ana's", "b": head + "ben's", "c": head + "ana's"}, []tree.Entry(nil)
+	for name, content := range want {
+		e := linked(g.file(name, []byte(content)), 7)
+		require.Positive(t, e.Content.Level)
+		e.ChangeTime = tree.Unproved
+		entries = append(entries, e)
+	}
+	id := g.save(entries...)
+	dest, err := restoreTo(t, g.client(""), id, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.True(t, maps.Equal(want, contents(t, dest)))
+	require.Equal(t, statOf(t, dest+"/a").Ino, statOf(t, dest+"/c").Ino)
+	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	require.Empty(t, told)
+
+	var out bytes.Buffer
+	require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{}, nil))
+	links, archive := map[string]string{}, tar.NewReader(&out)
+	for header, err := archive.Next(); err == nil; header, err = archive.Next() {
+		if header.Typeflag == tar.TypeLink {
+			links[path.Clean(header.Name)] = path.Clean(header.Linkname)
+		}
+	}
+	require.Equal(t, map[string]string{"c": "a"}, links)
 }

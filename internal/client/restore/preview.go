@@ -107,8 +107,14 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 		j.result.ReusedBytes += uint64(e.Size)
 	}
 	action := j.actionAt(e, t, opened)
-	if replaces && folder == nil && !t.isDir() && !names.fit(e, t.status) && action == "" {
-		action = Adjusted
+	if replaces && folder == nil && !t.isDir() {
+		key, linked, err := j.snapshot.LinkKey(e)
+		if err != nil {
+			return nil, err
+		}
+		if !names.fit(key, linked, t.status) && action == "" {
+			action = Adjusted
+		}
 	}
 	if action != "" {
 		j.tell(action, e.Path)
@@ -128,8 +134,7 @@ type linkedNames struct {
 }
 
 // fit reports whether what stands at an entry's path shares its file with just the earlier names that the entry does.
-func (l *linkedNames) fit(e *tree.Entry, found status) bool {
-	key, linked := e.LinkKey()
+func (l *linkedNames) fit(key tree.LinkKey, linked bool, found status) bool {
 	if !linked {
 		return found.links <= 1
 	}

@@ -95,6 +95,14 @@ func (s *Snapshot) Extents(ctx context.Context, content tree.Content) iter.Seq2[
 	return content.All(ctx, s.chunks.Tree)
 }
 
+// LinkKey says which entries may be given one file. One whose lists of extents are lost shares none, and fails when it is read.
+func (s *Snapshot) LinkKey(e *tree.Entry) (key tree.LinkKey, linked bool, err error) {
+	if key, linked, err = e.ExactLinkKey(s.ctx, s.chunks.Tree); vault.KindOf(err) == vault.Damaged {
+		err = nil
+	}
+	return key, linked, err
+}
+
 // Count takes an entry that is no item, but stays in memory with those beside it: they share a leaf of the tree.
 func (b *Batcher[T]) Count(e *tree.Entry) { b.attributes += tree.XattrBytes(e.Xattrs) }
 

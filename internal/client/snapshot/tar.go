@@ -45,7 +45,7 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress}
 	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
-	err := s.Stream(withHardLinks(s.Entries(selection, false)), func(e *tree.Entry, content io.Reader) error {
+	err := s.Stream(s.withHardLinks(s.Entries(selection, false)), func(e *tree.Entry, content io.Reader) error {
 		if e.Implied && e.Path == "" {
 			return nil
 		}
@@ -130,12 +130,15 @@ func (w *tarWriter) flush() error {
 // inContent reports whether the next byte would be a file's. Tar then fails at the end of its input.
 func (w *tarWriter) inContent() bool { return len(w.contents) > 0 && w.contents[0][0] <= w.sent }
 
-func withHardLinks(entries iter.Seq2[*tree.Entry, error]) iter.Seq2[*tree.Entry, error] {
+func (s *Snapshot) withHardLinks(entries iter.Seq2[*tree.Entry, error]) iter.Seq2[*tree.Entry, error] {
 	return func(yield func(*tree.Entry, error) bool) {
 		firstNames := map[tree.LinkKey]string{}
 		for e, err := range entries {
-			if err == nil && e.Linked {
-				key, _ := e.LinkKey()
+			key, linked := tree.LinkKey{}, false
+			if err == nil {
+				key, linked, err = s.LinkKey(e)
+			}
+			if linked {
 				if first, seen := firstNames[key]; seen {
 					link := *e
 					link.Kind, link.Target, link.Size, link.Content, link.Xattrs = hardLink, first, 0, tree.Content{}, nil

@@ -133,10 +133,33 @@ func (e *Entry) Version() uint64 {
 	maphash.WriteComparable(&hash, [...]int64{int64(e.Kind), e.Size, e.ModTime.UnixNano(), int64(e.Major), int64(e.Minor)})
 	maphash.WriteComparable(&hash, e.Target)
 	for i := 0; e.Content.Level == 0 && i < len(e.Content.Extents); i++ {
-		maphash.WriteComparable(&hash, e.Content.Extents[i].Key)
-		maphash.WriteComparable(&hash, e.Content.Extents[i].Length)
+		hashExtent(&hash, &e.Content.Extents[i])
 	}
 	return hash.Sum64()
+}
+
+func hashExtent(hash *maphash.Hash, extent *Extent) {
+	maphash.WriteComparable(hash, extent.Key)
+	maphash.WriteComparable(hash, extent.Length)
+}
+
+// ExactLinkKey is LinkKey, but also tells long files without a change time apart by their bytes. It reads their lists of extents.
+func (e *Entry) ExactLinkKey(ctx context.Context, fetch Fetch) (LinkKey, bool, error) {
+	key, linked := e.LinkKey()
+	if !linked || e.Stamped() || e.Content.Level == 0 {
+		return key, linked, nil
+	}
+	var hash maphash.Hash
+	hash.SetSeed(versionSeed)
+	maphash.WriteComparable(&hash, key.version)
+	for extent, err := range e.Content.All(ctx, fetch) {
+		if err != nil {
+			return key, false, err
+		}
+		hashExtent(&hash, &extent)
+	}
+	key.version = hash.Sum64()
+	return key, true, nil
 }
 
 // LinkKey returns the entry's key, and false if it had only one name.
