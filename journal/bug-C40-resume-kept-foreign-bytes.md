@@ -13,4 +13,4 @@ It also wrote through a hard link to a file outside, and changed the mode of wha
 
 **Cost.** A resume lists each staged file's attributes. On a system that labels every new file, other than by SELinux, it fetches those files again.
 
-**Attacked.** The undoing itself lost those writes: see [C41](bug-C41-stopped-restore-lost-writes.md).
+**Attacked.** The undoing itself lost those writes: see [C41](bug-C41-stopped-restore-lost-writes.md). Since such entries now stay in place, the test makes the same edits in the hidden folder. It still fails without the fix.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -160,6 +161,10 @@ func stopWhileOpen(t *testing.T, path string, flags int) (dest string, held *os.
 
 func TestAStoppedRestoreLeavesAFileThatIsOpenForWriting(t *testing.T) {
 	dest, log, resume := stopWhileOpen(t, "d/log", os.O_WRONLY|os.O_APPEND)
+	var on unix.Statfs_t
+	if require.NoError(t, unix.Statfs(dest, &on)); !slices.Contains(restore.LocalFileSystems, uint32(on.Type)) {
+		t.Skip("this file system does not tell who has a file open")
+	}
 	_, err := log.WriteString(", and a line")
 	require.NoError(t, err)
 	resume()

@@ -1,0 +1,3 @@
+package restore
+
+var LocalFileSystems = syncedWhole
