@@ -1,7 +1,7 @@
 # Tests that the fixes changed
 
 Every test, checker and rig of 45713c4 that has changed since was read by someone who did not write the change. No test was deleted,
-and the models are as they were. Changes that only add cases or follow a new signature are left out.
+but for those of known bugs that became ordinary ones. Changes that only add cases or follow a new signature are left out.
 
 ## Made strict again
 
@@ -12,6 +12,8 @@ and the models are as they were. Changes that only add cases or follow a new sig
 | The history check, `missing` and `offeredAlone` | Any loss of a log, at any time, excused a commit that vanished. | Only a loss during the backup's life does. |
 | The history check, `mayBeOneSided` | Any earlier loss at the twin excused `unconfirmed` there. | Likewise. |
 | The simulation's watcher, `checkKept` | After old disks, it never again looked at an erased parent's chunks. | It skips only uploads that began while the site was behind. |
+| `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | Once names were kept, nothing in its package failed if revocations lapsed at once. | It also revokes by serial, and demands that each keeps its room to the last day. Early lapsing now fails it. |
+| `TestPromisesHoldUnderTheWiderFaults` | It dealt every kind, and then only seven: `alone`, `keys`, `unmounted`, `reshape`, `regrow` and `replace` had left it. | Those are dealt again. Their earlier seeds were run once more, and pass. |
 
 ## As strict, with another expectation
 
@@ -28,6 +30,8 @@ and the models are as they were. Changes that only add cases or follow a new sig
 | `TestOneFindIsOneEntryInTheTrail` | Reads are in the trail too. | The counts are exact, before and after. |
 | `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | A revoked name stays until its room is needed. | Dropping it was [a bug](bug-A21-revocation-misses-secrets-credential.md). The room must still come free. |
 | `TestR17_StampsProveNothing...` | On FAT, `--ignore-inode` proves nothing. | It demands more reading. That [costs](bug-C13-no-change-time.md) the one way to spare it on exFAT. |
+| The script `delete-removes-excluded-in-replaced-folder` | The dry run may exit 1. | The manual promises that, and the script took it for "could not tell". The dry run must now also name the file and exit as the real one does. Both versions fail on 0.4.0. |
+| The script `scopes.py links` | A rollback exits 1 where a link leads to a named path. | That is the fix of [C8](bug-C8-link-replaced-by-folder.md). Just those links must be named, and still nothing may change. Both versions fail for 15 of the same 40 seeds on 0.4.0. |
 | The known bugs L11 and X4 | Each has a harder scenario. | The earlier one now passes as an ordinary test. |
 | `TestR20_ARepeatSaysThatThereIsNoHoldOrQuota...` | The repeated release exits 5, not 6. | That request changes nothing. Exits 0 and 4 still fail. |
 | The history check's restores at a site alone | One may be unavailable if that site does not list the backup as committed. | The listing is itself judged, and the home now withholds a commit in doubt. |
