@@ -1,6 +1,6 @@
 # Power loss on real file systems
 
-Fifty power cuts under load lost nothing that had been acknowledged, and needed no operator.
+Ninety-seven power cuts under load, in two runs, lost nothing that had been acknowledged, and needed no operator.
 
 **Setup.** Sixteen nodes from `lockvault init`, each a process with a loop-mounted file system of its own: eight ext4 and eight XFS. Each site's state folders were on one more.
 Three sources backed up streams of 30 kB to 1.5 MB with shared parts, and erased at random. Cleanup ran every 3 seconds, with `gc --wait` beside it and a compaction deadline of 20 seconds.
@@ -9,12 +9,12 @@ Three sources backed up streams of 30 kB to 1.5 MB with shared parts, and erased
 
 | Cuts | Count |
 | --- | --- |
-| The whole cluster | 28 |
-| One site | 13 |
-| Two to eight nodes, of either site | 9 |
-| Of all those, with the nodes running on into I/O errors for up to 2 seconds | 21 |
+| The whole cluster | 56 |
+| One site | 22 |
+| Two to eight nodes, of either site | 19 |
+| Of all those, with the nodes running on into I/O errors for up to 2 seconds | 40 |
 
-**Result.** 1,071 backups and 918 erasures were acknowledged. After each cut `status --wait-healthy` passed, and the eight newest backups, unless erased, were read from each site and compared.
-At the end so were all 149 that were left. Every erased one exited 4, and `check --read-data` and `audit verify` passed.
+**Result.** 1,831 backups and 1,527 erasures were acknowledged. After each cut `status --wait-healthy` passed, and the eight newest backups, unless erased, were read from each site and compared.
+At the end of each run so were all 149 that were left. Every erased one exited 4, and `check --read-data` and `audit verify` passed.
 
 **Not covered.** A device that loses or tears writes which it has confirmed, and btrfs or ZFS.
