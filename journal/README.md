@@ -95,6 +95,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The wider simulation](wider-simulation.md) | Old, empty and returning disks in part of a cell, and every seed that failed. | |
 | [The recorded check](recorded-check.md) | An independent check of [0.4.0's promises](promises-0.4.0.md), with [its changes](recorded-check.patch) and every run. | |
 | [Changed tests](changed-tests.md) | Whether each test that a fix changed is as strict as before. | |
+| [Power loss](power-loss.md) | File systems that are shut down under load. | |
 | [What the fixes cost](cost-of-the-fixes.md) | A night of small backups takes a fifth longer than with 0.4.0. | |
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
@@ -177,6 +178,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S19 | [A shard was dropped just after it had got a place](bug-S19-placed-shard-dropped.md) | Fixed |
 | S20 | [Two lacks passed for healthy](bug-S20-lacks-that-passed-for-healthy.md) | Fixed |
 | S21 | [The index's refill never ended beside a cell that was half added](bug-S21-refill-beside-half-added-cell.md) | Fixed |
+| S22 | [One pack could hold up a node's repairs for minutes](bug-S22-pooling-slot-by-slot.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -211,6 +213,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L27 | [A case still closed over its file in four ways](bug-L27-case-closes-in-four-more-ways.md) | Fixed |
 | L28 | [The last whole backup before a shrunk one went before its 30 days](bug-L28-whole-backup-goes-before-its-month.md) | Fixed |
 | L29 | [The release of a hold that never stood could exit 0](bug-L29-misspelt-release-exits-0.md) | Fixed |
+| L30 | [A change to the map that was lost with its disks acted when they returned](bug-L30-lost-map-change-returns.md) | Fixed |
 
 ### The user's files
 
@@ -233,7 +236,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C15 | [A second PostgreSQL recovery stopped early](bug-C15-second-recovery-stops-early.md) | Fixed |
 | C16 | [Recover said that an empty volume had come back](bug-C16-recover-called-empty-volume-back.md) | Fixed |
 | C17 | [Recover took a pattern for a name](bug-C17-recover-pattern-taken-as-name.md) | Fixed |
-| C18 | [A missing mount went unnoticed](bug-C18-missing-mount-unnoticed.md) | Fixed |
+| C18 | [A missing mount went unnoticed](bug-C18-missing-mount-unnoticed.md) | Partly fixed |
 | C19 | [--delete exited 0 and deleted nothing](bug-C19-delete-did-nothing.md) | Fixed |
 | C20 | [One zero byte turned a file of patterns into nonsense](bug-C20-zero-byte-in-exclude-file.md) | Fixed |
 | C21 | [A file that moved between mounts was missed](bug-C21-move-between-mounts.md) | Fixed |
@@ -256,6 +259,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C38 | [A pattern such as ~mail/ left out an account's home](bug-C38-tilde-pattern.md) | Fixed |
 | C39 | [A restore of files with attributes could hang for good](bug-C39-restore-hung-on-attributes.md) | Fixed |
 | C40 | [A resume kept bytes that were not the backup's](bug-C40-resume-kept-foreign-bytes.md) | Fixed |
+| C41 | [A stopped restore lost what programs had written](bug-C41-stopped-restore-lost-writes.md) | Partly fixed |
+| C42 | [After a kill at its very end, the same restore is refused](bug-C42-kill-after-last-rename.md) | Open |
+| C43 | [One of thousands of mounts can go missing unnoticed after a stream](bug-C43-mounts-forgotten-after-stream.md) | Open |
+| C44 | [A long file came back with another's bytes](bug-C44-long-links-with-other-bytes.md) | Fixed |
 
 ### Access, and requests from a faulty client
 
