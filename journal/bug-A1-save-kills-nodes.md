@@ -16,4 +16,5 @@ search and `check`. State machines do not, and still stop the node.
 
 **Cost.** None that can be measured: one deferred call for each member and worker.
 
-**Attacked.** The fuzzer of requests ran with new seeds, under a cap of 4 GiB. Each goroutine that the newer calls start was read. Nothing killed a node.
+**Attacked.** The fuzzer of requests ran for 108 minutes with no finding: seeds 1001 to 1113, 10,000 calls each, with all sixteen nodes in one process under a cap of 4 GiB (`prlimit --data`).
+For the last 62 minutes, from seed 1057, it also had valid requests for the calls added since 0.4.0, and ran with the fixes of L13 and A19 to A22. It sends one call at a time, and so could not find [A23](bug-A23-crowd-of-small-requests.md).
