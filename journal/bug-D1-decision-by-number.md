@@ -49,7 +49,7 @@ The old rules stay in `catalog/numbered.go`, so that old log entries replay as t
 
 **Attacked.** `TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn` in `olddisks` stops a backup, erasure, redaction, hold or release at each of four crossings, with a client that waits or gives up.
 It then deals either site empty, old and returning disks in 20 orders, some with a later change between them. `-every-mix` runs all 960, of which over 800 have been run. They found a cancelled copy that came back ([D29](bug-D29-two-tries-of-one-removal.md)), and nothing else.
-With a lock as the change, one that the twin had logged returns with its disks, though the home has cancelled it. That stays: the twin cannot tell it from a lock that was acknowledged before the home went back too.
+With a lock as the change, one that the twin had logged returns with its disks, though the home has cancelled it. That is [L31](bug-L31-cancelled-lock-returns.md).
 A site that keeps running while its twin gets newer disks was [D30](bug-D30-twin-ahead-of-running-cell.md).
 
 The scripts `commit-settled-by-its-abort` and `failed-backup-returns-committed` wait for the home to list a pending commit, which it [no longer does](bug-L12-uncommitted-backup-listed.md). That test's first two cases replace them, with the same disks in the same order.

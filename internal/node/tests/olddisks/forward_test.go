@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -60,39 +61,47 @@ func TestR16_ARunningSiteLearnsWhatItsTwinsNewerDisksHave(t *testing.T) {
 	}
 }
 
-// Half of a large cell returns on disks whose roster makes them its voters, out of reach of those that vote now.
+// splitIntoRivals has half of east's large cell return on disks whose roster makes them its voters.
+// Those that vote now go on, out of their reach and of west's.
+func splitIntoRivals(c *nodetest.Cluster, random *rand.Rand) (returning, running []*nodetest.Machine) {
+	ctx, east := c.T.Context(), c.Site(0)
+	require.NoError(c.T, c.Client("").WaitHealthy(ctx, nodetest.Patience))
+	images := c.TakeImages()
+	for i := range 5 { // each gives its vote up to a learner
+		c.CutPower(east[i:i+1], 100, random)
+		time.Sleep(5 * time.Second)
+	}
+	returning, running = slices.Concat(east[:5], east[12:]), east[5:12]
+	c.CutPower(east[12:], 100, random)
+	time.Sleep(5 * time.Second)
+	for _, m := range returning {
+		m.Disk = images[m]
+	}
+	c.Prepare(returning)
+	nodetest.Split(returning, running)
+	c.Run(returning)
+	nodetest.Split(running, c.Site(1))
+	time.Sleep(30 * time.Second)
+	return returning, running
+}
+
+// within returns a client of east that cannot reach one half of it.
+func within(c *nodetest.Cluster, half, other []*nodetest.Machine) *client.Client {
+	host := &nodetest.Machine{Config: half[0].Config, Process: &nodetest.Process{Network: &c.Network}}
+	nodetest.Split([]*nodetest.Machine{host}, other)
+	return c.ClientOn("east", host.Process)
+}
+
 func TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, random := nodetest.NewClusterOf(t, nodetest.Shape{SpareNodes: 6}), rand.New(rand.NewPCG(1, 1))
 		defer c.Close()
-		ctx, east := t.Context(), c.Site(0)
-		require.NoError(t, c.Client("").WaitHealthy(ctx, nodetest.Patience))
-		images := c.TakeImages()
-		for i := range 5 { // each gives its vote up to a learner
-			c.CutPower(east[i:i+1], 100, random)
-			time.Sleep(5 * time.Second)
-		}
-		returning, running := slices.Concat(east[:5], east[12:]), east[5:12]
-		c.CutPower(east[12:], 100, random)
-		time.Sleep(5 * time.Second)
-		for _, m := range returning {
-			m.Disk = images[m]
-		}
-		c.Prepare(returning)
-		nodetest.Split(returning, running)
-		c.Run(returning)
-		nodetest.Split(running, c.Site(1))
-		time.Sleep(30 * time.Second)
-
-		within := func(half, other []*nodetest.Machine) *client.Client {
-			host := &nodetest.Machine{Config: half[0].Config, Process: &nodetest.Process{Network: &c.Network}}
-			nodetest.Split([]*nodetest.Machine{host}, other)
-			return c.ClientOn("east", host.Process)
-		}
-		saved, err := within(returning, running).Backup(ctx, nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
+		ctx := t.Context()
+		returning, running := splitIntoRivals(c, random)
+		saved, err := within(c, returning, running).Backup(ctx, nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)
-		cutOff := within(running, returning)
+		cutOff := within(c, running, returning)
 		_, err = cutOff.Describe(ctx, saved.ID)
 		require.ErrorIs(t, err, client.Unavailable)
 		require.ErrorIs(t, cutOff.WriteTar(ctx, io.Discard, saved.ID, client.ReadOptions{}, nil), client.Unavailable)
@@ -102,6 +111,21 @@ func TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt(t *testing.T) {
 		time.Sleep(time.Minute)
 		_, err = c.Client("east").Describe(ctx, saved.ID)
 		require.NoError(t, err)
+	})
+}
+
+func TestKnownBug_D2_ARivalLifeThatIsCutOffListsNoLaterLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.NewClusterOf(t, nodetest.Shape{SpareNodes: 6})
+		defer c.Close()
+		require.NoError(t, c.Client("").WaitHealthy(t.Context(), nodetest.Patience))
+		saved, err := c.Client("east").Backup(t.Context(), nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		returning, running := splitIntoRivals(c, rand.New(rand.NewPCG(1, 1)))
+		_, err = within(c, returning, running).Lock(t.Context(), saved.ID, client.Span{Years: 7})
+		require.NoError(t, err)
+		listing, err := within(c, running, returning).Describe(t.Context(), saved.ID)
+		knowntest.Expect(t, err != nil || !listing.LockedUntil.IsZero(), "no locked backup is listed as unlocked")
 	})
 }
 

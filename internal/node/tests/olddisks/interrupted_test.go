@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -105,6 +106,29 @@ func TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn(t *testing.T) {
 			nodetest.WithSteered(t, 1, m.run)
 		})
 	}
+}
+
+func TestKnownBug_L31_ACancelledLockReturnsWithTheTwinsDisks(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id, west, old := s.Save("east", "ward"), s.Site(1), s.Snapshot(s.Site(1))
+		waiting, giveUp := context.WithCancel(t.Context())
+		reached, answer := mix{crossing: "decided"}.holdUp(s), make(chan error, 1)
+		go func() { answer <- mixedChanges["lock"](waiting, s.Client("east"), id) }()
+		<-reached
+		time.Sleep(200 * time.Millisecond)
+		middle := imagesNow(s)
+		giveUp()
+		require.ErrorIs(t, <-answer, client.Unknown)
+		old()
+		s.Steer(nil)
+		s.BootAndSettle(west)
+		settled := agreed(s)
+		s.Halt(west)
+		middle.PutBack(west)
+		s.BootAndSettle(west)
+		s.Healthy()
+		knowntest.Expect(t, slices.Equal(settled, agreed(s)), "an outcome that list has shown stays")
+	})
 }
 
 func (m mix) run(t *testing.T, s *nodetest.Steered) {
