@@ -5,6 +5,36 @@ and [an abandoned history was let back in](bug-D3-abandoned-history.md). It now 
 
 On the code before those fixes, 170 seeds of `some` broke a promise 17 times. In most a node never rejoined (D3). In seed 71 a cell with a paused node never compared itself, and lacked a committed backup (D2).
 
+On 45713c4 itself, with only the faults added, 19 of 40 seeds of `forward` and `some` failed. In four a node never rejoined (D3). In `forward` 20 a cell with a paused node listed an expired backup (D2).
+Eight left goroutines blocked, and the other six were not traced. D1 was seen only on later code, before its fix. `bench history` on 45713c4 never healed after its first disks that were put forward.
+
+## That the new checks can fail
+
+Each fix was switched off in a build of its own.
+
+| Without | Seeds | Failed |
+| --- | --- | --- |
+| A commit's word from every cell (S3) | 20 of `short` and `some` | 3 |
+| The confirming and spreading of the map (P1) | 10 of `cuts` | 7 |
+| Tickets (L1) | 10 of `cuts` | None, which is why there is a kind `late` |
+| Tickets (L1) | 8 of `late` | 6 |
+
+## Totals
+
+The aim was 10,000 seeds and 1,000 faults on real processes. It was not reached: a seed takes 4 to 6 s of a core, and a fault 15 s of three.
+The code changed between the runs, so only the last row is of all the fixes.
+
+| At or just before | Seeds | Failed |
+| --- | --- | --- |
+| 0570a5d | 600 | 1 |
+| While the checks of settings and whole copies were written | 310 | 11 |
+| 89583ae | 840 | 2 |
+| a64773c | 329 | 1 |
+| a88978d | 130 | 2 |
+| b52d7f1 | 192 | 0 |
+| 3101437 | 120 | 0 |
+| All | 2,521 | 17 |
+
 ## Seeds that failed
 
 | Seeds | Cause |
@@ -18,9 +48,44 @@ On the code before those fixes, 170 seeds of `some` broke a promise 17 times. In
 | `keys` 241, `forward` 20, and ten from 2008 to 2351 | The twin had begun to list an undecided commit as `unconfirmed`, and the checker's model did not yet allow that. |
 | `replace` 2264, `turns` 2378 | A hold on a source took effect, its cell lost its log, and the client's repeat was refused for its own hold. That was fixed with the tickets. |
 | `reshape` 291 | It ran into the limit on real time. Another seed and a script stood still for the same 110 s, so the machine had most likely stalled. |
+| `forward` 10551, 20064 | [D29](bug-D29-two-tries-of-one-removal.md). |
+| `short` 188043 | [L29](bug-L29-misspelt-release-exits-0.md). |
+| `cuts` 192007, `late` 193002 | [A24](bug-A24-revoke-exits-4-after-late-issue.md). |
+| `mild` 6, 11, 16, 26, 20010, 20080, 20122 | The checker's mistake. It counted the errors of clients that it had interrupted itself. |
+| `cuts` 10 | The checker's mistake. It wanted an entry in the trail for a hold that stood already. |
+| `alone` 168 | The watcher's mistake. One node kept a shard of an upload that no log has heard of, as R14 now has it do. |
+| `alone` 20104 | A new check was too strict. A restore that is running when the twin removes its backup exits 4, and must, so that it leaves nothing. |
+| `forward` 188050 | The checker's mistake. It let a twin that then lost its log omit a backup whose erasure was done or unknown, but not one that was refused in the end. |
+| `forward` 190099 | The watcher's mistake. Old disks had a chunk as reclaimed, and the site fetched it again 0.6 s later, before it called itself whole. |
+
+`forward` 20 and 182 passed twice more at a64773c.
 
 ## On real processes
 
-`bench history` now forks logs too. After most of a cell's disks had gone back while the log survived on the rest, the cluster three times took 100 s or more to
-become healthy, against a few seconds otherwise. Requests were served meanwhile. In the run that was watched, some nodes stayed at "comparing its shards with the pack directory", and then
-failed on a pack with "too few of its nodes answer". The cause is not known.
+Most runs had 4 people and 2 machines, since they had two or three cores.
+
+| At or just before | Nodes | Cleanup | Faults | Outcome |
+| --- | --- | --- | --- | --- |
+| 89583ae | 16, then 32 | `gc` | 40 | Two alarms. A jam that never let up hung a large backup. A home exited 4 on its twin's word of an unsettled removal, which is D36. |
+| 89583ae | 16 | `gc` | 6 | Passed. |
+| 89583ae | 16 | `gc` | 6 | The checker's mistake. Its last demand waited for a backup whose home it had killed in mid-expiry. |
+| a64773c | 16 | Routine | 14 | Passed. |
+| a64773c | 32 | Routine | 5 | The checker's mistake. A client that was tied to one site knew only replaced and dead nodes there. |
+| a64773c | 32 | `gc` | 12 | Passed. |
+| a88978d | 32 | Routine | 12 | The checker's mistake, made in mending `forward` 188050. The same record passes at 2dc4f80. |
+| a88978d | 16 | `gc` | 20 forks | Passed. |
+| 3101437 | 16 | `gc` | 6 | Passed. |
+| 3101437 | 32 | Routine | 12 | Passed. |
+
+That is 133 faults. The waits of 100 s for health after old disks were [S22](bug-S22-pooling-slot-by-slot.md).
+The short history test once ran for over three minutes on two cores, and failed. Its record was not kept: it had either the hang of the third row, or too many restores of every backup. Those are now limited.
+
+## Allowances that are left
+
+| The checker lets | Why |
+| --- | --- |
+| An `unconfirmed` copy vanish with its twin's log | [L11](bug-L11-redaction-splits-listings.md). The product needs the home to restart too, which the record does not show. |
+| A commit that a home listed alone vanish with its log | [L12](bug-L12-uncommitted-backup-listed.md). |
+| A twin omit a backup whose removal the home has not heard, and list it again after it loses its log | It has dropped the record by then. The home lists it as `unconfirmed` meanwhile. |
+| A restore or a refusal be missing from the trail, amid other faults | [X4](bug-X4-trail-of-cut-off-site.md). |
+| Errors under mild faults pass, on real processes | An overloaded machine causes them. The simulation's kind `mild` allows none. |
