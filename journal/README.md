@@ -112,7 +112,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | --- | --- | --- |
 | D1 | [A decision was matched to an intent by its number](bug-D1-decision-by-number.md) | Fixed |
 | D1 | [Nothing stood behind the protocol when it removed a locked backup](bug-D1-last-guard-for-locks.md) | Fixed |
-| D2 | [One node that kept running vouched for a cell that had lost part of its log](bug-D2-running-node-vouched.md) | Fixed |
+| D2 | [One node that kept running vouched for a cell that had lost part of its log](bug-D2-running-node-vouched.md) | Partly fixed |
 | D3 | [A node with a history that its cell had given up was let back in](bug-D3-abandoned-history.md) | Fixed |
 | D4 | [Two cells whose disks were not mounted started afresh](bug-D4-empty-cells-start-afresh.md) | Fixed |
 | D5 | [A start on old data destroyed the keys of later backups](bug-D5-old-data-destroys-keys.md) | Fixed |
@@ -214,6 +214,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L28 | [The last whole backup before a shrunk one went before its 30 days](bug-L28-whole-backup-goes-before-its-month.md) | Fixed |
 | L29 | [The release of a hold that never stood could exit 0](bug-L29-misspelt-release-exits-0.md) | Fixed |
 | L30 | [A change to the map that was lost with its disks acted when they returned](bug-L30-lost-map-change-returns.md) | Fixed |
+| L31 | [A cancelled lock returns with the twin's disks](bug-L31-cancelled-lock-returns.md) | Open |
 
 ### The user's files
 
