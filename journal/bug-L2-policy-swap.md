@@ -1,6 +1,6 @@
 # L2: Replacing a policy expired what both the old and the new one kept
 
-Fixed. Nothing expires that a waiting change would keep or lock, so the preview bounds what happens.
+Partly fixed. Nothing expires that a waiting change would keep or lock, but the preview can miss a lock that follows an expiry.
 
 **How it showed.** Under a short policy for all sources, a ten-year policy was set and the seven-year one removed, in that order. Four backups expired, and the preview had given 2037.
 
@@ -15,3 +15,6 @@ Fixed. Nothing expires that a waiting change would keep or lock, so the preview 
 **Not enough.** Planning by the union of both sets of rules lets a policy whose removal is waiting expire what the preview shows as kept.
 
 **Attacked.** A plan was applied day by day against its first preview, which found L28. By reading, an expiry that a cut had left undecided is cancelled, and no later plan takes it over. A waiting policy that 0.4.0 had set took effect after an upgrade, as previewed.
+
+**What is left.** When a period's locked backup expires while the period's next is younger than the lock, that one becomes the first and is locked. Nothing is lost, and the lock is no longer than the policy's.
+On paper, keeping the first for a period longer delays every such expiry, and not locking the next needs a record of the periods that had their lock. Neither was built. Test: `TestKnownBug_L2_ThePreviewMissesALockThatFollowsAnExpiry`.

@@ -1,6 +1,6 @@
 # L5: A case closed while its file could still be restored
 
-Fixed. A case follows symlinks, keeps learning its files' other names, and stays open for a backup that it cannot place.
+Partly fixed. A case follows symlinks and keeps learning its files' other names, but misses a backup that was named through a symlink to its path.
 
 ## How it showed
 
@@ -33,3 +33,6 @@ Each review, and each backup that is noted in a case, reads the whole tree of a 
 erased or expires. Cases have one more kind of row.
 
 **Attacked.** Cases and copies that 0.4.0 had made were upgraded and answered, with relative paths, hard links, symlinks and lone files, and all closed only once the files were gone. New ways to close too soon are in L27, and L26 is a loss that this fix brought.
+
+**What is left.** A backup of `/srv/current`, a link to `/data/records`, does not record where that led. A case on `/data/records/patients/9` closes over it. Give the case both paths.
+The manifest would have to record each named path's real place, which would not help the backups that exist. That has not been tried. Test: `TestKnownBug_L5_ACaseMissesABackupThatWasNamedThroughASymlink`.

@@ -1,6 +1,6 @@
 # T13: `status` gave a cut-off node's view as the cell's
 
-Fixed. It asks the cell's other side too.
+Partly fixed. It asks the cell's other side too, unless `--site` leaves it only a node that is cut off.
 
 **How it showed.** With one node cut from its cell, some answers said "a cell without a leader" and "7 nodes down". With one cut from the twin, they said that the link between the sites was down. Backups worked throughout.
 
@@ -11,3 +11,5 @@ Fixed. It asks the cell's other side too.
 **Test.** `TestStatusSaysThatBackupsWorkThoughItAsksANodeThatIsCutOff`.
 
 **Cost.** While most of a cell is down, `status` asks both sites. With `--site`, a node that is cut from its cell can still give only its own view.
+
+**What is left.** Such a node reaches nobody who knows better, and the client asks one node of a site. Leave out `--site`. Having the client try further nodes has not been tried. Test: `TestKnownBug_T13_StatusAtOneSiteGivesACutOffNodesView`.

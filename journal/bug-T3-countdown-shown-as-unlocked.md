@@ -1,6 +1,6 @@
 # T3: A backup whose countdown still ran was shown as unlocked, and as due
 
-Fixed. The report, the dashboard and `case show` ask both sites about a lock, as `erase` does.
+Partly fixed. The report, the dashboard and `case show` ask both sites about a lock, but do not show one that a policy has yet to set.
 
 **How it showed.** After a site had been down for longer than a lock, `erase` exited 3, while the dashboard said "Locked backups 0" and `case show` called the backup `due`.
 
@@ -14,3 +14,6 @@ Fixed. The report, the dashboard and `case show` ask both sites about a lock, as
 A case still turns from `retained` to `overdue` at the lock's date: a countdown that is behind does not excuse it.
 
 **Attacked.** On real nodes, with west down for longer than a lock, `erase`, `case show`, `report` and the pages in Chromium agreed. A site that had started alone gave no report: see T11.
+
+**What is left.** For about 30 seconds after a commit, a backup that `erase` would lock and refuse is shown as unlocked and due. No lock is broken. Searches and `backup.locks` would have to plan each source, which has not been tried.
+Test: `TestKnownBug_T3_ALockThatAPolicyOwesIsNotShown`.

@@ -1,0 +1,69 @@
+//go:build unix
+
+package changes_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestKnownBug_L5_ACaseMissesABackupThatWasNamedThroughASymlink(t *testing.T) {
+	var left []string
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "records/patients/9/chart", "records/other")
+		require.NoError(o, os.Symlink("records", c.at("current")))
+		c.backUp("s", "current")
+		c.backUp("s", ".")
+		o.Opened("DSR", c.at("records/patients/9"))
+		if answer(o, "DSR") == nil {
+			left = found(o, "chart", "s")
+		}
+	})
+	knowntest.Expect(t, len(left) == 0, "a case closes only once its file is gone")
+}
+
+func TestKnownBug_T3_ALockThatAPolicyOwesIsNotShown(t *testing.T) {
+	var shown bool
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin := t.Context(), s.Client("")
+		s.SetPolicy(time.Hour, 7)
+		time.Sleep(time.Second)
+		s.Steer(func(h *nodetest.HeldCall) error { // which keeps the leader from its next look
+			if probe, ok := h.Request.(interface{ GetTick() bool }); ok && probe.GetTick() && h.FromSite(0) && h.ToCell {
+				return vault.Errorf(vault.Unavailable, "lost")
+			}
+			return h.Send()
+		})
+		id := s.Save("east", "db")
+		findings := nodetest.Collect(t, s.Client("west").Search(ctx, []string{"data"}, []string{"*"}))
+		require.Len(t, findings, 1)
+		shown = findings[0].Protected != ""
+		s.Steer(nil)
+		_, err := admin.Erase(ctx, id)
+		require.ErrorIs(t, err, client.Locked)
+	})
+	knowntest.Expect(t, shown, "a search calls a backup due only if it can be erased")
+}
+
+func TestKnownBug_T13_StatusAtOneSiteGivesACutOffNodesView(t *testing.T) {
+	var writable bool
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		lonely, network := s.Site(0)[0], &nodetest.NarrowNetwork{Network: &s.Network}
+		network.Only.Store(&lonely.Config.Self().Address)
+		nodetest.Split([]*nodetest.Machine{lonely}, slices.Clone(s.Site(0)[1:]))
+		time.Sleep(nodetest.SettleTime)
+		s.Save("east", "db")
+		status, err := s.ClientOn("east", network).Status(t.Context())
+		writable = err != nil || status.Writable
+	})
+	knowntest.Expect(t, writable, "status does not say that backups are refused while they work")
+}
