@@ -185,10 +185,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | ID | Bug | State |
 | --- | --- | --- |
 | L1 | [A late copy of a request acted after its answer](bug-L1-late-copies.md) | Fixed |
-| L2 | [Replacing a policy expired what both the old and the new one kept](bug-L2-policy-swap.md) | Fixed |
+| L2 | [Replacing a policy expired what both the old and the new one kept](bug-L2-policy-swap.md) | Partly fixed |
 | L3 | [A shrunk backup expired the only whole one](bug-L3-shrunk-displaces-whole.md) | Fixed |
 | L4 | [`erase PREFIX --source` erased another backup, or called an unfinished erasure complete](bug-L4-prefix-with-source.md) | Fixed |
-| L5 | [A case closed while its file could still be restored](bug-L5-case-closes-over-a-file.md) | Fixed |
+| L5 | [A case closed while its file could still be restored](bug-L5-case-closes-over-a-file.md) | Partly fixed |
 | L6 | [A case closed over a small backup that was running](bug-L6-case-closes-over-small-backup.md) | Fixed |
 | L7 | [Erased bytes came out after the acknowledgement](bug-L7-bytes-after-erasure.md) | Fixed |
 | L8 | [The client's clock shortened a lock given in months](bug-L8-months-by-client-clock.md) | Fixed |
@@ -323,7 +323,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | --- | --- | --- |
 | T1 | [A test of cleanup failed on busy cores](bug-T1-cleanup-test-flakes.md) | Fixed |
 | T2 | [Backups were refused, and no critical alert fired](bug-T2-no-critical-alert.md) | Fixed |
-| T3 | [A backup whose countdown still ran was shown as unlocked, and as due](bug-T3-countdown-shown-as-unlocked.md) | Fixed |
+| T3 | [A backup whose countdown still ran was shown as unlocked, and as due](bug-T3-countdown-shown-as-unlocked.md) | Partly fixed |
 | T4 | [Overdue cases were shown as retained](bug-T4-overdue-shown-as-retained.md) | Fixed |
 | T5 | [The window's use left out the backups' running time](bug-T5-window-left-out-running-time.md) | Fixed |
 | T6 | [The dashboard misstated holds, counts and "Latest"](bug-T6-dashboard-misstated.md) | Fixed |
@@ -333,7 +333,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T10 | [The simulation's watcher called an uncopied parent reclaimed](bug-T10-watcher-blames-uncopied-parent.md) | Fixed |
 | T11 | [A site that had started alone gave no report](bug-T11-no-report-on-outage-day.md) | Fixed |
 | T12 | [Folders that failed their writes stopped all backups, and no alert fired](bug-T12-failing-folders-called-healthy.md) | Fixed |
-| T13 | [`status` gave a cut-off node's view as the cell's](bug-T13-status-from-a-cut-off-node.md) | Fixed |
+| T13 | [`status` gave a cut-off node's view as the cell's](bug-T13-status-from-a-cut-off-node.md) | Partly fixed |
 | T14 | [`audit list --source` left out the holds on patterns](bug-T14-audit-list-omits-holds-on-patterns.md) | Fixed |
 | T15 | [One site's wrong clocks still set the time of `status` and the report](bug-T15-one-sites-clocks-set-the-time.md) | Fixed |
 | T16 | [A case was shown as retained while a later hard link was due](bug-T16-retained-while-a-later-link-is-due.md) | Fixed |
