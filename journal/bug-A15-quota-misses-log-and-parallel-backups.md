@@ -1,6 +1,6 @@
 # A15: Quotas missed what a source put in the log, and backups that ran side by side
 
-Fixed. Log entries and records are counted, and the logs hold parallel commits to the quota, at one site or both.
+Partly fixed. Log entries and records are counted, and the logs hold parallel commits to the quota, but a source's restores and renewals still grow the audit trail without limit.
 
 ## How it showed
 
@@ -30,4 +30,12 @@ A Begin logged the client's spans whole. A record cost 4 KiB whatever it held, a
 A source with a quota pays a scan of its newest records in each commit, and near its quota parallel backups may commit twice over.
 Past half of its quota a commit costs a trip across the link, an entry in the twin's log, and a second measuring. `Charge` has two more fields, and the catalog a command and a table.
 
-**Attacked.** By reading: a reservation ends with its upload, and every call of a source that logs is counted, but for its restores and renewals, which only add to the trail. Its script passed three times. It held.
+**Attacked.** By reading: a reservation ends with its upload, and every call of a source that logs is counted, but for its restores and renewals, which only add to the trail. Its script passed three times.
+
+## What is open
+
+`TestKnownBug_A15_ASourcesRestoresGrowTheTrailPastItsQuota` in `access`: under a quota of 32 KiB, a source lists its one backup 800 times, and a node then keeps 63 KiB of trail, for good.
+That is 81 bytes a call, before keys and nonces, on each node of the cell at both sites. A renewal adds an entry too; that is known by reading only.
+
+**Left to try.** Restores may not be refused, and each must be in the trail. So record one `restore` entry a minute for each credential and backup, as is done for `denied`, and count the rest in the next.
+A source may have 20,000 backups, so past a budget for each hour its entries would have to name only the source. Refuse a renewal that comes within an hour of the last.

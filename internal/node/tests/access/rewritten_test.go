@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -20,30 +21,33 @@ import (
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/peers"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 const forgedName = "somebody else"
 
-// forger stands for an edit of one site's disks. It changes the name in the second
-// and last entry of its copy of the first site's trail, and mends the chain.
-type forger struct{}
+// forger stands for an edit of one site's disks. Once its copy of the first site's trail has two entries, it
+// changes the last, writes the result as the entry of the number that this then has, and mends the chain.
+type forger func(last *catalog.Event, hash []byte)
+
+func rename(last *catalog.Event, _ []byte) { last.By = forgedName }
 
 func (forger) NewPeers(config peers.Config) node.Peers { return peers.New(config) }
 
 func (forger) Assembled(*clock.Wall, *keys.Service) {}
 
-func (forger) OpenCell(config cell.Config) (node.Cell, error) {
+func (edit forger) OpenCell(config cell.Config) (node.Cell, error) {
 	key := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{byte(rsm.Catalog), 'a', 0}, n) }
 	config.Machines[rsm.Catalog] = func(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 		result, err := catalog.Apply(store, at, raw)
 		event := new(catalog.Event)
-		if length, _ := catalog.TrailEnd(store, 0); length == 2 && event.UnmarshalVT(store.Get(key(2))) == nil {
-			event.By = forgedName
+		if length, end := catalog.TrailEnd(store, 0); length == 2 && event.UnmarshalVT(store.Get(key(2))) == nil {
+			edit(event, end)
 			entry, _ := event.MarshalVT()
 			hash := sha256.Sum256(entry)
-			store.Set(key(2), entry)
-			store.Set(key(0), append(binary.BigEndian.AppendUint64(nil, 2), hash[:]...))
+			store.Set(key(event.Number), entry)
+			store.Set(key(0), append(binary.BigEndian.AppendUint64(nil, event.Number), hash[:]...))
 		}
 		return result, err
 	}
@@ -51,7 +55,7 @@ func (forger) OpenCell(config cell.Config) (node.Cell, error) {
 }
 
 // withForged runs a test once some machines have rewritten their copies of the first site's trail.
-func withForged(t *testing.T, choose func(*nodetest.Cluster) []*nodetest.Machine, test func(*testing.T, *nodetest.Cluster)) {
+func withForged(t *testing.T, edit forger, choose func(*nodetest.Cluster) []*nodetest.Machine, test func(*testing.T, *nodetest.Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c, ctx := nodetest.NewCluster(t), t.Context()
 		defer c.Close()
@@ -63,7 +67,7 @@ func withForged(t *testing.T, choose func(*nodetest.Cluster) []*nodetest.Machine
 			life, stop := context.WithCancel(context.Background())
 			p := m.Process
 			p.Stop = stop
-			host := node.Host{FS: m.Disk, Network: p, Logger: slog.New(slog.DiscardHandler), Rig: forger{}}
+			host := node.Host{FS: m.Disk, Network: p, Logger: slog.New(slog.DiscardHandler), Rig: edit}
 			go func() { p.Ended <- node.RunOn(life, m.Config, host) }()
 		}
 		require.NoError(t, admin.WaitHealthy(ctx, nodetest.Patience))
@@ -81,7 +85,7 @@ func withForged(t *testing.T, choose func(*nodetest.Cluster) []*nodetest.Machine
 
 // locks.md: "audit verify: Checks every entry's hash at both sites, and that the copies agree. Exits 1 on an edit or a gap."
 func TestARewriteAtOneSiteOutlastsNoRestartUnnoticed(t *testing.T) {
-	withForged(t, func(c *nodetest.Cluster) []*nodetest.Machine { return c.Site(1) }, func(t *testing.T, c *nodetest.Cluster) {
+	withForged(t, rename, func(c *nodetest.Cluster) []*nodetest.Machine { return c.Site(1) }, func(t *testing.T, c *nodetest.Cluster) {
 		ctx := t.Context()
 		_, err := c.Client("").VerifyAudit(ctx, nil)
 		require.ErrorIs(t, err, client.Damaged, "the rewrite shows at first")
@@ -101,10 +105,34 @@ func TestARewriteAtOneSiteOutlastsNoRestartUnnoticed(t *testing.T) {
 }
 
 func TestARewriteOnOneNodeIsFoundEveryTime(t *testing.T) {
-	withForged(t, func(c *nodetest.Cluster) []*nodetest.Machine { return c.Site(1)[5:6] }, func(t *testing.T, c *nodetest.Cluster) {
+	withForged(t, rename, func(c *nodetest.Cluster) []*nodetest.Machine { return c.Site(1)[5:6] }, func(t *testing.T, c *nodetest.Cluster) {
 		for range 10 {
 			_, err := c.Client("").VerifyAudit(t.Context(), nil)
 			require.ErrorIs(t, err, client.Damaged)
 		}
+	})
+}
+
+// locks.md: "Exits 1 on an edit or a gap."
+func TestKnownBug_A17_AnEntryAddedToTheTwinsCopyPassesAfterARestart(t *testing.T) {
+	add := func(last *catalog.Event, hash []byte) {
+		last.By, last.Number, last.Previous = forgedName, last.Number+1, hash
+	}
+	withForged(t, add, func(c *nodetest.Cluster) []*nodetest.Machine { return c.Site(1) }, func(t *testing.T, c *nodetest.Cluster) {
+		ctx := t.Context()
+		_, err := c.Client("").VerifyAudit(ctx, nil)
+		require.ErrorIs(t, err, client.Damaged, "the entry shows at first")
+
+		// The site that nobody has touched restarts, and loses nothing.
+		c.CutPower(c.Site(0), 100, rand.New(rand.NewPCG(1, 1)))
+		c.Start(c.Site(0))
+		admin, listed := c.Client("east"), false
+		require.NoError(t, admin.WaitHealthy(ctx, nodetest.Patience))
+		for event, err := range admin.Audit(ctx) {
+			require.NoError(t, err)
+			listed = listed || event.By == forgedName
+		}
+		_, err = admin.VerifyAudit(ctx, nil)
+		knowntest.Expect(t, !listed || errors.Is(err, client.Damaged), "audit verify fails on an entry that its site never recorded")
 	})
 }

@@ -14,15 +14,25 @@ import (
 
 // strayMap has east log a change to the map that west never gets, and then run on empty disks until its own return.
 func strayMap(s *nodetest.Steered, change func(*client.Client) error, meanwhile func()) {
+	strayChange(s, nil, logsAMap, change, meanwhile)
+}
+
+func logsAMap(h *nodetest.HeldCall) bool {
+	sent, ok := h.Request.(*settings.Command)
+	return ok && sent.Base != 0
+}
+
+// strayChange is strayMap for any change. The link fails at the call that logs it, and afterwards steers those that follow.
+func strayChange(s *nodetest.Steered, afterwards func(*nodetest.HeldCall) error, logs func(*nodetest.HeldCall) bool, change func(*client.Client) error, meanwhile func()) {
 	east := s.Site(0)
 	s.Steer(func(h *nodetest.HeldCall) error {
-		if sent, ok := h.Request.(*settings.Command); ok && sent.Base != 0 {
+		if logs(h) {
 			nodetest.Split(east, s.Site(1))
 		}
 		return h.Send()
 	})
 	require.ErrorIs(s.T, change(s.Client("east")), client.Unknown)
-	s.Steer(nil)
+	s.Steer(afterwards)
 	s.Halt(east)
 	var own []*disktest.Disk
 	for _, m := range east {
