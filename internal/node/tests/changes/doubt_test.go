@@ -206,6 +206,20 @@ func TestKnownBug_L11_TheTwinThatListedAnUnconfirmedCopyLosesItsDisksAndTheHomeR
 	})
 }
 
+func TestKnownBug_L32_TheTwinThatOmittedABackupLosesItsDisks(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "ward")
+		listed := cutAt(s, afterTheDecision, func(ctx context.Context, c *client.Client) error {
+			_, err := c.Erase(ctx, id)
+			return err
+		})
+		require.Len(t, listed[0], 1)
+		require.True(t, listed[0][0].Unconfirmed)
+		kept := mendAfterLosing(s, 1)
+		knowntest.Expect(t, len(listed[1]) > 0 || len(kept) == 0, "a backup that has left a site's listing stays gone")
+	})
+}
+
 // The home is on disks from the middle of a commit that was acknowledged, and its twin is gone.
 func TestR6_AHomeThatRestartsAloneWithholdsNoCommit(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
