@@ -69,6 +69,11 @@ func TestR8_ACellGivesUpAMapThatItsLostCell0NeverPassedOn(t *testing.T) {
 
 // Here it comes back on empty disks while that other cell is cut off, and so gives later changes the same numbers.
 func TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged(t *testing.T) {
+	t.Run("the numbers collide", func(t *testing.T) { strayHoldMeetsAnother(t, true) })
+	t.Run("cell 0 skips them", func(t *testing.T) { strayHoldMeetsAnother(t, false) })
+}
+
+func strayHoldMeetsAnother(t *testing.T, collide bool) {
 	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
 		ctx, lost, stays, id := t.Context(), c.First[:config.MinCellNodes], c.Second[:config.MinCellNodes], c.Save("east", c.Source)
 		west := slices.Concat(c.First[config.MinCellNodes:], c.Second[config.MinCellNodes:])
@@ -82,7 +87,7 @@ func TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged(t *testing.T) {
 		})
 		require.ErrorIs(t, hold("east", "stray"), client.Unknown)
 		c.Steer(func(h *nodetest.HeldCall) error { // or cell 0 would learn of the stray one from its deposit, and skip those numbers
-			if asked, ok := h.Request.(*settings.FetchRequest); ok && asked.Logged && asked.Have == math.MaxUint64 {
+			if asked, ok := h.Request.(*settings.FetchRequest); collide && ok && asked.Logged && asked.Have == math.MaxUint64 {
 				return vault.Errorf(vault.Unavailable, "the call was lost")
 			}
 			return h.Send()
@@ -100,7 +105,11 @@ func TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged(t *testing.T) {
 		nodetest.Join(stays, slices.Concat(lost, west))
 		c.Healthy()
 
-		require.NoError(t, hold("", "order"))
+		if collide {
+			require.NoError(t, hold("", "order"))
+		} else {
+			require.ErrorContains(t, hold("", "order"), "already has a hold")
+		}
 		_, err := c.Client("east").Erase(ctx, id)
 		require.ErrorContains(t, err, `"order"`)
 	})
