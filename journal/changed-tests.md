@@ -14,6 +14,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The simulation's watcher, `checkKept` | After old disks, it never again looked at an erased parent's chunks. | It skips only uploads that began while the site was behind. |
 | `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | Once names were kept, nothing in its package failed if revocations lapsed at once. | It also revokes by serial, and demands that each keeps its room to the last day. Early lapsing now fails it. |
 | `TestPromisesHoldUnderTheWiderFaults` | It dealt every kind, and then only seven: `alone`, `keys`, `unmounted`, `reshape`, `regrow` and `replace` had left it. | Those are dealt again. Their earlier seeds were run once more, and pass. |
+| `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` | It drops the call that [L30](bug-L30-lost-map-change-returns.md) added, so that the numbers still collide. It fails without P18's fix, but no longer tried the faults as they were. | It runs both ways. With no call dropped the repeat is rightly told that the hold stands, and the erasure must be refused for it. |
 
 ## As strict, with another expectation
 
@@ -37,6 +38,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The history check's restores at a site alone | One may be unavailable if that site does not list the backup as committed. | The listing is itself judged, and the home now withholds a commit in doubt. |
 | Tests that open cases | They give `--allow-absent`. | They reach the same refusals as before. |
 | The alerts' test of a healthy node | It has six nodes. | One alone is now rightly critical. |
+| The history check's model, for a refused removal | The step that it may take is no longer forced. | The model was wrong: it took that step whenever it could, and so rejected a true record. The step is still confined to the request. Three new scripts must fail: with a lock, with a hold, and with the backup omitted again afterwards. |
 
 ## As strict, with another workload or limit
 
@@ -49,6 +51,9 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` | A locked backup's tombstone may have 33 bytes, not 25. | It holds the lock that the removal was judged against. That is a cost of the [last guard](bug-D1-last-guard-for-locks.md). |
 | The planted bug `TwinLetsGo` | It also has the commit matched by number. | The product now refuses the first half. The bug must still be caught. |
 | The simulation's watcher | It skips nodes that may have a history which the cell has left, and a redacted copy that waits for its key. | The first applies only to the new kinds of fault. The second is what it always did for commits. |
+| `TestAResumeTrustsNothingThatWasInPlaceForAWhile` | Its edits are made in the hidden folder, not in place. | What was edited in place now stays there, which other tests demand. The edits and demands are the same. Without C40's fix it fails for each of the seven entries. |
+| The script `erased-chunk-ids-stay-in-index` | `TestNoFileConfirmsAGuessAboutErasedData` replaces it. | The script's control needed the bug. The test searches for less of the ID, and sooner, in a smaller store. With IDs stored in the clear it fails, on the index and its standby. |
+| The scripts `commit-settled-by-its-abort` and `failed-backup-returns-committed` | Two cases of `TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn` replace them. | The scripts wait for a listing that is now withheld. The cases deal the same disks, and demand equal listings that never change. Both fail without the rules that let an abort stand against its commit. |
 
 ## Less strict, as the cost of a fix
 

@@ -86,6 +86,6 @@ The short history test once ran for over three minutes on two cores, and failed.
 | --- | --- |
 | An `unconfirmed` copy vanish with its twin's log | [L11](bug-L11-redaction-splits-listings.md). The product needs the home to restart too, which the record does not show. |
 | A commit that a home listed alone vanish with its log | [L12](bug-L12-uncommitted-backup-listed.md). |
-| A twin omit a backup whose removal the home has not heard, and list it again after it loses its log | It has dropped the record by then. The home lists it as `unconfirmed` meanwhile. |
+| A twin omit a backup whose removal the home has not heard, and list it again after it loses its log | [L32](bug-L32-twin-omits-unsettled-removal.md). |
 | A restore or a refusal be missing from the trail, amid other faults | [X4](bug-X4-trail-of-cut-off-site.md). |
 | Errors under mild faults pass, on real processes | An overloaded machine causes them. The simulation's kind `mild` allows none. |
