@@ -152,6 +152,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D39 | [A hold or release that 0.3.0 had half made took effect with no audit entry](bug-D39-half-made-hold-not-audited.md) | Fixed |
 | D40 | [A config without its `key_dir` left key shards behind](bug-D40-key-dir-dropped.md) | Fixed |
 | D41 | [The start after an upgrade destroyed the last copy of a backup that 0.4.0 had wrongly erased at its home](bug-D41-upgrade-destroyed-last-copy.md) | Fixed |
+| D42 | [After both sites went back, a returning map lifts a hold, and a returning case stays at one site](bug-D42-parted-maps-and-cases.md) | Open |
 
 ### Two whole copies, and space
 
@@ -213,8 +214,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L27 | [A case still closed over its file in four ways](bug-L27-case-closes-in-four-more-ways.md) | Fixed |
 | L28 | [The last whole backup before a shrunk one went before its 30 days](bug-L28-whole-backup-goes-before-its-month.md) | Fixed |
 | L29 | [The release of a hold that never stood could exit 0](bug-L29-misspelt-release-exits-0.md) | Fixed |
-| L30 | [A change to the map that was lost with its disks acted when they returned](bug-L30-lost-map-change-returns.md) | Fixed |
+| L30 | [A change to the map that was lost with its disks acted when they returned](bug-L30-lost-map-change-returns.md) | Partly fixed |
 | L31 | [A cancelled lock returns with the twin's disks](bug-L31-cancelled-lock-returns.md) | Open |
+| L33 | [A change to a case that was lost with its disks acts when they return](bug-L33-lost-case-change-returns.md) | Open |
+| L34 | [The trail records a change to the map that never acted](bug-L34-trail-records-a-lost-change.md) | Open |
 
 ### The user's files
 
@@ -283,9 +286,9 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | A12 | [A `list` pattern spun a node after its client had gone](bug-A12-list-pattern-spins.md) | Fixed |
 | A13 | [A wrong key for a root got a sound backup marked damaged](bug-A13-wrong-root-key-damages-good-backup.md) | Fixed |
 | A14 | [A padded chunk spent other sources' quotas](bug-A14-padded-chunk.md) | Fixed |
-| A15 | [Quotas missed what a source put in the log, and backups that ran side by side](bug-A15-quota-misses-log-and-parallel-backups.md) | Fixed |
+| A15 | [Quotas missed what a source put in the log, and backups that ran side by side](bug-A15-quota-misses-log-and-parallel-backups.md) | Partly fixed |
 | A16 | [A full map blocked revocations and holds on sources](bug-A16-full-map.md) | Fixed |
-| A17 | [A trail that was rewritten at one site replaced the true one, and verified](bug-A17-rewritten-trail-adopted.md) | Fixed |
+| A17 | [A trail that was rewritten at one site replaced the true one, and verified](bug-A17-rewritten-trail-adopted.md) | Partly fixed |
 | A18 | [A title line was invited as a machine](bug-A18-title-line-invited.md) | Fixed |
 | A19 | [A cell that holds only packs served a revoked credential](bug-A19-cell-of-packs-serves-revoked.md) | Fixed |
 | A20 | [A machine's hard link drew another source's file into a case](bug-A20-hard-link-draws-in-other-source.md) | Fixed |
