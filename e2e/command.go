@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -87,11 +88,19 @@ type User struct {
 	T      testing.TB
 	Config string
 	Cache  string
+
+	patience time.Duration
 }
 
 // NewUser returns a user with an empty cache. The config may be "".
 func NewUser(t testing.TB, config string) *User {
-	return &User{T: t, Config: config, Cache: t.TempDir()}
+	return &User{T: t, Config: config, Cache: t.TempDir(), patience: Patience}
+}
+
+// WithNoLimit returns the user for a command that bounds its own steps. Only the limit of go test ends it.
+func (u User) WithNoLimit() *User {
+	u.patience = math.MaxInt64
+	return &u
 }
 
 // Result is how a command ended. A signal gives code -1.
@@ -102,7 +111,7 @@ type Result struct {
 
 // Command returns a command that has not been started, and that ends with the test.
 func (u *User) Command(args ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(u.T.Context(), Patience)
+	ctx, cancel := context.WithTimeout(u.T.Context(), u.patience)
 	u.T.Cleanup(cancel)
 	command := exec.CommandContext(ctx, Binary(u.T), args...)
 	command.Env = append(os.Environ(), "LOCKVAULT_CONFIG="+u.Config, "XDG_CACHE_HOME="+u.Cache, "XDG_STATE_HOME="+u.Cache)

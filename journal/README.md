@@ -216,8 +216,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L29 | [The release of a hold that never stood could exit 0](bug-L29-misspelt-release-exits-0.md) | Fixed |
 | L30 | [A change to the map that was lost with its disks acted when they returned](bug-L30-lost-map-change-returns.md) | Partly fixed |
 | L31 | [A cancelled lock returns with the twin's disks](bug-L31-cancelled-lock-returns.md) | Open |
+| L32 | [A twin omits a backup whose removal can still be undone](bug-L32-twin-omits-unsettled-removal.md) | Open |
 | L33 | [A change to a case that was lost with its disks acts when they return](bug-L33-lost-case-change-returns.md) | Open |
 | L34 | [The trail records a change to the map that never acted](bug-L34-trail-records-a-lost-change.md) | Open |
+| L35 | [A restore was recorded twice just after a start](bug-L35-restore-recorded-twice.md) | Fixed |
 
 ### The user's files
 
@@ -295,7 +297,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | A21 | [A revocation missed credentials that were made from the secrets file](bug-A21-revocation-misses-secrets-credential.md) | Fixed |
 | A22 | [A few sparse backups made the report's sums wrap](bug-A22-report-sums-wrap.md) | Fixed |
 | A23 | [A crowd of small requests from one machine took gigabytes](bug-A23-crowd-of-small-requests.md) | Fixed |
-| A24 | [`credential revoke` exited 4 for a credential that it had just revoked](bug-A24-revoke-exits-4-after-late-issue.md) | Fixed |
+| A24 | [`credential revoke` exited 4 for a credential that it had just revoked](bug-A24-revoke-exits-4-after-late-issue.md) | Partly fixed |
 
 ### Partitions, stalls and real size
 

@@ -89,3 +89,8 @@ The short history test once ran for over three minutes on two cores, and failed.
 | A twin omit a backup whose removal the home has not heard, and list it again after it loses its log | [L32](bug-L32-twin-omits-unsettled-removal.md). |
 | A restore or a refusal be missing from the trail, amid other faults | [X4](bug-X4-trail-of-cut-off-site.md). |
 | Errors under mild faults pass, on real processes | An overloaded machine causes them. The simulation's kind `mild` allows none. |
+
+## The short history's limit
+
+With the new demands, the short history test took 89 to 132 s when it had two or three cores to itself. Beside the rest of the suite on two cores it was killed after three minutes, the limit for any one command, while its nodes were still getting on.
+That limit is meant to catch hangs, and here it timed a whole run. The run now has only `go test`'s limit, and the test demands that no call or wait in its record took three minutes. Its faults, seed and load are the same.

@@ -3,6 +3,7 @@
 package sites
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -17,7 +18,16 @@ func TestEveryPromiseHoldsInAShortHistoryOfFaults(t *testing.T) {
 	c := e2e.StartBusyCluster(t, "--chunk-size", "1KiB", "--wan-rtt", "20ms", "--max-skew", "2s", "--upload-timeout", "5s", "--policy-delay", "1s")
 	record := filepath.Join(t.TempDir(), "history.jsonl")
 	var ran, checked history.Result
-	c.JSON(&ran, "bench", "history", "--faults", "6", "--clients", "10", "--record", record)
+	// The run is thousands of commands and waits, and each of those has the usual patience.
+	c.WithNoLimit().JSON(&ran, "bench", "history", "--faults", "6", "--clients", "10", "--record", record)
+	file, err := os.Open(record)
+	require.NoError(t, err)
+	defer file.Close()
+	events, err := history.ReadRecord(file)
+	require.NoError(t, err)
+	for _, e := range events {
+		require.Less(t, e.End-e.Start, e2e.Patience, "%+v", e)
+	}
 	require.Equal(t, 6, ran.Faults)
 	require.Empty(t, ran.Violations)
 	require.Positive(t, ran.Answers["backup"]["done"])

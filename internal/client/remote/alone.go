@@ -88,8 +88,8 @@ func (c *Cluster) CheckBackup(ctx context.Context, s vault.Site, node wire.Calle
 	return err
 }
 
-// CheckOpening is CheckBackup for the start of a restore. It also has the other site record the restore, if that is in reach,
-// since the first may be destroyed before it can copy its entry.
+// CheckOpening is CheckBackup for a restore whose audit entry has not been copied. It also has the other site record
+// the restore, if that is in reach, since the first may be destroyed before it can copy its entry.
 func (c *Cluster) CheckOpening(ctx context.Context, s vault.Site, node wire.Caller, id vault.BackupID) error {
 	h, err := c.checkBackup(ctx, s, node, id, ElectionPatience)
 	if err == nil && h.newestMap != nil {

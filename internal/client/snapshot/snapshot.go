@@ -104,8 +104,10 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {
 	sent, reply := clock.Boot(), new(api.OpenReply)
 	err := s.cluster.CallNode(ctx, site, node, api.Open.Spec, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical}, reply)
-	if err == nil && reply.Alone {
+	if err == nil && reply.Uncopied {
 		err = s.cluster.CheckOpening(ctx, site, node, s.chunks.ID)
+	} else if err == nil && reply.Alone {
+		err = s.cluster.CheckBackup(ctx, site, node, s.chunks.ID, remote.ElectionPatience)
 	}
 	if err == nil {
 		s.granted(site, sent, &lease{reply.Lease, time.Duration(reply.LeaseFor), node})

@@ -164,7 +164,12 @@ func (g *Gateway) takeRoot(ctx context.Context, u *upload, request *api.CommitRe
 		return root, nil
 	}
 	root.sealed = request.SealedRoot
-	if err := g.verify(ctx, []pack.Chunk{{Sealed: root.sealed}}, root.Key[:]); err != nil {
+	leave, err := g.surveys.Enter(ctx, u.By) // each check holds the opened root
+	if err != nil {
+		return root, err
+	}
+	err = g.verify(ctx, []pack.Chunk{{Sealed: root.sealed}}, root.Key[:])
+	if leave(); err != nil {
 		return root, err
 	}
 	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {

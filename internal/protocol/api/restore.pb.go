@@ -90,8 +90,10 @@ type OpenReply struct {
 	Lease    uint64                 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The lease lasts this many nanoseconds from when the request was sent.
 	LeaseFor int64 `protobuf:"varint,4,opt,name=lease_for,json=leaseFor,proto3" json:"lease_for,omitempty"`
-	// The cell has not heard from its twin lately, or since it started, or could not copy the restore's audit entry, so the client asks the other site too (R8, R16).
-	Alone         bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
+	// The cell has not heard from its twin lately, or since it started, so the client asks the other site too (R8, R16).
+	Alone bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
+	// The restore's audit entry is at this site only, so the client has the other record it too.
+	Uncopied      bool `protobuf:"varint,161,opt,name=uncopied,proto3" json:"uncopied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *OpenReply) GetLeaseFor() int64 {
 func (x *OpenReply) GetAlone() bool {
 	if x != nil {
 		return x.Alone
+	}
+	return false
+}
+
+func (x *OpenReply) GetUncopied() bool {
+	if x != nil {
+		return x.Uncopied
 	}
 	return false
 }
@@ -827,13 +836,14 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\vOpenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x1a\n" +
 	"\bcritical\x18\x02 \x01(\bR\bcritical\x12\x1d\n" +
-	"\telsewhere\x18\xa0\x01 \x01(\bR\telsewhere\"\xb8\x01\n" +
+	"\telsewhere\x18\xa0\x01 \x01(\bR\telsewhere\"\xd5\x01\n" +
 	"\tOpenReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x123\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x04R\x05lease\x12\x1b\n" +
 	"\tlease_for\x18\x04 \x01(\x03R\bleaseFor\x12\x14\n" +
-	"\x05alone\x18\x14 \x01(\bR\x05alone\"V\n" +
+	"\x05alone\x18\x14 \x01(\bR\x05alone\x12\x1b\n" +
+	"\buncopied\x18\xa1\x01 \x01(\bR\buncopied\"V\n" +
 	"\fLeaseRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x18\n" +
