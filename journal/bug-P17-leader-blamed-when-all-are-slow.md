@@ -10,6 +10,9 @@ Fixed. The leader compares its disk with the longest time for which the commit i
 
 **Test.** `TestALeaderIsBlamedOnlyForADiskThatIsSlowerThanTheMajoritys` replays the indexes of a failed run. The whole-node test, unchanged, then passed 120 of 120 runs.
 
-**Cost.** A leader whose disk hangs just after the whole cell has stalled hands over later, once.
+**Attacked.** Under steady load, equally slow disks finish at different moments, so the commit index never stands for long. In a model with syncs of 0.7 s the first fix handed over in 68 of 100 runs, and the old rule in none.
+The watched entry's own commit time now counts too, and none did. The test has that case.
+
+**Cost.** A leader whose disk hangs hands over in 1.2 s. Just after the whole cell has stalled it takes about sixteen times that stall: 4.4 s after 0.3 s, and 14 s after 0.9 s.
 
 **A wrong guess.** The write of the commit index on an idle log was suspected first. A trace of the leader's ticks showed that the log was never idle.

@@ -93,4 +93,5 @@ The short history test once ran for over three minutes on two cores, and failed.
 ## The short history's limit
 
 With the new demands, the short history test took 89 to 132 s when it had two or three cores to itself. Beside the rest of the suite on two cores it was killed after three minutes, the limit for any one command, while its nodes were still getting on.
-That limit is meant to catch hangs, and here it timed a whole run. The run now has only `go test`'s limit, and the test demands that no call or wait in its record took three minutes. Its faults, seed and load are the same.
+That limit is meant to catch hangs, and here it timed a whole run. In the suite the run now has only `go test`'s limit, and the test demands that no call or wait in its record took three minutes, nor all its waits for health together.
+A review found that this alone would pass some stalls that failed before. So CI also runs the test by itself, with the three minutes for all of it. Its faults, seed and load are the same.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,16 +19,22 @@ func TestEveryPromiseHoldsInAShortHistoryOfFaults(t *testing.T) {
 	c := e2e.StartBusyCluster(t, "--chunk-size", "1KiB", "--wan-rtt", "20ms", "--max-skew", "2s", "--upload-timeout", "5s", "--policy-delay", "1s")
 	record := filepath.Join(t.TempDir(), "history.jsonl")
 	var ran, checked history.Result
-	// The run is thousands of commands and waits, and each of those has the usual patience.
+	// How long the whole run takes depends on what shares its cores. CI also runs it alone, and limits that.
 	c.WithNoLimit().JSON(&ran, "bench", "history", "--faults", "6", "--clients", "10", "--record", record)
 	file, err := os.Open(record)
 	require.NoError(t, err)
 	defer file.Close()
 	events, err := history.ReadRecord(file)
 	require.NoError(t, err)
+	var healing time.Duration
 	for _, e := range events {
 		require.Less(t, e.End-e.Start, e2e.Patience, "%+v", e)
+		if e.What == "the cluster heals" {
+			healing += e.End - e.Start
+		}
 	}
+	require.Positive(t, healing)
+	require.Less(t, healing, e2e.Patience)
 	require.Equal(t, 6, ran.Faults)
 	require.Empty(t, ran.Violations)
 	require.Positive(t, ran.Answers["backup"]["done"])

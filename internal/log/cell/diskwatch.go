@@ -17,17 +17,22 @@ type diskWatch struct {
 	// The longest such stand while the disk lacked this entry, and the one before. The entry's own commit
 	// would not do: a disk that is behind gets to an entry late, when the majority may be all but done.
 	longest, longestBefore int
+	// How many ticks the entry's commit took. Under load the commit index moves whenever any one disk is done.
+	commitTicks int
 }
 
 // lags takes the log's last index, its commit index, and the last on the leader's disk.
 func (w *diskWatch) lags(last, commit, written uint64) bool {
 	if w.unwrittenTicks++; w.unwritten <= written {
-		w.unwritten, w.unwrittenTicks, w.longest, w.longestBefore = last, 0, 0, w.longest
+		w.unwritten, w.unwrittenTicks, w.longest, w.longestBefore, w.commitTicks = last, 0, 0, w.longest, 0
 	}
 	if w.stuckTicks++; commit == last || commit != w.commit {
 		w.commit, w.stuckTicks = commit, 0
 	}
+	if commit < w.unwritten {
+		w.commitTicks++
+	}
 	w.longest = max(w.longest, w.stuckTicks)
-	usual := time.Duration(max(w.longest-1, w.longestBefore-1, 0)) * busyTick // the first tick only saw the entry
+	usual := time.Duration(max(w.commitTicks-1, w.longest-1, w.longestBefore-1, 0)) * busyTick // the first tick only saw the entry
 	return time.Duration(w.unwrittenTicks-giveUpTicks)*busyTick > site.Allowance(usual, 0)
 }

@@ -21,6 +21,7 @@ func TestALeaderIsBlamedOnlyForADiskThatIsSlowerThanTheMajoritys(t *testing.T) {
 		"it hangs after all were slow":                    {[]stretch{{9, 5, 4, 4}, {2, 5, 5, 5}, {12, 6, 6, 5}}, true},
 		"all are slow, and it is late for an entry":       {[]stretch{{6, 40, 33, 33}, {8, 46, 40, 33}, {1, 46, 40, 40}, {20, 51, 46, 40}}, false},
 		"all are slow, and it is late for the last entry": {[]stretch{{6, 40, 33, 33}, {8, 46, 40, 33}, {20, 46, 46, 40}}, false},
+		"all are slow, and are done in turns":             {[]stretch{{1, 20, 10, 10}, {2, 22, 11, 10}, {2, 24, 12, 10}, {2, 26, 13, 10}, {2, 28, 14, 10}, {2, 30, 16, 19}, {2, 32, 18, 19}, {2, 34, 19, 19}, {2, 36, 20, 19}, {2, 38, 22, 19}}, false},
 		"all are slow, and its disk is slower by far":     {[]stretch{{4, 40, 33, 33}, {60, 40, 40, 33}}, true},
 	} {
 		var watch diskWatch
