@@ -90,7 +90,9 @@ func (c *Cluster) destroy() {
 }
 
 // In returns the same cluster for use in a subtest.
-func (c *Cluster) In(t testing.TB) *Cluster { return &Cluster{&User{t, c.Config, c.Cache, c.patience}, c.Dir} }
+func (c *Cluster) In(t testing.TB) *Cluster {
+	return &Cluster{&User{t, c.Config, c.Cache, c.patience}, c.Dir}
+}
 
 // Dev runs a dev command that must succeed, as in c.Dev("kill", "east").
 func (c *Cluster) Dev(name string, args ...string) string {
