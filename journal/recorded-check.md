@@ -31,7 +31,7 @@ And it expected a fresh choice from a `recover` whose `--restart` had been kille
 
 ## Every run
 
-Violations are as first judged, and no seed was repeated. Nodes and clients shared five cores, with the data in memory.
+Violations are as first judged, and no seed was repeated. Nodes and clients shared five cores, or four from 6014 on, with the data in memory. Runs 6014 to 6016 lack only the last few small fixes.
 
 | Seed | Commit | Options | Faults | Requests | Violations | They were |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -42,7 +42,40 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 6004 | b67ca20 | `--nodes 32 --catalog-cells 2 --seconds 420 --only disks` | 18 | 10,923 | 9 | recovery-credential-ended-early 1; **the checker's:** 4 as in 6003, 1 resumed `recover`, and 1 restore of a backup that was expiring |
 | 6005 | e355b40 | `--nodes 16 --seconds 300 --only mild --network` | 23 | 13,820 | 2 | keys-left-on-disk 1 (two shards too many among 1,796); a backup failed by a closing case 1 (L6's cost) |
 | 6006 | 4487f04 | `--nodes 32 --catalog-cells 2 --seconds 400 --overlap 2 --network --chunk-size 16KiB` | 20 | 12,128 | 6 | duplicates 2 (S16); **the checker's:** 4 restores at a lone site that it had also cut in two |
-| All | | | 110 | 63,085 | 50 | |
+| 6007 | 6d720b5 | `--nodes 16 --seconds 360 --only empty,roll_back,rebuild,replace --prove 1 --just-saved .5` | 25 | 10,539 | 2 | duplicates 2 (S16) |
+| 6008 | c59de60 | `--nodes 64 --catalog-cells 3 --seconds 400 --overlap 1 --network --pace 2` | 18 | 8,183 | 2 | duplicates 2 (S16) |
+| 6009 | 89583ae | `--nodes 16 --seconds 300 --wan-rtt 150ms --officers 14 --overlap 1` | 19 | 8,704 | 12 | duplicates 2 (S16); listed-before-copied 10 (see below) |
+| 6010 | 6a299a4 | `--nodes 32 --catalog-cells 2 --seconds 400 --no-removals --pace 3 --only roll_back,rebuild,empty --overlap 1 --key-dir` | 32 | 11,242 | 2 | duplicates 2 (S16) |
+| 6011 | 173d43b | `--nodes 16 --seconds 360 --routine-cleanup --cleanup-interval 15s --overlap 2 --only empty,roll_back,rebuild` | 30 | 12,155 | 3 | listed-before-copied 3 (see below) |
+| 6012 | a88978d | `--nodes 16 --seconds 300 --tree 8000 --overlap 2 --chunk-size 4KiB` | 24 | 8,259 | 0 |  |
+| 6013 | 75402ce race | `--nodes 16 --seconds 200 --pace 4 --overlap 1 --only empty,roll_back,kill --bulk 16 --without big,resumed` | 11 | 2,561 | 0 |  |
+| 6014 | 78f6538 | `--nodes 16 --seconds 300 --overlap 1 --network --key-dir` | 16 | 7,903 | 2 | duplicates 2 (S16) |
+| 6015 | 78f6538 | `--nodes 32 --catalog-cells 2 --seconds 300 --overlap 1 --network --pace 2` | 17 | 5,981 | 2 | duplicates 2 (S16) |
+| 6016 | 6afd885 | `--nodes 64 --catalog-cells 3 --seconds 280 --network --pace 3` | 9 | 4,285 | 2 | duplicates 2 (S16) |
+| All | | | 311 | 142,897 | 77 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
+
+## What the runs found
+
+No run lost a backup, broke a lock or hold, served erased or wrong bytes, hung, or failed to heal by itself. These violations were the product's:
+
+| Seen | What it is |
+| --- | --- |
+| `duplicates` | S16, which is open. Faults left 12 to 282 chunks twice at each site. The aimed step shows it with two nodes down at each site, and that later backups give the copies up. |
+| `recovery-credential-ended-early` | The cost of A4's fix, and a breach of M98 as 0.4.0 worded it. |
+| A backup failed by a closing case | The cost of L6's fix, and a breach of M28: one stuttering node held a small backup up for 4 s. |
+| `keys-left-on-disk` | Seen once, and not traced: that run did not record whose the two shards were. Later runs name every spare shard, and found none. |
+| `listed-before-copied` | Three or four disks of one cell went back while its log stayed whole, and the other site was killed before repair had ended. Older backups were listed as `committed`, and exited 5 until that site returned. `status` was not healthy, and every backup made after the fault restored. A site stands alone with two disks lost, so no verdict counts this, but `copying` does not cover it. |
+
+The same happens by design in the fault that loses three disks, so there only the backups made afterwards are demanded. A lone site is not asked to restore while it is itself cut in two.
+
+## Aimed steps and tools
+
+The steps were first run one by one, on 2edb7d3, b67ca20 and c59de60. Two expectations of M48 failed there by the steps' own mistake: they sought a backup's ID in the wrong byte order. B13 failed, as above.
+Run together on 6afd885, they met 116 expectations, and failed that one of B13.
+
+On a88978d, `demo` passed, and `bench history --seed 6100` had 25 faults, 20,807 requests, no violation and no needless error.
+
+Not reached: power cuts, full disks under load, cells of over eight nodes, and both sites on old disks for good.
