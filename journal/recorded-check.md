@@ -31,7 +31,7 @@ And it expected a fresh choice from a `recover` whose `--restart` had been kille
 
 ## Every run
 
-Violations are as first judged, and no seed was repeated. Nodes and clients shared five cores, or four from 6014 on, with the data in memory. Runs 6014 to 6016 lack only the last few small fixes.
+Violations are as first judged, and no seed was repeated. Nodes and clients shared five cores, or four from 6014 on, with the data in memory. Runs 6014 to 6016 lack only the last few small fixes, and 6017 is of the final code.
 
 | Seed | Commit | Options | Faults | Requests | Violations | They were |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -52,7 +52,8 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 6014 | 78f6538 | `--nodes 16 --seconds 300 --overlap 1 --network --key-dir` | 16 | 7,903 | 2 | duplicates 2 (S16) |
 | 6015 | 78f6538 | `--nodes 32 --catalog-cells 2 --seconds 300 --overlap 1 --network --pace 2` | 17 | 5,981 | 2 | duplicates 2 (S16) |
 | 6016 | 6afd885 | `--nodes 64 --catalog-cells 3 --seconds 280 --network --pace 3` | 9 | 4,285 | 2 | duplicates 2 (S16) |
-| All | | | 311 | 142,897 | 77 | |
+| 6017 | 9e8b1f4 | `--nodes 16 --seconds 150 --overlap 1 --network` | 8 | 4,454 | 0 |  |
+| All | | | 319 | 147,351 | 77 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
@@ -74,7 +75,7 @@ The same happens by design in the fault that loses three disks, so there only th
 ## Aimed steps and tools
 
 The steps were first run one by one, on 2edb7d3, b67ca20 and c59de60. Two expectations of M48 failed there by the steps' own mistake: they sought a backup's ID in the wrong byte order. B13 failed, as above.
-Run together on 6afd885, they met 116 expectations, and failed that one of B13.
+Run together on 6afd885, they met 118 expectations, and failed that one of B13.
 
 On a88978d, `demo` passed, and `bench history --seed 6100` had 25 faults, 20,807 requests, no violation and no needless error.
 
