@@ -220,6 +220,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L33 | [A change to a case that was lost with its disks acts when they return](bug-L33-lost-case-change-returns.md) | Open |
 | L34 | [The trail records a change to the map that never acted](bug-L34-trail-records-a-lost-change.md) | Open |
 | L35 | [A restore was recorded twice just after a start](bug-L35-restore-recorded-twice.md) | Fixed |
+| L36 | [Closing a case fails a slow small backup of its sources](bug-L36-closing-fails-slow-backup.md) | Open |
 
 ### The user's files
 
@@ -298,6 +299,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | A22 | [A few sparse backups made the report's sums wrap](bug-A22-report-sums-wrap.md) | Fixed |
 | A23 | [A crowd of small requests from one machine took gigabytes](bug-A23-crowd-of-small-requests.md) | Fixed |
 | A24 | [`credential revoke` exited 4 for a credential that it had just revoked](bug-A24-revoke-exits-4-after-late-issue.md) | Partly fixed |
+| A25 | [A good recovery credential ends when its site starts on old disks](bug-A25-recovery-credential-ends-early.md) | Open |
 
 ### Partitions, stalls and real size
 
