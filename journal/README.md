@@ -153,6 +153,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D40 | [A config without its `key_dir` left key shards behind](bug-D40-key-dir-dropped.md) | Fixed |
 | D41 | [The start after an upgrade destroyed the last copy of a backup that 0.4.0 had wrongly erased at its home](bug-D41-upgrade-destroyed-last-copy.md) | Fixed |
 | D42 | [After both sites went back, a returning map lifts a hold, and a returning case stays at one site](bug-D42-parted-maps-and-cases.md) | Open |
+| D43 | [A lawful replacement was refused just after nodes had come back](bug-D43-replace-refused-on-old-count.md) | Fixed |
 
 ### Two whole copies, and space
 

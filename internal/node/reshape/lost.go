@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// surveyPatience is how long nodes that have just started are given to find out what they lack.
-	surveyPatience = 3 * time.Second
+	// surveyPatience is how long nodes that have just started are given to find out what they lack, and their leader to count again.
+	surveyPatience = 10 * time.Second
 	// maxLossBytes bounds what an error or an audit entry says of the cells that lack something.
 	maxLossBytes = catalog.MaxReasonBytes
 )
@@ -76,12 +76,13 @@ func (s *Service) lackOf(ctx context.Context, cell vault.CellID) string {
 	return ""
 }
 
-// readsEverything demands a leader's word, given when its nodes knew what they lack. Mere doubt is a transient error.
+// readsEverything demands a leader's word, given when its nodes knew what they lack. Its errors are transient, since a count
+// of what is missing can be from before nodes came back.
 func readsEverything(status *api.CellStatus) error {
 	doubt := vault.Errorf(vault.Unavailable, "it has no leader")
 	for _, node := range status.Nodes {
 		if cell := node.Report.GetCell(); cell.GetWorstMissingShards() > vault.ParityShards {
-			return vault.Errorf(vault.Failed, "it can read too few shards of some packs or keys")
+			return vault.Errorf(vault.Unavailable, "it can read too few shards of some packs or keys")
 		} else if cell != nil {
 			doubt = nil
 		}

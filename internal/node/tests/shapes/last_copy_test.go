@@ -92,3 +92,23 @@ func TestR8_ASiteIsNotReplacedWhileTheOtherLacksShards(t *testing.T) {
 		})
 	}
 }
+
+func TestR8_ASiteIsReplacedJustAfterTheOthersNodesHaveComeBack(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		hit := s.Site(0)[:3]
+		for source := "a"; len(source) < 30; source += "a" { // so that some key has a shard on all three
+			s.Save("east", source)
+		}
+		s.Halt(s.Site(1))
+		s.Halt(hit)
+		time.Sleep(nodetest.SettleTime)
+		s.Boot(hit)
+		admin := s.Client("east")
+		s.Await("east's nodes are all up", func() bool {
+			status, err := admin.Status(t.Context())
+			return err == nil && status.Sites[0].NodesUp == config.MinCellNodes && len(status.Sites[0].NodesCatchingUp) == 0
+		})
+		reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
+	})
+}
