@@ -53,7 +53,9 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 6015 | 78f6538 | `--nodes 32 --catalog-cells 2 --seconds 300 --overlap 1 --network --pace 2` | 17 | 5,981 | 2 | duplicates 2 (S16) |
 | 6016 | 6afd885 | `--nodes 64 --catalog-cells 3 --seconds 280 --network --pace 3` | 9 | 4,285 | 2 | duplicates 2 (S16) |
 | 6017 | 9e8b1f4 | `--nodes 16 --seconds 150 --overlap 1 --network` | 8 | 4,454 | 0 |  |
-| All | | | 319 | 147,351 | 77 | |
+| 6018 | 0a4b679 | `--nodes 16 --seconds 150 --overlap 1 --network --key-dir` | 11 | 6,215 | 0 |  |
+| 6019 | 0a4b679 | `--nodes 32 --catalog-cells 2 --seconds 150 --only empty,roll_back,rebuild,replace --prove 1` | 12 | 6,251 | 2 | duplicates 2 (S16) |
+| All | | | 342 | 159,817 | 79 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
