@@ -47,6 +47,8 @@ each ten million slots, so the default is then 25 million.`,
 		},
 	}
 	cmd.Flags().Uint64Var(&options.Slots, "slots", 2_000_000_000, "slots to generate")
+	// Gains a cycle's cost for a fleet of small backups, which is far more for each slot. Off, since the default models large backups. Turn
+	// it on when sizing cleanup for many small machines. See journal/figures-0.3.0.md.
 	cmd.Flags().BoolVar(&options.Small, "small", false, "generate many small backups instead of large ones")
 	cmd.Flags().IntVar(&options.Cells, "cells", 50, "cells in the site")
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "keep the records on disk, in this folder, instead of in memory")

@@ -44,7 +44,11 @@ them before the time is up.`,
 	flags.Var(&pause, "pause", "a client's mean time between requests")
 	flags.IntVar(&options.Faults, "faults", 50, "faults to deal")
 	flags.StringVar(&options.Only, "only", "", "deal only the faults with this in their names, such as leader")
+	// Gains a cluster that keeps its size (not measured). Off, since adding a cell is one of the faults to check. Turn it on when a failure
+	// is being narrowed down. See journal/history-check.md.
 	flags.BoolVar(&options.NoGrowth, "no-growth", false, "never add a cell")
+	// Gains a check of cleanup that spares what interrupted backups wrote (not measured). Off, since a run checks either this or gc. Turn it
+	// on in every other run. See journal/history-check.md.
 	flags.BoolVar(&options.RoutineCleanup, "routine-cleanup", false, "never run gc during the load, and have cleanup start by itself every second")
 	flags.Var(&length, "for", "end the load after this long")
 	record := flags.String("record", "", "write every request and answer to this new file")

@@ -40,13 +40,25 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	cmd.Flags().IntVar(&options.AtOnce, "at-once", 2048, "backups that run at the same time")
 	cmd.Flags().IntVar(&options.Nights, "nights", night.Nights, "nights to play; the last takes the place of night 5")
 	everyFlag(cmd.Flags(), &options.Every)
+	// Gains night 5's time without erasures and cleanup (5.5 s on 0.4.0: docs/figures.md). Off, since a real night has them. Turn it on when
+	// looking for what they cost. See journal/figures-0.3.0.md.
 	cmd.Flags().BoolVar(&options.NoCleanup, "no-cleanup", false, "leave erasure and cleanup out of night 5")
+	// Gains the cost of an election (the slowest backup took 0.67 to 0.78 s on 0.4.0: docs/figures.md). Off, since it disturbs the night's
+	// time. Turn it on when failover has changed. See journal/failover.md.
 	cmd.Flags().BoolVar(&killLeader, "kill-leader", false, "kill a cell's leader halfway through night 5")
 	cmd.Flags().IntVar(&killNodes, "kill-nodes", 0, "kill this many nodes halfway through night 5, at most two of a cell, and start them after it")
+	// Gains the cost of losing the clients' node (0.75 to 0.78 s, likewise). Off, since it disturbs the night's time. Turn it on when
+	// failover has changed. See journal/failover.md.
 	cmd.Flags().BoolVar(&killEntry, "kill-entry", false, "kill a node at which backups start, halfway through night 5")
+	// Gains the cost of a silent leader (1.22 to 1.67 s, likewise). Off, since it disturbs the night's time. Turn it on when failover has
+	// changed. See journal/failover.md.
 	cmd.Flags().BoolVar(&pauseLeader, "pause-leader", false, "pause a cell's leader from halfway through night 5 to its end")
+	// Gains the cost of a silent node of the clients' (1.43 to 2.35 s, likewise). Off, since it disturbs the night's time. Turn it on when
+	// failover has changed. See journal/failover.md.
 	cmd.Flags().BoolVar(&pauseEntry, "pause-entry", false, "pause a node at which backups start, likewise")
 	cmd.MarkFlagsMutuallyExclusive("kill-leader", "kill-entry", "pause-leader", "pause-entry", "kill-nodes")
+	// Gains the cost of full handshakes (a night of 8.2 s on 0.4.0: docs/figures.md). Off, since machines usually resume. Turn it on when
+	// sizing for the night after a whole site's restart. See journal/resumption.md.
 	cmd.Flags().BoolVar(&options.NoResume, "no-resume", false, "let no machine resume its TLS session in night 5")
 	cmd.Flags().IntVar(&profileNight, "profile", 0, "write CPU profiles of this night into the cluster's --dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -20,6 +20,8 @@ With --real it plays 30 nights of 64 file servers, disk images and dumps instead
 the default chunk size, on a cluster on this machine. That needs 70 GB of disk; --scale multiplies
 the machines' sizes. Each night 1 to 3% of the bytes change. All but the last five nights and the
 first of each week are erased, and routine cleanup runs. Then every backup left is restored and compared.`
+	// Gains figures for a month of large machines. Off, since it makes 16 GiB of sources. Turn it on when sizing for file servers, images and
+	// dumps. See journal/real-night.md.
 	large := cmd.Flags().Bool("real", false, "play 30 nights of large machines instead")
 	firstAtOnce := cmd.Flags().Int("first-at-once", 0, "with --real, first backups that run at the same time (default all)")
 	for _, name := range []string{"at-once", "every", "no-cleanup", "kill-leader", "kill-nodes"} {

@@ -48,6 +48,8 @@ site, and the nodes' caches are not emptied.`,
 	flags.IntVar(&options.Critical, "critical", 10, "restores that are marked critical")
 	flags.IntVar(&options.Rounds, "rounds", 3, "times that each storm is run; the median counts")
 	everyFlag(flags, &options.Every)
+	// Gains CPU profiles of the nodes (not measured). Off, since profiling disturbs the timing. Turn it on when a storm is slower than
+	// expected. See journal/restore-storm.md.
 	flags.BoolVar(&profile, "profile", false, "write CPU profiles of the aged storm into the cluster's --dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if min(options.Critical, options.Nights, options.Rounds) < 1 || options.Critical > options.Servers ||

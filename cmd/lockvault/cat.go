@@ -25,6 +25,8 @@ func (a *app) catCommand() *cobra.Command {
 	}
 	source := sourceFlag(command)
 	a.readFlags(command, &options)
+	// Gains one stream among a source's many (0.15 s among 10,000 on a cold node: docs/figures.md). Off, since "latest" otherwise means the
+	// source's newest backup. Turn it on when fetching a database's archived log. It has no journal entry.
 	byName := command.Flags().Bool("by-name", false, `"latest" is the newest backup that was made with --stdin-name PATH`)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if *byName {

@@ -54,6 +54,8 @@ Exits 1 if it finds damage, and 5 if a site cannot be checked. Use --site to che
 			return checkOutcome(checks)
 		},
 	}
+	// Gains proof that every byte can be read. Off, since it is slower: 12 s against 3.0 s for 20,000 backups, on 0.3.0.
+	// Turn it on when data is reported lost, or a disk is suspect. See journal/figures-0.3.0.md.
 	cmd.Flags().BoolVar(&readData, "read-data", false, "also read every shard, and verify every chunk against its key")
 	return cmd
 }

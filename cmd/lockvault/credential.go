@@ -58,6 +58,8 @@ type grantFlags struct {
 func (g *grantFlags) addTo(command *cobra.Command) {
 	command.Flags().StringSliceVar(&g.roles, "role", []string{"source"}, "a `ROLE`: source, restore, compliance, auditor or admin; may be repeated")
 	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for, or * for all (default: the credential's name)")
+	// Gains a credential while a site is down (not measured). Off, since it is short-lived and only restores. Turn it on when a machine must
+	// be restored during an outage. See journal/outage-day.md.
 	command.Flags().BoolVar(&g.recovery, "recovery", false, "only to restore one source, for a short time; this works while a site is down")
 	command.Flags().Var(&g.validFor, "valid-for", "how long a token can be used (default 7d), or a recovery credential and its token (default 24h)")
 }
@@ -285,6 +287,8 @@ func (a *app) revokeCommand() *cobra.Command {
 			return revoked, err
 		}, true),
 	}
+	// Gains a revocation while a site is down (not measured). Off, since it leaves the name's other credentials working. Turn it on when a
+	// recovery credential must end early. See journal/bug-A4-recovery-credential-returns.md.
 	command.Flags().BoolVar(&recovery, "recovery", false, "only recovery credentials; this works while a site is down")
 	return command
 }

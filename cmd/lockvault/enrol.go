@@ -51,6 +51,8 @@ The key is made here and never leaves. Running it again with the same token is s
 			return a.printCredentialFile(enrolled, path)
 		},
 	}
+	// Gains enrolment over another config (not measured). Off, since that config's key would be lost. Turn it on when the machine is to have
+	// a new credential. It has no journal entry.
 	command.Flags().BoolVar(&replace, "replace", false, "replace a config that is already there")
 	return command
 }

@@ -61,6 +61,8 @@ The receipt goes to $XDG_STATE_HOME/lockvault/receipts unless --receipt names a 
 }
 
 func yesFlag(command *cobra.Command) *bool {
+	// Gains a command that runs unattended (not measured). Off, since what it confirms cannot be undone. Turn it on when a script has been
+	// checked. It has no journal entry.
 	return command.Flags().Bool("yes", false, "do not ask first")
 }
 

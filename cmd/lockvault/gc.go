@@ -42,6 +42,8 @@ sites. Backups and restores go on meanwhile. The cluster also does this by itsel
 			})
 		},
 	}
+	// Gains an exit that means the space is free (not measured). Off, since it blocks for as long as cleanup takes. Turn it on when an
+	// erasure is urgent. See journal/cleanup.md.
 	cmd.Flags().BoolVar(&wait, "wait", false, "return only when the space is free at both sites")
 	return cmd
 }

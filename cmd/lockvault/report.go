@@ -55,7 +55,11 @@ administrator role, and exits 0 whatever it finds.`,
 		},
 	}
 	command.Flags().Var(&window, "window", windowHelp)
+	// Gains a report for spreadsheets (not measured). Off, since people read the tables. Turn it on when a program reads the report. See
+	// journal/monitoring.md.
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
+	// Gains every source in the tables (not measured). Off, since a fleet would fill thousands of lines. Turn it on when the first 20 are not
+	// enough. See journal/monitoring.md.
 	command.Flags().BoolVar(&all, "all", false, "list every source that is found, as CSV and JSON do")
 	return command
 }

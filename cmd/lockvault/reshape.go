@@ -60,6 +60,8 @@ type reshaper struct {
 func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.Map, args []string) (*intention, error)) *cobra.Command {
 	r, flags := &reshaper{app: a}, command.Flags()
 	flags.StringVar(&r.dir, "dir", "", "act on the development cluster in this `FOLDER`")
+	// Gains an exit that means the cluster is healthy (not measured). Off, since copying goes on without the command, and can be long. Turn
+	// it on when the next step needs full redundancy. It has no journal entry.
 	flags.BoolVar(&r.wait, "wait", false, "show progress, and return only when the cluster is healthy")
 	if adds {
 		command.Long += hardwareHelp

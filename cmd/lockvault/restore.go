@@ -47,11 +47,21 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 	a.readFlags(command, &options.ReadOptions)
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup or on its source; may be repeated")
+	// Gains a restore in place, which writes only what differs (an equal tree of 15,036 files takes 0.7 s of CPU: docs/figures.md). Off,
+	// since it replaces the user's files. Turn it on when the backup's versions are wanted in their place. See journal/outage-day.md.
 	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace what is in the way in a DEST that is not empty")
+	// Gains a folder exactly as it was backed up (not measured). Off, since it deletes all that is newer. Turn it on when rolling back, after
+	// a dry run. See journal/outage-day.md.
 	flags.BoolVar(&options.Delete, "delete", false, "overwrite, and then delete what did not exist when the backup was made")
+	// Gains a list of what a restore would change (not measured). Off, since it restores nothing. Turn it on when a restore is about to
+	// overwrite or delete. See journal/outage-day.md.
 	flags.BoolVar(&options.DryRun, "dry-run", false, "list what would change, and change nothing")
+	// Gains owners that do not depend on this machine's names (not measured). Off, since another machine numbers its users differently. Turn
+	// it on when the files go back to a system with the saved numbers. See journal/outage-day.md.
 	flags.BoolVar(&options.NumericOwners, "numeric-owner", false, "set owners and groups by their saved numbers, not by name")
 	yes := yesFlag(command)
+	// Gains a restore that needs no folder (not measured). Off, since what it has written cannot be taken back at an erasure. Turn it on when
+	// another program takes the files. See journal/bug-X2-frozen-restore.md.
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
@@ -81,6 +91,8 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 }
 
 func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
+	// Gains a restore that goes first (in a storm of 200, ten such took 0.26 s and all 1.68 s: docs/figures.md). Off, since it holds up all
+	// other restores. Turn it on when a few machines must be back before the rest. See journal/restore-storm.md.
 	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role or is for recovery")
 	options.Opened = a.noteIncomplete
 	command.PreRun = func(*cobra.Command, []string) {

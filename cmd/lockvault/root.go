@@ -77,6 +77,8 @@ func (a *app) rootCommand() *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.configPath, "config", "", "the client's config `FILE` (default $LOCKVAULT_CONFIG)")
 	flags.StringVar(&a.site, "site", "", "talk only to the site with this `NAME` (default: either, with failover)")
+	// Gains output of a fixed shape (not measured). Off, since people read the text. Turn it on when a program reads the result. It has no
+	// journal entry.
 	flags.BoolVar(&a.json, "json", false, "print one JSON value on standard output")
 
 	for _, group := range a.commands() {

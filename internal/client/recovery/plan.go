@@ -48,8 +48,11 @@ type Step struct {
 	// At, if set, leaves out the backups made after it.
 	At time.Time
 	// Critical sources come back before all others.
+	// It gains an earlier return for these sources (see restore's --critical). Off, since they hold up the rest. Turn it on when a few
+	// sources matter most. See journal/restore-storm.md.
 	Critical bool
-	// The rest are as for one restore.
+	// The rest are as for one restore. Each switch gains, and is off for, what the comment on restore's flag says,
+	// and is turned on at the same times. See journal/outage-day.md.
 	Paths                            []string
 	Overwrite, Delete, NumericOwners bool
 

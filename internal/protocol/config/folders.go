@@ -21,5 +21,7 @@ type KeyPlace struct {
 	// KeyDir is a folder for them outside the data folder, which several nodes may share.
 	KeyDir string `json:"key_dir,omitempty"`
 	// AcceptCopyOnWrite lets a new node keep them on a file system that never writes in place.
+	// It gains nodes on ZFS and the like with no key_dir (not measured). Off, since erased key shards stay readable on such a disk. Turn it
+	// on when the disks are encrypted and no other file system is at hand. See journal/key-slots.md.
 	AcceptCopyOnWrite bool `json:"accept_copy_on_write,omitempty"`
 }

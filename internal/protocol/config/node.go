@@ -29,6 +29,8 @@ type Node struct {
 	// Capacity is the most bytes to store; 0 for all that the disk holds.
 	Capacity uint64 `json:"capacity,omitempty"`
 	// Dev makes the node obey the faults of a development cluster.
+	// It gains cuts, delays and wrong clocks on demand (not measured). Off, since a file could then disturb a real node. Only "dev up"
+	// should turn it on. See journal/dev-clusters.md.
 	Dev bool `json:"dev,omitempty"`
 
 	Trust        *pki.Trust      `json:"authorities"`
@@ -39,6 +41,8 @@ type Node struct {
 	Map *site.Map `json:"map"`
 
 	// ForceFromSurvivors is the operator's word for one start, and so is never in a file (R16).
+	// It gains a start from four of seven voters (not measured). Off, since one old disk among them loses acknowledged changes. Turn it on
+	// when the other voters and the twin are gone. See journal/old-disks.md.
 	ForceFromSurvivors bool `json:"-"`
 	// Dir is the folder that the config was loaded from, if any.
 	Dir string `json:"-"`

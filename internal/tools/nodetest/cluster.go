@@ -38,6 +38,8 @@ var (
 	// SiteNames is in the order of the map.
 	SiteNames = []string{"east", "west"}
 
+	// Gains the nodes' side of a failure (not measured). Off, since the logs drown the results. Turn it on when tracing one test. It has no
+	// journal entry.
 	nodeLogs = flag.Bool("node-logs", false, "print the nodes' logs")
 )
 
