@@ -243,7 +243,7 @@ func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail) (ends []
 			return nil, err
 		}
 		if t.fork.GetNumber() > seen {
-			forks = errors.Join(forks, vault.Errorf(Damaged, "cell %d of %s: entry %d records that one site's copy of the audit trail was rewritten: %s",
+			forks = errors.Join(forks, vault.Errorf(Damaged, "cell %d of %s: entry %d records that one site's copy of the audit trail was rewritten, or cannot be vouched for: %s",
 				t.cell, t.site, t.fork.Number, t.fork.Detail))
 		}
 		if copied != nil {
@@ -282,7 +282,7 @@ func (t *trailReader) verify(ctx context.Context, known []AuditTrail) (*AuditTra
 		if err := t.advance(ctx); err != nil {
 			return nil, err
 		}
-		if t.event.GetAction() == audit.Forked {
+		if action := t.event.GetAction(); action == audit.Forked || action == audit.Unsigned {
 			t.fork = t.event
 		}
 	}

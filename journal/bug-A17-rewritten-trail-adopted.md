@@ -1,6 +1,6 @@
 # A17: A trail that was rewritten at one site replaced the true one, and verified
 
-Partly fixed. `audit verify` fails on an edit, a cut or a gap, but entries that are added to the end of the twin's copy pass once their site has restarted.
+Fixed. `audit verify` fails on an edit, a cut or a gap, and on entries that were added to the twin's copy, before a restart and after it.
 
 ## How it showed
 
@@ -28,13 +28,19 @@ One more entry of the log for each pass that copies the trail. Each node reads i
 Failing on every move: a site that serves restores on old disks moves entries rightly. Keeping the own entries in place: if they are the rewritten ones, the true copy would be the one to give way.
 
 **Attacked.** By reading: an edit, a cut or a gap at either site fails the check before a restart, and is recorded after it, and the own site's true entries are never dropped.
-One rewrite is not told from old disks: entries added to the end of the twin's copy. `audit verify` fails on them until the first site restarts, which then takes them for its own lost end, if it has recorded nothing since. A site that has lost its log has nothing to compare them with.
 
-## What is open
+## Entries added to the end
 
-`TestKnownBug_A17_AnEntryAddedToTheTwinsCopyPassesAfterARestart` in `access`: every node of west adds a release under another name to its copy of east's trail. East loses power and nothing else.
-It then lists that entry as its own, and `audit verify` passes. By reading, `--since` passes too, since the trail only goes on.
+That fix left one rewrite that looked like old disks. Every node of west added a release under another name to its copy of east's trail. East restarted, took it for its own lost end, and `audit verify` passed.
 
-**Left to try.** Have each site sign the end of its trail as it copies it, with a key that the other site lacks, and take back only entries up to a signed end.
-That also serves a site that has lost its log. It changes the format of the copy, and is worth only as much as that key is out of the other site's reach.
-A cheaper step is an entry that says how many were taken back, which `audit verify` would print.
+A site now signs the last entry of each part that it hands over, with a node's key, which the other site lacks. The twin keeps the newest seal.
+Before a site takes entries back, it follows the copy's chain up to that seal. It takes those that the seal does not cover too, since they are evidence and the copies must agree, but records `trail-unsigned` in the same entry of its log.
+That fails `audit verify` as `trail-forked` does. It needs nothing of the site's own log, so it also serves on empty disks.
+
+**Tests.** `TestAnEntryAddedToTheTwinsCopyNeverPasses` has five forgeries, which all pass the check without the fix. `TestATrailOfSeveralPagesPassesAfterEachSiteHasBeenCopiedFromTheOther` guards against a false alarm.
+
+**Cost.** A signature and a certificate, some 600 bytes, in each entry of the log that copies the trail. A site that is behind reads the copy twice.
+A copy that an earlier release made has no seal until the two sites have first met after the upgrade. A site that has lost entries by then records `trail-unsigned` for them.
+Excusing a copy without a seal was rejected: to a site on empty disks, it is the same as one whose seal a forger has taken off.
+
+**Limits.** The seal is proof against an edit of the other site's disks. Whoever has a node's config can call as that node, and have either site record anything. Only `--since` shows a cut of the one copy that is left.

@@ -28,12 +28,14 @@ func (c *Chain) Follow(entry []byte) (*Event, error) {
 	return event, nil
 }
 
-// The actions of the entry that follows those which a site has moved to the end of its trail.
+// The actions of the entries with which a site says what became of its trail when it took the other's copy.
 const (
 	// Moved is for entries that a site recorded on old disks.
 	Moved = "trail-moved"
 	// Forked is for entries that the other site had confirmed: one of the two copies has been rewritten.
 	Forked = "trail-forked"
+	// Unsigned is for entries that only the other site's copy had, and that their own site had not signed.
+	Unsigned = "trail-unsigned"
 )
 
 // MaxTextBytes bounds each text of an event, so that any entry fits in the command that copies it.

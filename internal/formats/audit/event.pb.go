@@ -144,6 +144,77 @@ func (x *Event) GetRequest() []byte {
 	return nil
 }
 
+// Seal is a site's signed word that it has recorded its trail up to an entry.
+type Seal struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries uint64                 `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	// SHA-256 of that entry's stored bytes.
+	Hash []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// A node's, in DER.
+	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_internal_formats_audit_event_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_formats_audit_event_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_internal_formats_audit_event_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Seal) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *Seal) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Seal) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Seal) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_internal_formats_audit_event_proto protoreflect.FileDescriptor
 
 const file_internal_formats_audit_event_proto_rawDesc = "" +
@@ -160,7 +231,12 @@ const file_internal_formats_audit_event_proto_rawDesc = "" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x12\x18\n" +
 	"\arefused\x18\t \x01(\tR\arefused\x12\x18\n" +
 	"\arequest\x18\n" +
-	" \x01(\fR\arequestB7Z5github.com/lockvault/lockvault/internal/formats/auditb\x06proto3"
+	" \x01(\fR\arequest\"t\n" +
+	"\x04Seal\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignatureB7Z5github.com/lockvault/lockvault/internal/formats/auditb\x06proto3"
 
 var (
 	file_internal_formats_audit_event_proto_rawDescOnce sync.Once
@@ -174,9 +250,10 @@ func file_internal_formats_audit_event_proto_rawDescGZIP() []byte {
 	return file_internal_formats_audit_event_proto_rawDescData
 }
 
-var file_internal_formats_audit_event_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_formats_audit_event_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_formats_audit_event_proto_goTypes = []any{
 	(*Event)(nil), // 0: lockvault.audit.Event
+	(*Seal)(nil),  // 1: lockvault.audit.Seal
 }
 var file_internal_formats_audit_event_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -197,7 +274,7 @@ func file_internal_formats_audit_event_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_formats_audit_event_proto_rawDesc), len(file_internal_formats_audit_event_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

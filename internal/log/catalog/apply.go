@@ -133,14 +133,12 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_Note:
 		return nil, m.note(op.Note)
 	case *Command_Mirror:
-		return m.mirror(op.Mirror.GetEntries())
+		return m.mirror(op.Mirror)
 	case *Command_SourceHolds:
 		m.setSourceHolds(op.SourceHolds)
 		return nil, nil
 	case *Command_RecoverTrail:
-		if moved := m.recoverTrail(op.RecoverTrail.GetEntries()); op.RecoverTrail.GetTells() {
-			m.noteMoved(moved)
-		}
+		m.takeCopy(op.RecoverTrail)
 		return nil, nil
 	case *Command_TrailCopied:
 		m.noteCopied(op.TrailCopied)

@@ -139,7 +139,7 @@ func (m *machine) note(c *Note) error {
 	return nil
 }
 
-// ToMirror returns the command that copies this site's trail, after an entry, to the twin.
+// ToMirror returns the command that copies this site's trail, after an entry, to the twin. Its seal is yet to be signed.
 // Mirrored reads its result.
 func ToMirror(r rsm.Reader, origin vault.Site, after uint64) *Command {
 	mirror, size := &Mirror{}, 0
@@ -149,17 +149,20 @@ func ToMirror(r rsm.Reader, origin vault.Site, after uint64) *Command {
 			break
 		}
 	}
+	last := after + uint64(len(mirror.Entries))
+	hash := sha256.Sum256(TrailEntry(r, origin, last))
+	mirror.Seal = &audit.Seal{Entries: last, Hash: hash[:]}
 	return &Command{Op: &Command_Mirror{Mirror: mirror}}
 }
 
 // Mirrored returns how many entries the twin said that it holds.
 func Mirrored(result []byte) uint64 { return numberIn(result) }
 
-func (m *machine) mirror(entries [][]byte) ([]byte, error) {
+func (m *machine) mirror(c *Mirror) ([]byte, error) {
 	origin := m.at.Site.Other()
 	var chain audit.Chain
 	chain.Length, chain.Hash = TrailEnd(m, origin)
-	for _, entry := range entries {
+	for _, entry := range c.GetEntries() {
 		// An entry that does not follow is a repeat, or comes after a gap that the result shows.
 		if event, err := chain.Follow(entry); err == nil {
 			if m.extendTrail(origin, chain.Length, entry); m.useNonce(event) {
@@ -167,5 +170,6 @@ func (m *machine) mirror(entries [][]byte) ([]byte, error) {
 			}
 		}
 	}
+	m.keepSeal(c.GetSeal(), chain)
 	return number(chain.Length), nil
 }

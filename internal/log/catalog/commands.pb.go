@@ -2142,7 +2142,11 @@ type Mirror struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// For recover_trail: an event says so if entries are moved. Earlier releases moved them silently.
-	Tells         bool `protobuf:"varint,150,opt,name=tells,proto3" json:"tells,omitempty"`
+	Tells bool `protobuf:"varint,150,opt,name=tells,proto3" json:"tells,omitempty"`
+	// For mirror: the writing site's seal on the last entry, or with none on the end of its trail.
+	Seal *audit.Seal `protobuf:"bytes,170,opt,name=seal,proto3" json:"seal,omitempty"`
+	// For recover_trail: how many of the last entries no seal covers.
+	Unsigned      uint32 `protobuf:"varint,171,opt,name=unsigned,proto3" json:"unsigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2189,6 +2193,20 @@ func (x *Mirror) GetTells() bool {
 		return x.Tells
 	}
 	return false
+}
+
+func (x *Mirror) GetSeal() *audit.Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Mirror) GetUnsigned() uint32 {
+	if x != nil {
+		return x.Unsigned
+	}
+	return 0
 }
 
 // Copied says that the twin holds this site's trail up to an entry, which has this hash.
@@ -2658,10 +2676,12 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04Note\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\x12\x17\n" +
-	"\x06covers\x18\x96\x01 \x01(\x06R\x06covers\"9\n" +
+	"\x06covers\x18\x96\x01 \x01(\x06R\x06covers\"\x82\x01\n" +
 	"\x06Mirror\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x15\n" +
-	"\x05tells\x18\x96\x01 \x01(\bR\x05tells\"6\n" +
+	"\x05tells\x18\x96\x01 \x01(\bR\x05tells\x12*\n" +
+	"\x04seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\x04seal\x12\x1b\n" +
+	"\bunsigned\x18\xab\x01 \x01(\rR\bunsigned\"6\n" +
 	"\x06Copied\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe3\x03\n" +
@@ -2741,6 +2761,7 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*History)(nil),     // 37: lockvault.catalog.History
 	(*Wrap)(nil),        // 38: lockvault.catalog.Wrap
 	(*audit.Event)(nil), // 39: lockvault.audit.Event
+	(*audit.Seal)(nil),  // 40: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	31, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
@@ -2795,17 +2816,18 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	35, // 49: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
 	38, // 50: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
 	39, // 51: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	35, // 52: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 53: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	39, // 54: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	32, // 55: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	39, // 56: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	29, // 57: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	40, // 52: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	35, // 53: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 54: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	39, // 55: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	32, // 56: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	39, // 57: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	29, // 58: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }

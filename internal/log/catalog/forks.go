@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -12,8 +13,45 @@ import (
 
 // A site on old disks takes its twin's copy of its trail, and moves what it has recorded meanwhile to the end.
 // An entry that the twin had confirmed cannot differ for that reason, so then one of the two has been rewritten.
+// Nor can the twin's copy rightly go on past the last seal that this site gave it.
 
-var copiedKey = copiedTable.key()
+const sealTable table = 'S'
+
+var (
+	copiedKey = copiedTable.key()
+	sealKey   = sealTable.key()
+)
+
+// TwinsSeal returns the twin's last seal on this site's copy of its trail, or nil.
+func TwinsSeal(r rsm.Reader) *audit.Seal {
+	seal := new(audit.Seal)
+	if raw := r.Get(sealKey); raw == nil || seal.UnmarshalVT(raw) != nil {
+		return nil
+	}
+	return seal
+}
+
+// keepSeal keeps a seal that is on the end of the copy. Only the site that made it ever checks the signature.
+func (m *machine) keepSeal(seal *audit.Seal, end audit.Chain) {
+	if len(seal.GetSignature()) > 0 && seal.Entries == end.Length && slices.Equal(seal.Hash, end.Hash) {
+		m.Set(sealKey, encode(seal))
+	}
+}
+
+// takeCopy takes a page of the twin's copy of this site's trail, and in the same step records what is amiss with it.
+func (m *machine) takeCopy(c *Mirror) {
+	entries := c.GetEntries()
+	moved, taken := m.recoverTrail(entries)
+	if c.GetTells() {
+		m.noteMoved(moved)
+	}
+	if taken = slices.DeleteFunc(taken, func(i int) bool { return i < len(entries)-int(c.Unsigned) }); len(taken) > 0 {
+		first, last := decode[Event](entries[taken[0]]), decode[Event](entries[taken[len(taken)-1]])
+		m.record(&Event{Date: cmp.Or(int64(m.meta.date), last.Date), Action: audit.Unsigned, Detail: fmt.Sprintf(
+			"entries %d to %d are from the other site's copy, and this site's signature does not cover them: they were put there, or copied by a release before 0.5.0",
+			first.Number, last.Number)})
+	}
+}
 
 // TrailCopied returns how many entries of this site's trail the twin is logged to have held.
 func TrailCopied(r rsm.Reader) uint64 { return numberIn(r.Get(copiedKey)) }
@@ -41,7 +79,7 @@ func (m *machine) noteMoved(moved [][]byte) {
 	if first.Number <= TrailCopied(m) {
 		event.Action = audit.Forked
 		m.Set(copiedKey, number(first.Number-1))
-	} else if last.Action == audit.Moved || last.Action == audit.Forked {
+	} else if last.Action == audit.Moved || last.Action == audit.Forked || last.Action == audit.Unsigned {
 		return // the twin's copy comes in pages, and each moves them again
 	}
 	event.Detail = fmt.Sprintf("the %d entries before this one stood from number %d on, where the other site's copy has others. The first had the hash %x, and that copy's has %x",

@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/twin"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
@@ -68,7 +69,9 @@ func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, re
 			var err error
 			config.Keys, err = keys.New(keys.Config{Peers: node, Server: node, Log: node.Log, FS: vfs.NewMem(), Dir: "/keys", Logger: config.Logger})
 			require.NoError(t, err)
-			config.Twin, err = twin.New(twin.Config{Peers: node, Server: node, Log: config.Log, Clock: new(clock.Wall), Logger: config.Logger})
+			config.Twin, err = twin.New(twin.Config{
+				Peers: node, Server: node, Log: config.Log, Clock: new(clock.Wall), Logger: config.Logger, Credential: &pki.Credential{Key: pki.NewKey()},
+			})
 			require.NoError(t, err)
 			config.Quotas, err = quota.New(quota.Config{Peers: node, Server: node, Log: config.Log})
 			require.NoError(t, err)

@@ -7,6 +7,7 @@
 package rebuild
 
 import (
+	audit "github.com/lockvault/lockvault/internal/formats/audit"
 	catalog "github.com/lockvault/lockvault/internal/log/catalog"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -266,8 +267,10 @@ type Outline struct {
 	Uploads     [][]byte `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Checkpoints []uint32 `protobuf:"varint,3,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// Indexed by the site that writes the trail.
-	TrailLengths  []uint64 `protobuf:"varint,4,rep,packed,name=trail_lengths,json=trailLengths,proto3" json:"trail_lengths,omitempty"`
-	TrailHashes   [][]byte `protobuf:"bytes,5,rep,name=trail_hashes,json=trailHashes,proto3" json:"trail_hashes,omitempty"`
+	TrailLengths []uint64 `protobuf:"varint,4,rep,packed,name=trail_lengths,json=trailLengths,proto3" json:"trail_lengths,omitempty"`
+	TrailHashes  [][]byte `protobuf:"bytes,5,rep,name=trail_hashes,json=trailHashes,proto3" json:"trail_hashes,omitempty"`
+	// The asking site's last seal on this copy of its trail.
+	TrailSeal     *audit.Seal `protobuf:"bytes,170,opt,name=trail_seal,json=trailSeal,proto3" json:"trail_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +336,13 @@ func (x *Outline) GetTrailLengths() []uint64 {
 func (x *Outline) GetTrailHashes() [][]byte {
 	if x != nil {
 		return x.TrailHashes
+	}
+	return nil
+}
+
+func (x *Outline) GetTrailSeal() *audit.Seal {
+	if x != nil {
+		return x.TrailSeal
 	}
 	return nil
 }
@@ -792,7 +802,7 @@ var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a#internal/log/catalog/commands.proto\"\t\n" +
+	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\"\t\n" +
 	"\aNothing\"k\n" +
 	"\x0fStandingRequest\x125\n" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
@@ -804,13 +814,15 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
-	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\xaf\x01\n" +
+	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\xe6\x01\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +
 	"\vcheckpoints\x18\x03 \x03(\rR\vcheckpoints\x12#\n" +
 	"\rtrail_lengths\x18\x04 \x03(\x04R\ftrailLengths\x12!\n" +
-	"\ftrail_hashes\x18\x05 \x03(\fR\vtrailHashes\"\x1c\n" +
+	"\ftrail_hashes\x18\x05 \x03(\fR\vtrailHashes\x125\n" +
+	"\n" +
+	"trail_seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\ttrailSeal\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
 	"\vCopyRequest\x12\x10\n" +
@@ -872,17 +884,19 @@ var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(*CycleRequest)(nil),    // 11: lockvault.rebuild.CycleRequest
 	(*CycleReply)(nil),      // 12: lockvault.rebuild.CycleReply
 	(*Progress)(nil),        // 13: lockvault.rebuild.Progress
-	(*catalog.Command)(nil), // 14: lockvault.catalog.Command
+	(*audit.Seal)(nil),      // 14: lockvault.audit.Seal
+	(*catalog.Command)(nil), // 15: lockvault.catalog.Command
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
-	14, // 2: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	14, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
+	15, // 3: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_rebuild_proto_init() }

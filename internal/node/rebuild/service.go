@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
@@ -34,15 +35,18 @@ const callTimeout = time.Minute
 
 // Config is what a Service needs.
 type Config struct {
-	Peers    site.Peers
-	Afresh   func(vault.NodeID) (to wire.Caller, done func()) // reaches a node even if it is known to be down
-	Server   wire.Registrar
-	Log      Log
-	Clock    *clock.Wall
-	Logger   *slog.Logger
-	Mark     *highwater.Mark // may be nil
-	Audit    func(context.Context, *catalog.Event) error
-	Settings interface {
+	Peers  site.Peers
+	Afresh func(vault.NodeID) (to wire.Caller, done func()) // reaches a node even if it is known to be down
+	Server wire.Registrar
+	Log    Log
+	Clock  *clock.Wall
+	Logger *slog.Logger
+	Mark   *highwater.Mark // may be nil
+	Audit  func(context.Context, *catalog.Event) error
+	// Credential is the node's own, and Trust the cluster's. They sign and check the seals of the audit trail.
+	Credential *pki.Credential
+	Trust      *pki.Trust
+	Settings   interface {
 		Refresh(ctx context.Context, from wire.Caller) error
 	}
 }

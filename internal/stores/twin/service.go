@@ -70,7 +70,7 @@ type Config struct {
 	Stranded func(context.Context) bool
 	// Compared reports whether the cell has compared itself with its twin since it started.
 	Compared func() bool
-	// Credential is the node's own. It signs erasure receipts.
+	// Credential is the node's own. It signs erasure receipts and the audit trail.
 	Credential *pki.Credential
 }
 

@@ -57,14 +57,17 @@ func TestARestoreAndARefusalAreInTheTrailThoughTheirSiteIsLostAtOnce(t *testing.
 	})
 }
 
+// holdBackTheTrail makes the trail's copy lag.
+func holdBackTheTrail(h *nodetest.HeldCall) error {
+	if command, ok := h.Request.(*catalog.Command); ok && len(command.GetBatch().GetCommands()) > 0 && command.GetBatch().Commands[0].GetMirror() != nil {
+		return vault.Unavailable
+	}
+	return h.Send()
+}
+
 func TestAnExpiryIsInTheTrailThoughItsHomeIsLostAtOnce(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		s.Steer(func(h *nodetest.HeldCall) error {
-			if command, ok := h.Request.(*catalog.Command); ok && len(command.GetBatch().GetCommands()) > 0 && command.GetBatch().Commands[0].GetMirror() != nil {
-				return vault.Unavailable // the trail's copy lags
-			}
-			return h.Send()
-		})
+		s.Steer(holdBackTheTrail)
 		saved, err := s.Client("east").Backup(t.Context(), nodetest.Text("chart"), client.BackupOptions{Source: "ward", Keep: client.Span{Duration: 3 * time.Second}})
 		require.NoError(t, err)
 		s.Await("the twin has let it expire", func() (gone bool) {

@@ -4,9 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/peers"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -29,9 +30,9 @@ const forgedName = "somebody else"
 
 // forger stands for an edit of one site's disks. Once its copy of the first site's trail has two entries, it
 // changes the last, writes the result as the entry of the number that this then has, and mends the chain.
-type forger func(last *catalog.Event, hash []byte)
+type forger func(store rsm.Writer, last *catalog.Event, hash []byte)
 
-func rename(last *catalog.Event, _ []byte) { last.By = forgedName }
+func rename(_ rsm.Writer, last *catalog.Event, _ []byte) { last.By = forgedName }
 
 func (forger) NewPeers(config peers.Config) node.Peers { return peers.New(config) }
 
@@ -43,7 +44,7 @@ func (edit forger) OpenCell(config cell.Config) (node.Cell, error) {
 		result, err := catalog.Apply(store, at, raw)
 		event := new(catalog.Event)
 		if length, end := catalog.TrailEnd(store, 0); length == 2 && event.UnmarshalVT(store.Get(key(2))) == nil {
-			edit(event, end)
+			edit(store, event, end)
 			entry, _ := event.MarshalVT()
 			hash := sha256.Sum256(entry)
 			store.Set(key(event.Number), entry)
@@ -114,25 +115,82 @@ func TestARewriteOnOneNodeIsFoundEveryTime(t *testing.T) {
 }
 
 // locks.md: "Exits 1 on an edit or a gap."
-func TestKnownBug_A17_AnEntryAddedToTheTwinsCopyPassesAfterARestart(t *testing.T) {
-	add := func(last *catalog.Event, hash []byte) {
+func TestAnEntryAddedToTheTwinsCopyNeverPasses(t *testing.T) {
+	sealKey := []byte{byte(rsm.Catalog), 'S'}
+	add := func(_ rsm.Writer, last *catalog.Event, hash []byte) {
 		last.By, last.Number, last.Previous = forgedName, last.Number+1, hash
 	}
-	withForged(t, add, func(c *nodetest.Cluster) []*nodetest.Machine { return c.Site(1) }, func(t *testing.T, c *nodetest.Cluster) {
-		ctx := t.Context()
-		_, err := c.Client("").VerifyAudit(ctx, nil)
-		require.ErrorIs(t, err, client.Damaged, "the entry shows at first")
+	for name, c := range map[string]struct {
+		edit  forger
+		wiped bool
+	}{
+		"after a restart": {edit: add},
+		"on empty disks":  {edit: add, wiped: true},
+		"with the seal taken off": {wiped: true, edit: func(store rsm.Writer, last *catalog.Event, hash []byte) {
+			add(store, last, hash)
+			store.Delete(sealKey)
+		}},
+		"with the seal moved to it": {edit: func(store rsm.Writer, last *catalog.Event, hash []byte) {
+			add(store, last, hash)
+			entry, _ := last.MarshalVT()
+			seal, sum := catalog.TwinsSeal(store), sha256.Sum256(entry)
+			seal.Entries, seal.Hash = last.Number, sum[:]
+			raw, _ := seal.MarshalVT()
+			store.Set(sealKey, raw)
+		}},
+		"in place of one that only the copy has": {edit: rename, wiped: true},
+	} {
+		edit, wiped := c.edit, c.wiped
+		t.Run(name, func(t *testing.T) {
+			withForged(t, edit, func(c *nodetest.Cluster) []*nodetest.Machine { return c.Site(1) }, func(t *testing.T, c *nodetest.Cluster) {
+				ctx := t.Context()
+				_, err := c.Client("").VerifyAudit(ctx, nil)
+				require.ErrorIs(t, err, client.Damaged, "the entry shows at first")
 
-		// The site that nobody has touched restarts, and loses nothing.
-		c.CutPower(c.Site(0), 100, rand.New(rand.NewPCG(1, 1)))
-		c.Start(c.Site(0))
-		admin, listed := c.Client("east"), false
-		require.NoError(t, admin.WaitHealthy(ctx, nodetest.Patience))
-		for event, err := range admin.Audit(ctx) {
+				c.CutPower(c.Site(0), 100, rand.New(rand.NewPCG(1, 1)))
+				for _, m := range c.Site(0) {
+					if wiped {
+						m.Disk = disktest.New()
+					}
+				}
+				c.Start(c.Site(0))
+				admin := c.Client("")
+				require.NoError(t, admin.WaitHealthy(ctx, nodetest.Patience))
+				time.Sleep(5 * time.Second)
+				ends, err := admin.VerifyAudit(ctx, nil)
+				require.ErrorIs(t, err, client.Damaged)
+				require.ErrorContains(t, err, "signature does not cover them")
+				_, err = admin.VerifyAudit(ctx, ends)
+				require.NoError(t, err, "whoever has seen the forgery can check on from there")
+			})
+		})
+	}
+}
+
+func TestATrailOfSeveralPagesPassesAfterEachSiteHasBeenCopiedFromTheOther(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin := t.Context(), s.Client("east")
+		for batch := range 2 {
+			var grants []client.Grant
+			for i := range 800 {
+				grants = append(grants, client.Grant{Name: fmt.Sprint(strings.Repeat("n", 240), batch, "-", i), Roles: client.RoleSource})
+			}
+			_, err := admin.Issue(ctx, grants)
 			require.NoError(t, err)
-			listed = listed || event.By == forgedName
 		}
-		_, err = admin.VerifyAudit(ctx, nil)
-		knowntest.Expect(t, !listed || errors.Is(err, client.Damaged), "audit verify fails on an entry that its site never recorded")
+		earlier, err := s.Client("").VerifyAudit(ctx, nil)
+		require.NoError(t, err)
+
+		// West gets its seal with the copy that it fetches, and none from east's leader.
+		s.Halt(s.Site(1))
+		for _, m := range s.Site(1) {
+			m.Disk = disktest.New()
+		}
+		s.Steer(holdBackTheTrail)
+		s.Boot(s.Site(1))
+		s.Healthy()
+		loseEast(s)
+		_, err = s.Client("").VerifyAudit(ctx, earlier)
+		require.NoError(t, err)
 	})
 }
