@@ -1,6 +1,6 @@
 # L5: A case closed while its file could still be restored
 
-Partly fixed. A case follows symlinks and keeps learning its files' other names, but misses a backup that was named through a symlink to its path.
+Partly fixed. A case follows symlinks and keeps learning its files' other names, and backups record the symlinks that they were named through; one that a client up to 0.4.0 named so can still be missed.
 
 ## How it showed
 
@@ -34,5 +34,21 @@ erased or expires. Cases have one more kind of row.
 
 **Attacked.** Cases and copies that 0.4.0 had made were upgraded and answered, with relative paths, hard links, symlinks and lone files, and all closed only once the files were gone. New ways to close too soon are in L27, and L26 is a loss that this fix brought.
 
-**What is left.** A backup of `/srv/current`, a link to `/data/records`, does not record where that led. A case on `/data/records/patients/9` closes over it. Give the case both paths.
-The manifest would have to record each named path's real place, which would not help the backups that exist. That has not been tried. Test: `TestKnownBug_L5_ACaseMissesABackupThatWasNamedThroughASymlink`.
+## Backups named through a symlink
+
+A backup of `/srv/current`, a link to `/data/records`, did not record where that led, so a case on `/data/records/patients/9` closed over it.
+
+**Fix.** The manifest lists every symlink on the way to a named path, with its real target (`source/symlinks.go`, `api.Detours`). `Layout.Follow` takes a path to its real one, which the case learns, and
+from there to the names that this backup has for it. Those count in that backup alone: `/srv/latest` may lead to another patient tomorrow. A `..` in a symlink's text climbs from the real folder.
+A backup with no room for all its links names a folder that holds the other targets, and keeps the cases on that folder open.
+
+An earlier backup has no such list. A case learns from the later ones the name and the inode of the folder on the way, and an earlier backup of the source with the same folder there is `unreadable`.
+It is not redacted on that evidence, since inode numbers repeat between volumes.
+
+**Tests.** `case_detours_test.go`, `TestACaseTakesWhatTheKernelFindsFromBackupsNamedThroughSymlinks` and `TestARedactedCopyNamesNoPathAmongItsSymlinks`.
+
+**Cost.** A field in the manifest and one in a case's names; a `readlink` for each folder on the way to a named path. A case on a link's name learns one name for each place that the link has led to, as with a new snapshot each night.
+
+**What is left.** An earlier backup is missed if no later one was named through its link. It is just what a backup of a real folder of that name would be, so nothing in it can tell.
+To match inodes across all of a source's backups would add a name for each version of each path, and cases would outgrow their limit. Give the case both paths.
+Test: `TestKnownBug_L5_ACaseMissesAnEarlierBackupWhoseSymlinkNoLaterOneWasNamedThrough`.

@@ -69,6 +69,8 @@ type Disk struct {
 	// places holds the named paths and the folders above them, by their paths in the tree.
 	places map[string]*place
 	owners owners
+	// symlinks belongs to the walk's review, once the disk is open.
+	symlinks symlinks
 
 	mounts       mounts          // when the backup began
 	mountParents map[string]bool // the real paths of the folders that have mount points in them
@@ -120,6 +122,7 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 			d.Close()
 			return nil, pathError(paths[i], err)
 		}
+		d.symlinks.trace(path, true)
 	}
 	d.patterns.watch(d.top, d.places[""].realPath)
 	d.mounts, d.mountParents = readMounts(), map[string]bool{} // after opening, which may have had something mounted

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -83,6 +84,9 @@ func (r *Review) Add(n *Node) {
 	d := r.disk
 	if len(r.sought) > 0 && n.Kind == tree.Dir {
 		r.recognize(d.realPath(n.Path))
+	}
+	if p := d.places[n.Path]; p != nil && n.Kind == tree.File && (n.Device != p.node.Device || n.Inode != p.node.Inode) {
+		d.symlinks.retrace(filepath.ToSlash(p.osPath))
 	}
 	if p := d.places[n.Path]; p != nil && p.named && !errors.Is(n.Err, ErrMountGone) {
 		if point := d.mounts.holding(p.realPath); point != "" {
@@ -181,12 +185,13 @@ func (d *Disk) under(point string) (paths []string) {
 
 func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	c := &api.Coverage{TopBytes: uint32(len(r.disk.top)), Rules: currentRules, IgnoredInodes: r.disk.IgnoreInode}
+	c.Symlinks = r.disk.symlinks.record(room / 2)
 	// If there are too many, those that the tree does not show matter most, and then those that hold others.
 	rank := map[bool]int{true: 1}
 	points := slices.SortedFunc(maps.Keys(mounts), func(a, b string) int {
 		return cmp.Or(rank[mounts[a].inTree]-rank[mounts[b].inTree], len(a)-len(b), strings.Compare(a, b))
 	})
-	left := min(room, maxMountBytes)
+	left := min(room-c.SizeVT(), maxMountBytes)
 	for _, point := range points {
 		if left -= len(point) + mountOverhead; left >= 0 {
 			c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(point), Identity: mounts[point].identity})

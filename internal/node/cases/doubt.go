@@ -23,6 +23,9 @@ func (in scope) doubt(b *catalog.Backup, manifest *api.Manifest, l api.Layout, h
 	} else if err != nil || len(held.places) > 0 || request.GetElsewhere() {
 		return nil, err
 	}
+	if finding, err := in.behindSymlink(manifest, l, b.Source); finding != nil || err != nil {
+		return finding, err
+	}
 	if lost, err := in.cannotPlace(b, manifest, l); !lost || err != nil {
 		return nil, err
 	}
@@ -49,6 +52,34 @@ func (in scope) heldElsewhere(l api.Layout, source string, held holding) (string
 		}
 	}
 	return "", nil
+}
+
+// behindSymlink returns a finding for a backup that may have been named through a symlink to the files, and does not say so.
+func (in scope) behindSymlink(manifest *api.Manifest, l api.Layout, source string) (*api.Finding, error) {
+	if record := manifest.GetCoverage().GetSymlinks(); record != nil {
+		folder := api.Slashed(record.MoreUnder)
+		if record.More && slices.ContainsFunc(slices.Concat(in.paths, in.led[source]), func(path string) bool {
+			return strings.HasPrefix(path, "/") && overlaps(l.Real(path), []string{folder})
+		}) {
+			return &api.Finding{Unreadable: fmt.Sprintf("it was named through more symlinks into %q than it had room to record", folder+"/")}, nil
+		}
+		return nil, nil
+	}
+	for _, alias := range in.aliases[source] {
+		way, err := l.Follow(string(alias.Path))
+		if err != nil {
+			return nil, err
+		} else if len(way.Places) == 0 {
+			continue
+		}
+		if inodes, err := l.Landmarks(string(alias.Path)); err != nil {
+			return nil, err
+		} else if slices.Contains(inodes, alias.Inode) {
+			return &api.Finding{HeldAs: alias.Path, Unreadable: fmt.Sprintf(
+				"it holds %q, which a later backup shows to lead to the files through a symlink: if it did so then, redact that path", alias.Path)}, nil
+		}
+	}
+	return nil, nil
 }
 
 // cannotPlace reports whether a backup is a redacted copy that has lost its origin, as one by 0.4.0 or before may have, and

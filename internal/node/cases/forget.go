@@ -42,3 +42,26 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 	}
 	return kept
 }
+
+// symlinksLeft returns those that a redacted copy keeps: all that lead to what is left in it, and no other that names one of the paths.
+func symlinksLeft(all *api.Symlinks, detours api.Detours, paths []string) *api.Symlinks {
+	if all == nil {
+		return nil
+	}
+	plain := slices.Clone(paths)
+	for _, path := range paths {
+		plain = append(plain, detours.Real(path))
+	}
+	among := func(paths []string, raw []byte) bool {
+		return slices.ContainsFunc(paths, func(path string) bool { return tree.Within(api.Slashed(raw), path) })
+	}
+	kept := all.CloneVT()
+	kept.Links = slices.DeleteFunc(kept.Links, func(link *api.Symlink) bool {
+		return among(paths, link.Path) || !link.Followed && (among(plain, link.Path) || among(plain, link.Target))
+	})
+	for len(kept.MoreUnder) > 0 && among(plain, kept.MoreUnder) {
+		above, _ := tree.Split(string(kept.MoreUnder))
+		kept.MoreUnder = []byte(above)
+	}
+	return kept
+}

@@ -22,3 +22,16 @@ func TestARedactedCopyNamesNoPathInItsCoverage(t *testing.T) {
 		require.Len(t, manifest.Coverage.Mounts, 1)
 	}
 }
+
+func TestARedactedCopyNamesNoPathAmongItsSymlinks(t *testing.T) {
+	link := func(path, target string, followed bool) *api.Symlink {
+		return &api.Symlink{Path: []byte(path), Target: []byte(target), Followed: followed}
+	}
+	current := link("/srv/current", "/data", true)
+	manifest := &api.Manifest{Paths: [][]byte{[]byte("/srv/current"), []byte("/srv/current/9")}, Coverage: &api.Coverage{Symlinks: &api.Symlinks{
+		Links: []*api.Symlink{current, link("/srv/current/9", "/data/ana", true), link("/data/9", "/data/ana", false)},
+		More:  true, MoreUnder: []byte("/data/ana/scans"),
+	}}}
+	forget(manifest, []string{"/data/ana", "/srv/current/9"})
+	require.Equal(t, &api.Symlinks{Links: []*api.Symlink{current}, More: true, MoreUnder: []byte("/data")}, manifest.Coverage.Symlinks)
+}

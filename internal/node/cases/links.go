@@ -87,6 +87,11 @@ func otherNames(l api.Layout, source string, places []string) (names []*api.Link
 		if link.Origin, err = originOf(l, source, entry); err != nil {
 			return nil, err
 		}
+		if plain := l.Real(string(link.Path)); plain != string(link.Path) {
+			other := link.CloneVT()
+			other.Path = []byte(plain)
+			names, size = append(names, other), size+other.SizeVT()
+		}
 		if names, size = append(names, link), size+link.SizeVT(); len(names) > maxLinks || size > maxLinkBytes {
 			break // more than a case takes
 		}

@@ -494,7 +494,9 @@ type Coverage struct {
 	// It was made with --ignore-inode, which asks for less proof.
 	IgnoredInodes bool `protobuf:"varint,191,opt,name=ignored_inodes,json=ignoredInodes,proto3" json:"ignored_inodes,omitempty"`
 	// The names of the users and groups in its entries' ACLs, which hold only numbers.
-	AclAccounts   []*Account `protobuf:"bytes,192,rep,name=acl_accounts,json=aclAccounts,proto3" json:"acl_accounts,omitempty"`
+	AclAccounts []*Account `protobuf:"bytes,192,rep,name=acl_accounts,json=aclAccounts,proto3" json:"acl_accounts,omitempty"`
+	// Present even if there are none, except from clients up to 0.4.0.
+	Symlinks      *Symlinks `protobuf:"bytes,193,opt,name=symlinks,proto3" json:"symlinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,137 @@ func (x *Coverage) GetAclAccounts() []*Account {
 	return nil
 }
 
+func (x *Coverage) GetSymlinks() *Symlinks {
+	if x != nil {
+		return x.Symlinks
+	}
+	return nil
+}
+
+// Symlinks are those that led to a backup's named paths. Paths are absolute, with "/" between names and none at the end.
+type Symlinks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Links []*Symlink             `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// Some had no room. All of those led into the folder more_under.
+	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	MoreUnder     []byte `protobuf:"bytes,3,opt,name=more_under,json=moreUnder,proto3" json:"more_under,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Symlinks) Reset() {
+	*x = Symlinks{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Symlinks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Symlinks) ProtoMessage() {}
+
+func (x *Symlinks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Symlinks.ProtoReflect.Descriptor instead.
+func (*Symlinks) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Symlinks) GetLinks() []*Symlink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *Symlinks) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *Symlinks) GetMoreUnder() []byte {
+	if x != nil {
+		return x.MoreUnder
+	}
+	return nil
+}
+
+type Symlink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Where it led in the end, without symlinks.
+	Target []byte `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The backup has what it led to under this very path. Otherwise the path has no symlink but its last name.
+	Followed      bool `protobuf:"varint,3,opt,name=followed,proto3" json:"followed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Symlink) Reset() {
+	*x = Symlink{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Symlink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Symlink) ProtoMessage() {}
+
+func (x *Symlink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Symlink.ProtoReflect.Descriptor instead.
+func (*Symlink) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Symlink) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Symlink) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Symlink) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         bool                   `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -610,7 +743,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +755,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +768,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Account) GetGroup() bool {
@@ -671,7 +804,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +816,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +829,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mount) GetPoint() []byte {
@@ -765,7 +898,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x03\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -777,7 +910,17 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"moreMounts\x12\x15\n" +
 	"\x05rules\x18\xbe\x01 \x01(\rR\x05rules\x12&\n" +
 	"\x0eignored_inodes\x18\xbf\x01 \x01(\bR\rignoredInodes\x12:\n" +
-	"\facl_accounts\x18\xc0\x01 \x03(\v2\x16.lockvault.api.AccountR\vaclAccounts\"C\n" +
+	"\facl_accounts\x18\xc0\x01 \x03(\v2\x16.lockvault.api.AccountR\vaclAccounts\x124\n" +
+	"\bsymlinks\x18\xc1\x01 \x01(\v2\x17.lockvault.api.SymlinksR\bsymlinks\"k\n" +
+	"\bSymlinks\x12,\n" +
+	"\x05links\x18\x01 \x03(\v2\x16.lockvault.api.SymlinkR\x05links\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1d\n" +
+	"\n" +
+	"more_under\x18\x03 \x01(\fR\tmoreUnder\"Q\n" +
+	"\aSymlink\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\fR\x06target\x12\x1a\n" +
+	"\bfollowed\x18\x03 \x01(\bR\bfollowed\"C\n" +
 	"\aAccount\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\bR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -798,7 +941,7 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Span)(nil),     // 0: lockvault.api.Span
 	(*Backup)(nil),   // 1: lockvault.api.Backup
@@ -806,22 +949,26 @@ var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Hold)(nil),     // 3: lockvault.api.Hold
 	(*Manifest)(nil), // 4: lockvault.api.Manifest
 	(*Coverage)(nil), // 5: lockvault.api.Coverage
-	(*Account)(nil),  // 6: lockvault.api.Account
-	(*Mount)(nil),    // 7: lockvault.api.Mount
-	nil,              // 8: lockvault.api.Manifest.LabelsEntry
+	(*Symlinks)(nil), // 6: lockvault.api.Symlinks
+	(*Symlink)(nil),  // 7: lockvault.api.Symlink
+	(*Account)(nil),  // 8: lockvault.api.Account
+	(*Mount)(nil),    // 9: lockvault.api.Mount
+	nil,              // 10: lockvault.api.Manifest.LabelsEntry
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
-	3, // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
-	2, // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
-	8, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
-	5, // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	7, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	6, // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
+	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
+	10, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	5,  // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
+	9,  // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	8,  // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	6,  // 6: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	7,  // 7: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -835,7 +982,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -251,7 +251,10 @@ type Link struct {
 	// If set, it is no hard link, but where one of the paths led in a backup of this source. In that source's backups it counts as the path does.
 	Source string `protobuf:"bytes,130,opt,name=source,proto3" json:"source,omitempty"`
 	// For a hard link: 8 bytes of a hash of its first chunk, and 8 of the source in which it was seen. Releases up to 0.4.0 kept none.
-	Origin        []byte `protobuf:"bytes,171,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin []byte `protobuf:"bytes,171,opt,name=origin,proto3" json:"origin,omitempty"`
+	// If set with source, a backup was named through a symlink and saved the files under this path, in a folder with this inode.
+	// It only casts doubt, on that source's backups that have the same folder there and no record of their symlinks.
+	Inode         uint64 `protobuf:"varint,172,opt,name=inode,proto3" json:"inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +322,13 @@ func (x *Link) GetOrigin() []byte {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Link) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
 }
 
 // SealedNames is a Case with only links.
@@ -1697,13 +1707,14 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\fsealed_names\x18\x82\x01 \x03(\v2\x1a.lockvault.api.SealedNamesR\vsealedNames\x12\x19\n" +
 	"\aclosing\x18\x83\x01 \x01(\x03R\aclosing\x12\x17\n" +
 	"\x06opened\x18\xab\x01 \x01(\x03R\x06opened\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"|\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"\x93\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bmodified\x18\x03 \x01(\x03R\bmodified\x12\x17\n" +
 	"\x06source\x18\x82\x01 \x01(\tR\x06source\x12\x17\n" +
-	"\x06origin\x18\xab\x01 \x01(\fR\x06origin\"5\n" +
+	"\x06origin\x18\xab\x01 \x01(\fR\x06origin\x12\x15\n" +
+	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\"5\n" +
 	"\vSealedNames\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\";\n" +

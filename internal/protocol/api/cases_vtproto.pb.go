@@ -106,6 +106,7 @@ func (m *Link) CloneVT() *Link {
 	r.Size = m.Size
 	r.Modified = m.Modified
 	r.Source = m.Source
+	r.Inode = m.Inode
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -911,6 +912,13 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Inode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Origin) > 0 {
 		i -= len(m.Origin)
@@ -2352,6 +2360,9 @@ func (m *Link) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Inode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Inode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3633,6 +3644,25 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				m.Origin = []byte{}
 			}
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+			}
+			m.Inode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7674,6 +7704,25 @@ func (m *Link) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Origin = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+			}
+			m.Inode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,12 +21,13 @@ const maxTargetBytes = 4096
 type Layout struct {
 	// Its Top is the folder that the tree's root stands for, also in a backup of one file.
 	Origin
+	Detours
 	Tree *tree.Reader
 }
 
 // Layout reads what it needs of the backup's tree.
 func (m *Manifest) Layout(reader *tree.Reader) (Layout, error) {
-	l := Layout{m.Origin(), reader}
+	l := Layout{m.Origin(), m.Detours(), reader}
 	// A redacted copy may name a top that is implied.
 	recorded := int(m.GetCoverage().GetTopBytes())
 	if l.Top == "" || slices.ContainsFunc(l.Named, func(named string) bool { return named != l.Top }) || recorded >= len(m.Paths[slices.IndexFunc(m.Paths, isAbsolute)]) {
@@ -84,22 +85,28 @@ func (l Layout) Select(name string) (string, error) {
 	return CleanPath(name), nil
 }
 
-// Way is where a path would lead in a restore.
+// Way is where a path led on the source, as far as a backup shows.
 type Way struct {
-	// Places begin with the entry that the path names. Each further one is what the one before, a symlink, points to.
-	Places []string
-	// Beyond is set if symlinks lead to a path that the backup lacks. Another backup may have it.
-	Beyond string
+	// Places are the entries that the path names and, if those are symlinks, what they point to. Named leaves out the latter.
+	Places, Named []string
+	// Led holds the absolute paths of those that lie where the path, or a symlink in the tree, says.
+	Led []string
+	// Beyond holds the further paths to which symlinks lead. Another backup may have them.
+	Beyond []string
+	// Aliases are the paths under which this backup would have the same files, since it was named through a symlink.
+	Aliases []string
 }
 
 // Follow takes a path through the backup's symlinks. None is followed to a folder that it lies in.
-func (l Layout) Follow(name string) (Way, error) {
-	walk := &walker{l, maxSymlinks}
-	places, end, err := walk.follow(name)
-	way := Way{Places: places}
-	if end != name && tree.ValidPath(strings.TrimPrefix(end, "/")) && !slices.ContainsFunc(places, func(place string) bool { return l.Name(place) == end }) {
-		way.Beyond = end
+func (l Layout) Follow(name string) (way Way, err error) {
+	end, err := (&walker{l, maxSymlinks}).follow(name, &way)
+	if !slices.ContainsFunc(way.Places, func(place string) bool { return l.Name(place) == end }) {
+		way.Beyond = append(way.Beyond, end)
 	}
+	way.Beyond = slices.DeleteFunc(way.Beyond, func(path string) bool {
+		below := strings.TrimPrefix(path, "/")
+		return path == name || below == "" || !tree.ValidPath(below)
+	})
 	return way, err
 }
 
@@ -108,36 +115,75 @@ type walker struct {
 	symlinksLeft int
 }
 
-// follow also returns the path at which the way ends, or "" if it goes round or astray.
-func (w *walker) follow(name string) (places []string, end string, _ error) {
+// follow adds to a way, and returns the path at which it ends, or "" if it goes round or astray.
+func (w *walker) follow(name string, way *Way) (end string, _ error) {
 	for ; w.symlinksLeft > 0; w.symlinksLeft-- {
-		place, possible := w.Place(name)
-		if !possible {
-			return places, name, nil
-		}
-		at, entry, err := w.nearest(place)
+		link, err := w.look(name, way)
 		if err != nil {
-			return nil, "", err
+			return "", err
 		}
-		if at == place {
-			places = append(places, place)
+		if link == nil {
+			plain := w.Real(name)
+			target := w.through(plain)
+			if tree.Within(plain, target) {
+				return name, nil
+			}
+			name = target
+			continue
 		}
-		if entry.Kind != tree.Symlink {
-			return places, name, nil
-		}
-		if len(entry.Target) > maxTargetBytes {
+		if len(link.text) > maxTargetBytes {
 			break
 		}
-		link := w.Name(at)
-		if name, err = w.target(link, Slashed([]byte(entry.Target))); name == "" {
-			return places, "", err
+		if name, err = w.target(link.path, Slashed([]byte(link.text))); name == "" {
+			return "", err
 		}
-		name = path.Join(name, place[len(at):])
-		if name == "/" || name == "." || name == ".." || strings.HasPrefix(name, "../") || tree.Within(link, name) {
+		name = path.Join(name, link.rest)
+		if name == "/" || name == "." || name == ".." || strings.HasPrefix(name, "../") || tree.Within(link.path, name) ||
+			tree.Within(w.Real(link.path), w.through(w.Real(name))) {
 			break
 		}
 	}
-	return places, "", nil
+	return "", nil
+}
+
+// symlink is one of the tree's, with what is left of a path that has come to it.
+type symlink struct{ path, text, rest string }
+
+// look adds to a way the places that stand for a path, and returns a symlink that is at one or on the way to one.
+func (w *walker) look(name string, way *Way) (link *symlink, _ error) {
+	names, plain := []string{name}, w.Real(name)
+	if plain != name {
+		names, way.Beyond = append(names, plain), append(way.Beyond, plain)
+	}
+	aliases := slices.DeleteFunc(w.aliases(plain), func(alias string) bool { return alias == name })
+	way.Aliases = append(way.Aliases, aliases...)
+	for i, one := range append(names, aliases...) {
+		place, possible := w.Place(one)
+		if !possible {
+			continue
+		}
+		at, entry, err := w.nearest(place)
+		if err != nil {
+			return nil, err
+		}
+		if at == place {
+			if way.Places = append(way.Places, place); i > 0 {
+				way.Beyond = append(way.Beyond, plain)
+			} else if place != "" {
+				way.Led = append(way.Led, w.Name(place))
+			}
+		}
+		if entry.Kind == tree.Symlink && link == nil {
+			// An alias is never learnt as a name of the files: its symlink may lead elsewhere in another backup.
+			if link = (&symlink{w.Name(at), entry.Target, place[len(at):]}); i > 0 {
+				link.path = w.Real(link.path)
+			}
+		}
+	}
+	if way.Named == nil {
+		way.Named = slices.Clone(way.Places)
+	}
+	return link, nil
 }
 
 // target returns the path that a symlink points to, or "". A ".." climbs from where the names before it have led.
@@ -149,9 +195,12 @@ func (w *walker) target(link, text string) (name string, err error) {
 	for part := range strings.SplitSeq(text, "/") {
 		if part == ".." && descended {
 			w.symlinksLeft--
-			if _, name, err = w.follow(name); name == "" {
+			if name, err = w.follow(name, new(Way)); name == "" {
 				return "", err
 			}
+		}
+		if part == ".." {
+			name = cmp.Or(w.through(name), "/")
 		}
 		name, descended = path.Join(name, part), part != ".." && (descended || tree.ValidName(part))
 	}
@@ -180,4 +229,34 @@ func (l Layout) nearest(place string) (at string, entry *tree.Entry, err error) 
 		return "", nil, cmp.Or(err, vault.Errorf(vault.Damaged, "the backup's tree has no root"))
 	}
 	return folders[found], entry, nil
+}
+
+// Landmarks returns the inodes of the folders on the way to an absolute path, the deepest first, and then that of a named path at or under it.
+func (l Layout) Landmarks(name string) (inodes []uint64, err error) {
+	place, possible := l.Place(name)
+	if !possible {
+		return nil, nil
+	}
+	at, _, err := l.nearest(place)
+	if err != nil {
+		return nil, err
+	}
+	var places []string
+	for places = append(places, at); at != ""; places = append(places, at) {
+		at, _ = tree.Split(at)
+	}
+	folders := len(places)
+	if i := slices.IndexFunc(l.Named, func(named string) bool { return tree.Within("/"+named, name) }); i >= 0 {
+		places = append(places, l.Places([]string{"/" + l.Named[i]})...)
+	}
+	for i, place := range places {
+		entry, err := l.Entry(place)
+		if err != nil {
+			return nil, err
+		}
+		if entry != nil && !entry.Implied && entry.Inode != 0 && (entry.Kind == tree.Dir || i == folders) {
+			inodes = append(inodes, entry.Inode)
+		}
+	}
+	return inodes, nil
 }

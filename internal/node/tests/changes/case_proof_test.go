@@ -73,6 +73,12 @@ func TestACaseClosesOnlyOnceItsFileIsGoneByEveryWay(t *testing.T) {
 			c.backUp("weekly", ".")
 			c.Opened("DSR", c.at("current/patients/9"))
 		},
+		"a symlink that was named": func(c clinic) {
+			require.NoError(c, os.Symlink("records", c.at("current")))
+			c.backUp("s", "current")
+			c.backUp("s", ".")
+			c.Opened("DSR", c.at("records/patients/9"))
+		},
 		"a symlink at the end": func(c clinic) {
 			require.NoError(c, os.Symlink(c.at("records/patients/9"), c.at("etc/ana")))
 			c.backUp("s", ".")

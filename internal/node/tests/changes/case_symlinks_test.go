@@ -53,6 +53,29 @@ func TestACaseTakesWhatTheKernelFindsThroughSymlinks(t *testing.T) {
 	})
 }
 
+func TestACaseTakesWhatTheKernelFindsFromBackupsNamedThroughSymlinks(t *testing.T) {
+	const tries = 6
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		for seed := *nodetest.First; seed < *nodetest.First+tries**nodetest.Seeds; seed++ {
+			random, source := rand.New(rand.NewPCG(seed, 1)), fmt.Sprint("s", seed)
+			files := []string{"a/f", "a/x/f", "a/y/f", "b/f", "b/x/f", "b/y/f", "c/f", "c/x/f", "c/y/f"}
+			c := newClinic(o, files...)
+			named, target := tangle(c, random)
+			o.Save(client.Paths(named), client.BackupOptions{Source: source})
+			saved := slices.DeleteFunc(files, func(f string) bool { return !strings.HasPrefix(c.at(f)+"/", target+"/") })
+			path := saved[random.IntN(len(saved))]
+			if random.IntN(2) == 0 {
+				path = filepath.Dir(path)
+			}
+			_, err := o.OpenCase(o.Ctx, source, []string{c.at(path)}, []string{source}, time.Time{})
+			require.NoError(o, err, "seed %d", seed)
+			require.NoError(o, answer(o, source))
+			want := slices.DeleteFunc(saved, func(f string) bool { return strings.HasPrefix(f+"/", path+"/") })
+			require.ElementsMatch(o, want, c.kept(source), "seed %d: %s leads to %s, and the case is on %s", seed, named, target, path)
+		}
+	})
+}
+
 // tangle makes symlinks, none to a folder that it lies in, and returns a path through them and where that leads.
 func tangle(c clinic, random *rand.Rand) (path, target string) {
 	names := []string{"a", "b", "c", "x", "y", "f", "k", "l", "..", ".."}

@@ -3,7 +3,6 @@
 package changes_test
 
 import (
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -15,21 +14,6 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
-
-func TestKnownBug_L5_ACaseMissesABackupThatWasNamedThroughASymlink(t *testing.T) {
-	var left []string
-	nodetest.InOffice(t, func(o nodetest.Office) {
-		c := newClinic(o, "records/patients/9/chart", "records/other")
-		require.NoError(o, os.Symlink("records", c.at("current")))
-		c.backUp("s", "current")
-		c.backUp("s", ".")
-		o.Opened("DSR", c.at("records/patients/9"))
-		if answer(o, "DSR") == nil {
-			left = found(o, "chart", "s")
-		}
-	})
-	knowntest.Expect(t, len(left) == 0, "a case closes only once its file is gone")
-}
 
 func TestKnownBug_T3_ALockThatAPolicyOwesIsNotShown(t *testing.T) {
 	var shown bool
