@@ -9,6 +9,7 @@ import (
 // Placement returns the nodes of a cell that may take new shards, best first: live ones before the
 // rest and quick ones before slow, then spread over racks, then at random in proportion to free
 // space. One whose space is not known comes first, so that it becomes known. With no free, all are alike.
+// A live node that is leaving follows the other live ones, since its successor may not have started.
 func Placement(p Peers, free func(*Node) int64) []*Node { return placement(p, free, nil, nil) }
 
 // Replacement is Placement for shards that take the place of others. The holders that still had theirs come
@@ -19,6 +20,7 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 	type candidate struct {
 		node             *Node
 		condition        Condition
+		resort           int // 0 if it stays and is live, 1 if it is leaving, 2 if it is down
 		unproved, failed int // 0 or 1
 		crowd            int
 		draw             float64
@@ -26,10 +28,15 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 	members := p.Members()
 	all := make([]candidate, 0, len(members))
 	for _, node := range members {
-		if node.Leaving {
-			continue
-		}
 		one, known := candidate{node: node, condition: ConditionOf(p, node.NodeID())}, int64(1)
+		switch {
+		case node.Leaving && one.condition == Down:
+			continue
+		case node.Leaving:
+			one.resort = 1
+		case one.condition == Down:
+			one.resort = 2
+		}
 		if !slices.Contains(sound, node.Id) {
 			if one.unproved = 1; slices.Contains(former, node.Id) {
 				one.failed = 1
@@ -45,8 +52,8 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 	}
 	order := func(a, b candidate) int {
 		return cmp.Or(
-			cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition), cmp.Compare(a.crowd, b.crowd),
-			cmp.Compare(a.failed, b.failed), cmp.Compare(a.draw, b.draw),
+			cmp.Compare(a.resort, b.resort), cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition),
+			cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.failed, b.failed), cmp.Compare(a.draw, b.draw),
 		)
 	}
 	slices.SortFunc(all, order)

@@ -70,7 +70,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 		now, dying := s.usableNodes()
 		if !maps.Equal(now, usable) {
 			usable, since = now, time.Now()
-		} else if maps.Equal(now, clean) {
+		} else if maps.Equal(now, clean) && !slices.ContainsFunc(s.Peers.Members(), (*site.Node).GetLeaving) { // which may take shards yet
 			continue
 		}
 		isStranded := func(b *catalog.Backup) bool { return missingFrom(s.wrapIn(b), usable) > 0 }
