@@ -19,6 +19,5 @@ Refusing every marked answer under `--site` was rejected: a site that has only b
 **Tests.** `node/tests/olddisks/stale_test.go`.
 
 **Cost.** Up to two more calls for a marked answer. A change that the twin has decided and the restarted home has not heard of can make its listing exit 5 under `--site`, until the link mends.
-Under `--site`, a case that was opened since, with no backup or map change beside it, does not show the site to be old.
 
-**Attacked.** Lease renewals, timed-out uploads and the audit trail had been left out: [D24](bug-D24-running-restore-called-erased.md) and [D25](bug-D25-old-disks-called-tampering.md).
+**Attacked.** Lease renewals, timed-out uploads and the audit trail had been left out: [D24](bug-D24-running-restore-called-erased.md) and [D25](bug-D25-old-disks-called-tampering.md). So had cases: [T18](bug-T18-old-site-denied-a-case.md).

@@ -241,19 +241,33 @@ func backupsIn(reply answer) (ids [][]byte) {
 	return ids
 }
 
-// protectsOtherwise reports whether a current site's listing has later locks or other holds, which no count shows.
-func protectsOtherwise(reply, currentReply answer) bool {
-	ours, isListing := reply.(*api.ListReply)
-	if !isListing {
-		return false
+// protectsOtherwise reports whether a current site's answer has later locks, or other holds or cases, which no count shows.
+func protectsOtherwise(reply, current answer) bool {
+	switch ours := reply.(type) {
+	case *api.ListReply:
+		return listsOtherwise(ours, current.(*api.ListReply))
+	case *api.SourceHoldsReply:
+		return !slices.EqualFunc(ours.Holds, current.(*api.SourceHoldsReply).Holds, sameHold)
+	case *api.CasesInReply:
+		return !slices.Equal(ours.References, current.(*api.CasesInReply).References)
+	case *api.CasesReply:
+		return !slices.EqualFunc(ours.Cases, current.(*api.CasesReply).Cases, func(x, y *api.Case) bool {
+			return x.Reference == y.Reference && x.Closed == y.Closed
+		})
 	}
+	return false
+}
+
+func sameHold(x, y *api.Hold) bool { return x.Name == y.Name && x.Sources == y.Sources }
+
+func listsOtherwise(ours, theirs *api.ListReply) bool {
 	current := map[string]*api.Backup{}
-	for _, b := range currentReply.(*api.ListReply).Backups {
+	for _, b := range theirs.Backups {
 		current[string(b.Id)] = b
 	}
 	return slices.ContainsFunc(ours.Backups, func(b *api.Backup) bool {
 		now := current[string(b.Id)]
-		return now != nil && (now.LockedUntil > b.LockedUntil || !slices.EqualFunc(now.Holds, b.Holds, func(x, y *api.Hold) bool { return x.Name == y.Name }))
+		return now != nil && (now.LockedUntil > b.LockedUntil || !slices.EqualFunc(now.Holds, b.Holds, sameHold))
 	})
 }
 

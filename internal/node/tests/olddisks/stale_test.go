@@ -100,3 +100,44 @@ func TestR16_ASiteThatHasForgottenALockDoesNotListItsBackupAsUnlocked(t *testing
 		require.NoError(t, err)
 	})
 }
+
+func TestR16_ASiteThatHasForgottenACaseDoesNotDenyIt(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx := t.Context()
+		saved, err := s.Client("").Backup(ctx, nodetest.Text("patient"), client.BackupOptions{Source: "records"})
+		require.NoError(t, err)
+		restartCutOff(s, func() {
+			_, err := s.Client("").OpenCase(ctx, "R1", []string{"patient"}, []string{"records"}, time.Time{})
+			require.NoError(t, err)
+		})
+		questions := []func(*client.Client) (right bool, _ error){
+			func(c *client.Client) (bool, error) {
+				found, err := c.Case(ctx, "R1")
+				return found != nil, err
+			},
+			func(c *client.Client) (bool, error) {
+				for found, err := range c.Cases(ctx) {
+					return found != nil, err
+				}
+				return false, nil
+			},
+			func(c *client.Client) (bool, error) {
+				references, err := c.OpenCasesIn(ctx, saved.ID)
+				return len(references) == 1, err
+			},
+		}
+		for i, ask := range questions {
+			for _, c := range someClients(s) {
+				right, err := ask(c)
+				require.NoError(t, err, i)
+				require.True(t, right, i)
+			}
+			_, err := ask(s.Client("east"))
+			require.ErrorIs(t, err, client.Unavailable, i)
+		}
+		for _, c := range append(someClients(s), s.Client("east")) {
+			_, err := c.Case(ctx, "never opened")
+			require.ErrorIs(t, err, client.NotFound)
+		}
+	})
+}
