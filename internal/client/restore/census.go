@@ -51,7 +51,7 @@ func (s *stager) dropEarlier(folder *node, name string) error {
 // dropUnclaimed removes what an earlier try has left in a folder, and this one has not checked.
 func (s *stager) dropUnclaimed(folder *node) error {
 	for name := range folder.unclaimed {
-		if name == s.prefix { // the links are in use to the end
+		if name == s.prefix || name == s.prefix+noteSuffix { // the links and the note are in use to the end
 			continue
 		}
 		if err := s.dropEarlier(folder, name); err != nil {
@@ -65,6 +65,9 @@ func (s *stager) dropUnclaimed(folder *node) error {
 // out a user, a cleaner of old files, or a restore on another machine.
 func (j *job) checkStaged() error {
 	lacking := j.finished.Swap(0)
+	if !lacks(&j.staging, j.prefix+noteSuffix) {
+		lacking++
+	}
 	stagings := []handle{j.staging}
 	for _, v := range j.volumes {
 		stagings = append(stagings, v.staging)

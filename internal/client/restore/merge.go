@@ -54,7 +54,7 @@ func (j *job) mergeRound() error {
 }
 
 func (j *job) merge(m *merged) error {
-	names, err := m.from.names()
+	names, err := j.unplaced(m.from)
 	if err != nil {
 		return err
 	}

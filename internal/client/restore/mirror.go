@@ -108,7 +108,7 @@ func (j *job) walk(m *mirror, visit func(*tree.Entry, twin) error) error {
 	}()
 	for e, err := range j.snapshot.Entries(j.selection, true) {
 		var t twin
-		if errors.Is(err, snapshot.ErrGap) && m.left == nil {
+		if errors.Is(err, snapshot.ErrGap) && m.left == nil || err == nil && j.placed.Contains(e.Path) {
 			continue
 		}
 		if err == nil {

@@ -1,113 +1,195 @@
 package restore
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
-// Before its first rename into an empty destination, a restore leaves a note in the staging. A
-// later try that finds it renames the rest, and touches nothing that is in place.
+// Before its first rename into an empty destination, a restore leaves a note in the staging. A later try
+// that finds it touches nothing that is in place. It checks and completes the rest, as any resume does.
 
 const (
-	noteVersion = 1
+	noteVersion = 2
 	noteSuffix  = ".whole"
+	// maxNoteBytes bounds what is read of one. It fits millions of names.
+	maxNoteBytes = 128 << 20
 )
 
 var errEarlierTry = errors.New("in an earlier try of this restore")
 
-// note says that the staging was whole and on the disk, and what the restore has to report.
+// note is what a try had to report. The paths that it was about to rename follow it, each with a zero byte after it.
 type note struct {
-	Version                                        uint8
-	Names                                          [sha256.Size]byte // see digest
-	Files, Bytes, Missed, Torn, Owners, Attributes uint64
+	Version                                  uint8
+	Files, Bytes, Missed, Owners, Attributes uint64
 }
 
-// digest stands for a set of names, in any order.
-func digest(names []string) (sum [sha256.Size]byte) {
-	for _, name := range names {
-		one := sha256.Sum256([]byte(name))
-		subtle.XORBytes(sum[:], sum[:], one[:])
-	}
-	return sum
-}
-
-// unplaced lists the entries that are still to be renamed into an empty destination.
-func (d *destination) unplaced(staging handle) ([]string, error) {
-	names, err := staging.names()
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, d.prefix) || slices.Contains(d.ofVolume, name) }), err
+// unplaced lists the entries of a staged folder, without the restore's own.
+func (d *destination) unplaced(staged handle) ([]string, error) {
+	names, err := staged.names()
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, d.prefix) }), err
 }
 
 // writeNote does not fail: without a note, a kill only makes the next try need Overwrite.
-func (j *job) writeNote(names []string) {
+func (j *job) writeNote() {
 	r := &j.result
-	raw, _ := binary.Append(nil, binary.BigEndian, note{
-		noteVersion, digest(names), r.Files, r.Bytes, r.Missed, r.Torn, r.Owners.Count, r.Attributes.Count,
-	})
-	if file, err := j.staging.createFile(j.prefix+noteSuffix, false); err == nil {
-		_ = file.writeAt(raw, 0)
-		_ = file.close()
+	raw, _ := binary.Append(nil, binary.BigEndian, note{noteVersion, r.Files, r.Bytes, r.Missed, r.Owners.Count, r.Attributes.Count})
+	for _, path := range j.toRename(j.staging, j.root, "", slices.Clone(j.placed)) {
+		raw = append(append(raw, path...), 0)
+	}
+	name := j.prefix + noteSuffix
+	if file, err := j.staging.createFile(name+".new", false); err == nil {
+		if errors.Join(file.writeAt(raw, 0), file.close()) == nil {
+			_ = j.staging.rename(name+".new", j.staging, name)
+		}
 	}
 }
 
-// findNote returns an earlier try's note, if the destination holds just what that try has placed.
-func (d *destination) findNote(present []string) *note {
-	if found, err := d.root.stat(d.name); err != nil || !found.private() {
-		return nil
+// toRename adds the paths of what is staged for a folder of an empty destination, and for the volumes and their own folders in it.
+func (j *job) toRename(staged, present handle, path string, paths []string) []string {
+	names, _ := j.unplaced(staged)
+	for _, name := range names {
+		below := tree.Join(path, name)
+		folder, err := present.openFolder(name)
+		if err != nil {
+			paths = append(paths, below)
+			continue
+		}
+		if v := j.volumes[below]; v != nil {
+			paths = j.toRename(v.staging, folder, below, paths)
+		} else if from, err := staged.openFolder(name); err == nil {
+			paths = j.toRename(from, folder, below, paths)
+			_ = from.close()
+		}
+		_ = folder.close()
 	}
-	staging, err := d.root.openFolder(d.name)
-	if err != nil {
-		return nil
+	return paths
+}
+
+// findPlaced sets placed, if the destination would be empty but for what an earlier try has renamed into it.
+func (d *destination) findPlaced() {
+	staging := d.stagingIn(d.root)
+	if staging == nil {
+		return
 	}
 	defer func() { _ = staging.close() }()
+	f := &finder{destination: d}
+	if f.noted = d.readNote(*staging); f.search(d.root, d.before, staging, "", false) {
+		slices.SortFunc(f.found, tree.Compare)
+		d.placed = f.found
+	}
+}
+
+// stagingIn opens this restore's staging in a folder, if it has one.
+func (d *destination) stagingIn(folder handle) *handle {
+	if found, err := folder.stat(d.name); err == nil && found.private() {
+		if staging, err := folder.openFolder(d.name); err == nil {
+			return &staging
+		}
+	}
+	return nil
+}
+
+// readNote sets earlier, and returns the paths in order.
+func (d *destination) readNote(staging handle) []string {
+	found, err := staging.stat(d.prefix + noteSuffix)
+	if err != nil || found.size > maxNoteBytes {
+		return nil
+	}
 	file, err := staging.openFile(d.prefix + noteSuffix)
 	if err != nil {
 		return nil
 	}
 	defer func() { _ = file.close() }()
-	found, raw := new(note), make([]byte, binary.Size(note{}))
+	raw := make([]byte, found.size)
 	if !file.readAt(raw, 0) {
 		return nil
 	}
-	_, _ = binary.Decode(raw, binary.BigEndian, found) // raw has its size
-	rest, err := d.unplaced(staging)
-	if err != nil || found.Version != noteVersion || found.Names != digest(append(rest, slices.DeleteFunc(slices.Clone(present), d.apartFromFilling)...)) {
+	size, err := binary.Decode(raw, binary.BigEndian, &d.earlier)
+	if err != nil || d.earlier.Version != noteVersion {
 		return nil
 	}
-	return found
+	paths := strings.Split(string(raw[size:]), "\x00")
+	return slices.SortedFunc(slices.Values(paths[:len(paths)-1]), tree.Compare)
 }
 
-// dropNote comes before any change to an earlier try's staging.
+// finder goes through a destination for the paths of a note.
+type finder struct {
+	*destination
+	noted []string
+	found snapshot.Selection
+}
+
+// search reports whether a folder holds nobody else's files. staged may be nil. One of a volume's own folders may hold anything.
+func (f *finder) search(folder handle, of status, staged *handle, path string, ofVolume bool) bool {
+	names, err := folder.names()
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool {
+		below := tree.Join(path, name)
+		switch at, noted := slices.BinarySearchFunc(f.noted, below, tree.Compare); {
+		case noted && lacks(staged, name):
+			f.found = append(f.found, below)
+			return false
+		case !noted && at < len(f.noted) && tree.Within(f.noted[at], below):
+			return !f.searchBelow(folder, of, staged, below, ofVolume || isSystemFolder(name))
+		}
+		return !ofVolume && !isBlank(folder, of, []string{name})
+	})
+}
+
+func (f *finder) searchBelow(in handle, parent status, stagedAbove *handle, path string, ofVolume bool) bool {
+	_, name := tree.Split(path)
+	found, err := in.stat(name)
+	if err != nil || !ofVolume && !found.startsVolume(parent) {
+		return false
+	}
+	folder, err := in.openFolder(name)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = folder.close() }()
+	staged := f.stagingIn(folder)
+	if staged == nil && stagedAbove != nil {
+		if below, err := stagedAbove.openFolder(name); err == nil {
+			staged = &below
+		}
+	}
+	if staged != nil {
+		defer func() { _ = staged.close() }()
+	}
+	return f.search(folder, found, staged, path, ofVolume)
+}
+
+func lacks(folder *handle, name string) bool {
+	if folder == nil {
+		return true
+	}
+	_, err := folder.stat(name)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// dropNote comes before a try that has nothing in place changes the staging.
 func (d *destination) dropNote() error {
-	if _, err := d.staging.stat(d.prefix + noteSuffix); err != nil {
+	if lacks(&d.staging, d.prefix+noteSuffix) {
 		return nil
 	}
 	return errors.Join(d.staging.unlink(d.prefix+noteSuffix), d.staging.sync())
 }
 
-// recall stands in for staging, when an earlier try has done that.
-func (j *job) recall() error {
-	n := j.whole
-	j.result = Result{
-		Files: n.Files, Bytes: n.Bytes, ReusedBytes: n.Bytes, Missed: n.Missed, Torn: n.Torn,
-		Owners: Shortfall{Count: n.Owners, Why: errEarlierTry}, Attributes: Shortfall{Count: n.Attributes, Why: errEarlierTry},
+// recall adds to the result what an earlier try fell short of, which may lie in what it has placed.
+func (j *job) recall() {
+	r, n := &j.result, &j.earlier
+	if n.Missed > r.Missed {
+		r.Files, r.Bytes, r.ReusedBytes, r.Missed = n.Files, n.Bytes, min(r.ReusedBytes, n.Bytes), n.Missed
+		j.firstCause = errors.New("what an earlier try of this restore left out")
 	}
-	j.firstCause = errors.New("what an earlier try of this restore left out")
-	for e, err := range j.snapshot.Entries(j.selection, true) {
-		switch {
-		case errors.Is(err, snapshot.ErrGap):
-		case err != nil:
-			return err
-		case e.Path != "":
-			return nil
-		default:
-			j.remember(e)
+	for shortfall, count := range map[*Shortfall]uint64{&r.Owners: n.Owners, &r.Attributes: n.Attributes} {
+		if count > shortfall.Count {
+			*shortfall = Shortfall{Count: count, Why: errEarlierTry}
 		}
 	}
-	return nil
 }

@@ -60,14 +60,25 @@ func TestARestoreKilledDuringItsRenamesIsFinishedByTheSameCall(t *testing.T) {
 	require.NoError(t, os.RemoveAll(placed(emptied)[0]))
 	finishes(emptied, client.RestoreOptions{})
 
-	for _, change := range []func(in string) error{
-		func(in string) error { return os.RemoveAll(placed(in)[0]) },
-		func(in string) error { return os.WriteFile(in+"/mine", nil, 0o600) },
+	removed := image(images[1])
+	require.NoError(t, os.RemoveAll(placed(removed)[0]))
+	finishes(removed, client.RestoreOptions{})
+
+	foreign := image(images[1])
+	require.NoError(t, os.WriteFile(foreign+"/mine", nil, 0o600))
+	_, err = c.Restore(t.Context(), id, foreign, client.RestoreOptions{})
+	require.ErrorContains(t, err, "not empty")
+
+	for name, disturb := range map[string]func(file string) error{
+		"removed":            os.Remove,
+		"its folder removed": func(file string) error { return os.RemoveAll(filepath.Dir(file)) },
+		"overwritten":        func(file string) error { return os.WriteFile(file, []byte("?"), 0o600) },
+		"given company":      func(file string) error { return os.WriteFile(file+".foreign", nil, 0o600) },
 	} {
-		changed := image(images[1])
-		require.NoError(t, change(changed))
-		_, err = c.Restore(t.Context(), id, changed, client.RestoreOptions{})
-		require.ErrorContains(t, err, "not empty")
+		disturbed := image(images[0])
+		staged, _ := filepath.Glob(disturbed + "/" + tree.StagingMark + "*/*/f")
+		require.NoError(t, disturb(staged[0]), name)
+		finishes(disturbed, client.RestoreOptions{})
 	}
 
 	edited := image(images[1])
@@ -78,4 +89,43 @@ func TestARestoreKilledDuringItsRenamesIsFinishedByTheSameCall(t *testing.T) {
 	kept, err := os.ReadFile(file)
 	require.NoError(t, err)
 	require.Equal(t, "new work", string(kept), "nothing is replaced without Overwrite")
+}
+
+func TestARestoreKilledDuringItsRenamesIntoNewVolumesIsFinishedByTheSameCall(t *testing.T) {
+	g := newGateways(t)
+	linked := g.file("a", []byte("a"))
+	linked.Linked = true
+	second := linked
+	second.Path = "z"
+	id := g.save(linked, second, folder("home", 0o711), folder("home/ana", 0o700), g.file("home/ana/f", []byte("f")), g.file("home/g", []byte("g")),
+		folder("home/db", 0o750), g.file("home/db/h", []byte("h")), folder("lost+found", 0o700), g.file("lost+found/x", []byte("x")))
+	newVolumes := func() string {
+		dest := t.TempDir()
+		mountSmall(t, dest+"/home")
+		mountSmall(t, dest+"/home/db")
+		require.NoError(t, os.Mkdir(dest+"/lost+found", 0o700))
+		return dest
+	}
+	var images []string
+	defer func(was func()) { *restore.AfterRename = was }(*restore.AfterRename)
+	finish := func(dest string, imaged bool) (files uint64) {
+		*restore.AfterRename = func() {
+			if imaged {
+				images = append(images, newVolumes())
+				require.NoError(t, exec.CommandContext(t.Context(), "/bin/cp", "-a", dest+"/.", images[len(images)-1]).Run())
+			}
+		}
+		result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+		require.NoError(t, err)
+		return result.Files
+	}
+	dest := newVolumes()
+	whole := finish(dest, true)
+	require.Len(t, images, 6)
+	for i := 0; i < len(images); i++ { // the first resume is killed too
+		require.Equal(t, whole, finish(images[i], i == 0))
+		require.Equal(t, contents(t, dest), contents(t, images[i]))
+		require.Equal(t, statOf(t, images[i]+"/a").Ino, statOf(t, images[i]+"/z").Ino)
+		require.EqualValues(t, 0o750, statOf(t, images[i]+"/home/db").Mode&0o777)
+	}
 }

@@ -132,12 +132,7 @@ func (s *surveyor) findStaged(e *tree.Entry, staged *mirror, present *level) {
 		}
 		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.staged, staged: true})
 	case e.Kind == tree.Dir && e.Path != "" && s.merging && present.folder != nil && present.found.startsVolume(present.parent.found):
-		staged.at.folder = nil // it only marks the place
-		if found, err := present.folder.stat(s.name); err == nil && found.private() {
-			if staging, err := present.folder.openFolder(s.name); err == nil {
-				staged.at.folder = &staging
-			}
-		}
+		staged.at.folder = s.stagingIn(*present.folder) // the other only marks the place
 	}
 }
 
