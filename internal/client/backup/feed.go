@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"io"
-	"os"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -101,7 +100,7 @@ func (p *pipeline) stream() error {
 	root, now := source.ImpliedFolder(""), time.Now()
 	p.add(step{node: &root})
 	n := &source.Node{Entry: tree.Entry{Path: p.StreamName, Kind: tree.File, Mode: 0o600, ModTime: now, ChangeTime: now}}
-	n.UID, n.GID = uint32(max(os.Getuid(), 0)), uint32(max(os.Getgid(), 0))
+	n.Own()
 	old := p.parent.find(n.Path)
 	before, f := p.parent.earlier(p.ctx, old), &file{streamed: true}
 	defer before.close()

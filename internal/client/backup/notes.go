@@ -92,6 +92,8 @@ func (r *run) record(n *source.Node) error {
 		saved.ChangeTime = tree.Unproved
 	case n.Kind == tree.Dir && n.StartsMount():
 		saved.ChangeTime = tree.MountPoint
+	case n.Kind == tree.Dir && (n.XattrErr != nil || n.Err != nil):
+		saved.ChangeTime = tree.LacksAttributes
 	}
 	n.Torn = r.joinLinks(&saved.Entry, n)
 	if note := r.counts.Count(r.Tree, n); note.Kind == Vanished && r.review != nil {

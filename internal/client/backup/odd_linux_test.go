@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/user"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -330,4 +331,19 @@ func TestKnownBug_C43_OneOfThousandsOfMountsIsMissingAfterAStream(t *testing.T) 
 	require.NoError(t, err)
 	unmountLast()
 	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, dir)) == 1, "a missing mount is named")
+}
+
+func TestAStreamHasItsOwnersNames(t *testing.T) {
+	g := newGateway(t, 1024)
+	_, err := g.stream(t.Context(), strings.NewReader("a dump"))
+	require.NoError(t, err)
+	me, err := user.LookupId(fmt.Sprint(os.Getuid()))
+	if err != nil {
+		t.Skip("this user has no name")
+	}
+	var names []string
+	for _, e := range g.entries() {
+		names = append(names, e.User)
+	}
+	require.Contains(t, names, me.Username)
 }

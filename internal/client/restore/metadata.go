@@ -50,7 +50,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 			refused = err
 		}
 	}
-	if !fresh && e.Kind == tree.Dir {
+	if !fresh && e.Kind == tree.Dir && !j.lacksAttributes(e) {
 		keep(t.self.removeXattrs(func(name string) bool { return xattrIndex(e, name) < 0 }))
 	}
 	keep(t.setModTime(e.ModTime))
@@ -102,9 +102,13 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *handle) bool {
 	}
 	names, err := self.xattrNames()
 	xattrs, _ := j.owners.xattrs(e)
-	lacksSome := j.snapshot.Backup.Incomplete && e.Kind == tree.File && e.ChangeTime.Equal(tree.LacksAttributes)
-	return err == nil && (lacksSome || !hasOthers(names, e)) &&
+	return err == nil && (j.lacksAttributes(e) || !hasOthers(names, e)) &&
 		!slices.ContainsFunc(xattrs, func(x tree.Xattr) bool { return !self.hasXattr(x) })
+}
+
+// lacksAttributes reports whether the backup could not save all of an entry's. Those that it lacks are then left as they are.
+func (j *job) lacksAttributes(e *tree.Entry) bool {
+	return j.snapshot.Backup.Incomplete && e.ChangeTime.Equal(tree.LacksAttributes)
 }
 
 // hasOthers reports whether some of the attributes with these names are not the entry's.

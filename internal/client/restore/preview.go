@@ -107,6 +107,11 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 		j.result.ReusedBytes += uint64(e.Size)
 	}
 	action := j.actionAt(e, t, opened)
+	if action == Adjusted && folder != nil {
+		if spared, err := j.sparesFolder(e, t.status, opened); spared || err != nil {
+			return nil, err
+		}
+	}
 	if replaces && folder == nil && !t.isDir() {
 		key, linked, err := j.snapshot.LinkKey(e)
 		if err != nil {

@@ -68,6 +68,28 @@ func (r *reach) spares(path string, isFolder bool) bool {
 	return r.scope != nil && (r.scope.Spares(path, isFolder) || r.folding && r.folded.Spares(Fold(path), isFolder))
 }
 
+// sparesFolder reports whether a folder that stands at an entry's path keeps its own metadata. A backup has an entry, without
+// attributes, for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
+func (j *job) sparesFolder(e *tree.Entry, found status, self *handle) (bool, error) {
+	if !j.Overwrite || !j.reach.spares(e.Path, true) {
+		return false, nil
+	}
+	leftOut := slices.ContainsFunc(j.snapshot.Manifest.GetCoverage().GetLeftOut(), func(path []byte) bool { return string(path) == e.Path })
+	if found.mounted && e.Path != "" && leftOut && j.snapshot.Backup.Incomplete && !e.ChangeTime.Equal(tree.MountPoint) {
+		return true, nil
+	}
+	if j.sameMetadata(e, found, self) {
+		return false, nil
+	}
+	// A record that was cut short names folders that were read too. Those have contents.
+	for below, err := range j.snapshot.Entries(snapshot.Selection{e.Path}, false) {
+		if err != nil || below.Path != e.Path {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // noteFolding takes a folder's names, before spares is asked about them.
 func (r *reach) noteFolding(in handle, names []string) {
 	r.folding = r.folding || r.scope != nil && foldsCase(in, names)

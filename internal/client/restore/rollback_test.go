@@ -321,3 +321,52 @@ func TestOwnersGoByNameUnlessTheirOwnAccountsComeBack(t *testing.T) {
 		require.True(t, statOf(t, dest+"/moved").Uid == 54321 || result.Owners.Count == 1)
 	}
 }
+
+func TestARollbackLeavesTheMetadataOfAFolderThatTheBackupDidNotRead(t *testing.T) {
+	for name, live := range map[string]func(t *testing.T, path string) []tree.Entry{
+		"unread": func(t *testing.T, path string) []tree.Entry { require.NoError(t, os.Mkdir(path, 0o700)); return nil },
+		"a mount that was missing": func(t *testing.T, path string) []tree.Entry {
+			mountSmall(t, path)
+			return []tree.Entry{folder("hr/stray", 0o755)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, dest := newGateways(t), t.TempDir()
+			g.madeOf("/share").LeftOut = raw("hr", "many")
+			g.incomplete.Store(true)
+			id := g.save(append(live(t, dest+"/hr"), folder("hr", 0o755), folder("many", 0o750), g.file("many/read", nil))...)
+			write(t, dest, map[string]string{"hr/pay": "pay", "many/read": ""})
+			require.NoError(t, os.Chmod(dest+"/hr", 0o710))
+			hasAttribute := unix.Setxattr(dest+"/hr", "user.mine", []byte("1"), 0) == nil
+			foretold := map[string]client.Action{}
+			_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{
+				Delete: true, DryRun: true, Changed: func(action client.Action, path string) { foretold[path] = action },
+			})
+			require.NoError(t, err)
+			require.NotEqual(t, client.Adjusted, foretold["hr"])
+			require.Equal(t, client.Adjusted, foretold["many"])
+			_, err = g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
+			require.NoError(t, err)
+			require.EqualValues(t, 0o710, statOf(t, dest+"/hr").Mode&0o7777)
+			require.EqualValues(t, 0o750, statOf(t, dest+"/many").Mode&0o7777, "it only stands for what was left out in it")
+			if _, err = unix.Getxattr(dest+"/hr", "user.mine", nil); hasAttribute {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestARollbackLeavesAFoldersAttributesThatTheBackupCouldNotRead(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.incomplete.Store(true)
+	lacking := folder("d", 0o750)
+	lacking.ChangeTime = tree.LacksAttributes
+	write(t, dest, map[string]string{"d/f": ""})
+	if unix.Setxattr(dest+"/d", "user.mine", []byte("1"), 0) != nil {
+		t.Skip("this file system has no attributes")
+	}
+	_, err := g.rollBack(t, g.save(lacking, g.file("d/f", nil)), dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	_, err = unix.Getxattr(dest+"/d", "user.mine", nil)
+	require.NoError(t, err)
+}

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,23 @@ func TestAnArchiveThatIsCutShortNeverReadsAsWhole(t *testing.T) {
 		}
 		require.NotErrorIs(t, err, io.EOF, "files of %d bytes", size)
 	}
+}
+
+func TestAnArchiveOfSomePathsHasTheFoldersThatLeadToThem(t *testing.T) {
+	g := newGateways(t)
+	id := g.save(folder("ana", 0o700), g.file("ana/a", nil), g.file("ana/b", nil), g.file("ana/c", nil))
+	var out bytes.Buffer
+	require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{Paths: []string{"ana/a", "ana/c"}}, nil))
+	var names []string
+	for archive := tar.NewReader(&out); ; {
+		header, err := archive.Next()
+		if err != nil {
+			require.ErrorIs(t, err, io.EOF)
+			break
+		}
+		if names = append(names, path.Clean(header.Name)); header.Typeflag == tar.TypeDir {
+			require.EqualValues(t, 0o700, header.Mode)
+		}
+	}
+	require.Equal(t, []string{"ana", "ana/a", "ana/c"}, names)
 }

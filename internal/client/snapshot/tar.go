@@ -39,14 +39,15 @@ var tarKeyEscapes = strings.NewReplacer("%", "%25", "=", "%3D")
 // tarFailure reaches to where a header should stand, and makes tar fail. It would take a missing end marker for the end.
 var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archive is incomplete.")
 
-// WriteTar writes the selection as a POSIX (pax) archive. The archive gets its end
+// WriteTar writes the selection, and the folders that lead to it, as a POSIX (pax) archive. The archive gets its end
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
 	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress}
 	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
-	err := s.Stream(s.withHardLinks(s.Entries(selection, false)), func(e *tree.Entry, content io.Reader) error {
-		if e.Implied && e.Path == "" {
+	err := s.Stream(s.withHardLinks(s.Entries(selection, true)), func(e *tree.Entry, content io.Reader) error {
+		// The top would give its metadata to the folder in which the archive is unpacked.
+		if chosen := selection.Contains(e.Path); e.Path == "" && (e.Implied || !chosen) || e.Implied && !chosen {
 			return nil
 		}
 		if err := w.begin(e); err != nil {

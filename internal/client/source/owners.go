@@ -1,6 +1,7 @@
 package source
 
 import (
+	"os"
 	"os/user"
 	"runtime"
 	"strconv"
@@ -35,6 +36,14 @@ func (o *owners) name(n, neighbour *Node) {
 	}
 	n.User, n.Group = o.nameOf(account{false, n.UID}), o.nameOf(account{true, n.GID})
 }
+
+// Own gives a node this process's user and group, by number and name.
+func (n *Node) Own() {
+	n.UID, n.GID = uint32(max(os.Getuid(), 0)), uint32(max(os.Getgid(), 0))
+	processOwners.name(n, nil)
+}
+
+var processOwners owners
 
 // nameOf returns "" for an account that has none.
 func (o *owners) nameOf(a account) string {

@@ -110,7 +110,7 @@ type LinkKey struct {
 
 // Change times that stand in for an entry's own. No later backup takes such a file as unchanged.
 var (
-	// LacksAttributes is that of a file which is saved without some of them. Releases up to 0.4.0 gave it to the next kind too.
+	// LacksAttributes is that of a file or folder which is saved without some of them. Releases up to 0.4.0 gave it to the next kind too.
 	LacksAttributes = time.Unix(0, 0)
 	// Unproved is that of a file which may have changed while its stamps did not.
 	Unproved = time.Unix(0, 1)
