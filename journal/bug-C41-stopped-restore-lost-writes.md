@@ -1,6 +1,6 @@
 # C41: A stopped restore lost what programs had written
 
-Partly fixed. What was changed or is open for writing stays and is named; a later write into a folder that was taken back is still lost.
+Partly fixed. What was changed or is open for writing stays and is named, and a later write into a folder that was taken back fails; one to an open file is still lost if no call shows its writer, as on another machine.
 
 **How it showed.** A restore placed a file or a folder, a program wrote to it, and Ctrl-C, an outage or a full disk had the restore take it back. The resume, or the removal of the hidden folder, then dropped the writes in silence. Release 0.4.0 took nothing back under `--overwrite`.
 Also, if taking back failed, the hidden folder could be removed with the user's old file in it.
@@ -14,8 +14,12 @@ If the backup is gone, it goes all the same, and is named. Any failure to put an
 
 **Cost.** One more `stat` of each restored entry, and 8 bytes for each that is renamed. A folder stays whole for one changed file, and a later erasure does not reach it.
 
-**Still open.** A program may hold a folder that is taken back, as its working folder, and write there later. No call shows that, and the write lands in the hidden folder: `TestKnownBug_C41_AProgramWritesLaterIntoAFolderThatWasTakenBack`.
-The same goes for an open file where no lease tells of it: on a share, on FUSE, or outside Linux. An edit that puts back both size and time is missed too.
+**Later writes.** A program may hold a folder that is taken back, as its working folder, and no call shows that. Its writes landed in the hidden folder, and the resume dropped them.
+Now the files move into new folders and the old ones are removed (`restore/rehouse.go`), so such a write fails. One that comes first makes the removal fail, and the folder returns to `DEST` with it, in folders that only the restoring user may enter.
+That costs a rename for each file. On a share or FUSE, where no lease tells of a writer, Linux's lists of open files are read once (`restore/writers_linux.go`).
+
+**Still open.** A writer on another machine, outside Linux, or that those lists do not show. A descriptor cannot be revoked, and its write lands in the staged file: `TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack`.
+A resume could set aside each staged file that differs, but cannot tell those from the ones that a power cut has torn. An edit that puts back both size and time is missed too.
 
 **Not taken.** Taking nothing back unless the backup is gone. A restore that is cut off cannot know that, and would leave erased files in place.
 

@@ -1,3 +1,3 @@
 package restore
 
-var AfterRename, BeforeTakingBack = &afterRename, &beforeTakingBack
+var AfterRename, BeforeTakingBack, BeforeRemovingFolder = &afterRename, &beforeTakingBack, &beforeRemovingFolder

@@ -137,7 +137,7 @@ func (j *job) replace(m *merged, name, path string) error {
 
 // readyToMove looks over a staged entry, which may take long, and then makes sure of the lease.
 func (j *job) readyToMove(m *merged, name string) (moved, error) {
-	appearance, _ := j.appearance(m.from, name, false) // what cannot be looked at counts as changed
+	appearance, _ := j.appearance(m.from, name, nil) // what cannot be looked at counts as changed
 	return moved{name: name, appearance: appearance}, j.snapshot.EnsureLease()
 }
 

@@ -28,35 +28,40 @@ const (
 var lookSeed = maphash.MakeSeed()
 
 // appearance hashes the names, sizes, times, modes and owners of an entry and all under it. A rename changes none of
-// them. A write does: it replaces the backup's time with the present. With idle, a file that is open for writing is an error.
-func (j *job) appearance(in handle, name string, idle bool) (uint64, error) {
+// them. A write does: it replaces the backup's time with the present. With open, a file that is open for writing is an error.
+func (j *job) appearance(in handle, name string, open *writers) (uint64, error) {
 	found, err := in.stat(name)
-	if err != nil {
+	var below uint64
+	switch {
+	case err != nil:
 		return 0, err
+	case found.mounted:
+		return 0, errMounted
+	case found.isDir():
+		below, err = j.appearanceBelow(in, name, found, open)
+	case open != nil && found.kind == tree.File && open.has(in, name):
+		return 0, errBeingWritten
 	}
+	return hashLook(name, found, below), err
+}
+
+func hashLook(name string, found status, below uint64) uint64 {
 	look := struct {
 		name           string
 		kind           tree.Kind
 		mode, uid, gid uint32
 		size, modified int64
 		below          uint64
-	}{name: name, kind: found.kind, mode: found.mode, uid: found.uid, gid: found.gid}
-	switch {
-	case found.mounted:
-		return 0, errMounted
-	case found.isDir():
-		look.below, err = j.appearanceBelow(in, name, found, idle)
-	case idle && found.kind == tree.File && in.hasWriter(name):
-		return 0, errBeingWritten
-	default:
+	}{name: name, kind: found.kind, mode: found.mode, uid: found.uid, gid: found.gid, below: below}
+	if !found.isDir() {
 		look.size, look.modified = found.size, found.modified.UnixNano()
 	}
-	return maphash.Comparable(lookSeed, look), err
+	return maphash.Comparable(lookSeed, look)
 }
 
 var errBeingWritten = errors.New("it is open for writing")
 
-func (j *job) appearanceBelow(in handle, name string, found status, idle bool) (sum uint64, err error) {
+func (j *job) appearanceBelow(in handle, name string, found status, open *writers) (sum uint64, err error) {
 	folder, leave, err := j.look(in, name, found)
 	if err != nil {
 		return 0, err
@@ -65,18 +70,18 @@ func (j *job) appearanceBelow(in handle, name string, found status, idle bool) (
 	names, err := folder.names()
 	for i := 0; err == nil && i < len(names); i++ {
 		var one uint64
-		one, err = j.appearance(folder, names[i], idle)
+		one, err = j.appearance(folder, names[i], open)
 		sum += one
 	}
 	return sum, err
 }
 
 // isChanged reports whether a moved entry is in a folder, and not known to be and to stay as it was staged.
-func (j *job) isChanged(in handle, step moved) bool {
+func (u *undoing) isChanged(in handle, step moved) bool {
 	if _, err := in.stat(step.name); errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
-	now, err := j.appearance(in, step.name, true)
+	now, err := u.appearance(in, step.name, &u.writers)
 	return err != nil || now != step.appearance
 }
 
@@ -86,6 +91,7 @@ type undoing struct {
 	gone    bool // the backup is
 	changed []string
 	count   int // of those, named or not
+	writers writers
 }
 
 // undoAfter undoes a merge, and returns why with what it could not or would not take back.
@@ -144,18 +150,27 @@ func (u *undoing) undoMove(in *merged, step moved) error {
 		u.noteChanged(in, step.name)
 	}
 	beforeTakingBack()
-	if err := u.takeBack(in, step); err != nil || u.gone || !u.isChanged(in.from, step) {
+	err := u.takeBack(in, step)
+	if err != nil || u.gone {
 		return err
 	}
-	name := step.name // it was written to after the look
-	if step.kept != 0 {
-		name = changedName(name)
+	if changed = u.isChanged(in.from, step); !changed {
+		changed, err = u.rehouse(in.from, step)
 	}
-	if err := move(in.from, step.name, in.to, name); err != nil {
+	name := step.name
+	if changed { // it was written to after the look
+		if step.kept != 0 {
+			name = changedName(name)
+		}
+		err = move(in.from, step.name, in.to, name)
+	}
+	if err != nil {
 		u.stranded = true
 		return fmt.Errorf("what another program made of %q is now in %s: %v", tree.Join(in.path, step.name), u.name, err)
 	}
-	u.noteChanged(in, name)
+	if changed {
+		u.noteChanged(in, name)
+	}
 	return nil
 }
 

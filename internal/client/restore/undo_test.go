@@ -6,7 +6,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -140,44 +139,93 @@ func TestWhatWasReplacedOutlastsAnUndoingThatFails(t *testing.T) {
 }
 
 // stopWhileOpen stops a restore while a program holds something that it has placed.
-func stopWhileOpen(t *testing.T, path string, flags int) (dest string, held *os.File, resume func()) {
-	g, dest := newGateways(t), t.TempDir()
-	id := g.save(folder("d", 0o755), g.file("d/log", []byte("backup")))
+func stopWhileOpen(t *testing.T, dest string, hold func() (*os.File, error)) (resume func()) {
+	g := newGateways(t)
+	id := g.save(folder("d", 0o755), g.file("d/log", []byte("backup")), folder("d/sub", 0o555))
 	ctx, interrupt := context.WithCancel(t.Context())
 	after(t, restore.AfterRename, 1, func() {
-		var err error
-		held, err = os.OpenFile(dest+"/"+path, flags, 0)
+		held, err := hold()
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = held.Close() })
 		interrupt()
 	})
 	_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
 	require.ErrorIs(t, err, context.Canceled)
-	return dest, held, func() {
-		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	return func() {
+		result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
 		require.NoError(t, err)
+		require.Equal(t, result.Bytes, result.ReusedBytes)
 	}
 }
 
 func TestAStoppedRestoreLeavesAFileThatIsOpenForWriting(t *testing.T) {
-	dest, log, resume := stopWhileOpen(t, "d/log", os.O_WRONLY|os.O_APPEND)
-	var on unix.Statfs_t
-	if require.NoError(t, unix.Statfs(dest, &on)); !slices.Contains(restore.LocalFileSystems, uint32(on.Type)) {
-		t.Skip("this file system does not tell who has a file open")
+	for name, newDest := range map[string]func(*testing.T) string{
+		"on a local disk": func(t *testing.T) string { return t.TempDir() },
+		"on FUSE":         func(t *testing.T) string { dest, _ := mountExFAT(t); return dest },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var log *os.File
+			dest := newDest(t)
+			resume := stopWhileOpen(t, dest, func() (_ *os.File, err error) {
+				log, err = os.OpenFile(dest+"/d/log", os.O_WRONLY|os.O_APPEND, 0)
+				return log, err
+			})
+			_, err := log.WriteString(", and a line")
+			require.NoError(t, err)
+			resume()
+			requireHolds(t, dest+"/d/log", "backup, and a line")
+		})
 	}
-	_, err := log.WriteString(", and a line")
-	require.NoError(t, err)
-	resume()
-	requireHolds(t, dest+"/d/log", "backup, and a line")
 }
 
-// Nothing shows that a folder is some program's working folder.
-func TestKnownBug_C41_AProgramWritesLaterIntoAFolderThatWasTakenBack(t *testing.T) {
-	dest, folder, resume := stopWhileOpen(t, "d", os.O_RDONLY)
-	require.NoError(t, unix.Mkdirat(int(folder.Fd()), "made", 0o755))
+func TestAWriteIntoAFolderThatWasTakenBackIsKeptOrFails(t *testing.T) {
+	for _, path := range []string{"d", "d/sub"} {
+		for _, duringUndo := range []bool{false, true} {
+			var held *os.File
+			dest, written := t.TempDir(), false
+			put := func() { written = unix.Mkdirat(int(held.Fd()), "made", 0o755) == nil }
+			if duringUndo {
+				after(t, restore.BeforeRemovingFolder, 1, put)
+			}
+			resume := stopWhileOpen(t, dest, func() (_ *os.File, err error) {
+				held, err = os.Open(dest + "/" + path)
+				return held, err
+			})
+			if !duringUndo {
+				put()
+			}
+			resume()
+			_, err := os.Stat(dest + "/" + path + "/made")
+			require.Equal(t, []bool{duringUndo, duringUndo}, []bool{written, err == nil}, path)
+		}
+	}
+}
+
+// No call shows a writer on another machine. A descriptor that waits in a socket stands for one here.
+func TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack(t *testing.T) {
+	dest, _ := mountExFAT(t)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+	require.NoError(t, err)
+	defer func() { _, _ = unix.Close(pair[0]), unix.Close(pair[1]) }()
+	resume := stopWhileOpen(t, dest, func() (*os.File, error) {
+		log, err := os.OpenFile(dest+"/d/log", os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(int(log.Fd())), nil, 0))
+		return log, log.Close()
+	})
+	control := make([]byte, unix.CmsgSpace(4))
+	_, _, _, _, err = unix.Recvmsg(pair[1], make([]byte, 1), control, 0) //nolint:dogsled // only the descriptor matters
+	require.NoError(t, err)
+	messages, err := unix.ParseSocketControlMessage(control)
+	require.NoError(t, err)
+	held, err := unix.ParseUnixRights(&messages[0])
+	require.NoError(t, err)
+	_, refused := unix.Write(held[0], []byte(", and a line"))
+	require.NoError(t, unix.Close(held[0]))
 	resume()
-	_, err := os.Stat(dest + "/d/made")
-	knowntest.Expect(t, err == nil, "a stopped restore loses nothing that a program writes")
+	log, err := os.ReadFile(dest + "/d/log")
+	require.NoError(t, err)
+	knowntest.Expect(t, refused != nil || string(log) == "backup, and a line", "a stopped restore loses nothing that a program writes")
 }
 
 // A kill after the hidden folder has gone leaves just what a finished restore does.

@@ -1,3 +1,0 @@
-package restore
-
-var LocalFileSystems = syncedWhole
