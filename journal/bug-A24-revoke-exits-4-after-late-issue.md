@@ -1,18 +1,18 @@
 # A24: `credential revoke` exited 4 for a credential that it had just revoked
 
-Partly fixed. A late copy of an issue is refused once its credential is revoked, but one that overtakes the revocation can still make its repeat exit 4.
+Fixed. All tries of an issue give certificates of one date, so a late copy cannot move a credential past its revocation.
 
 **How it showed.** In the [wider simulation](wider-simulation.md) (`cuts` 192007, `late` 193002), the network held up the first try of `credential issue`, and then the answer to `revoke`.
 The copy arrived between the revocation's two tries. The client was told that no credential had that name, though it was revoked.
 
-**Cause.** Each try of an issue dates the record anew, and a name is revoked up to a date. So the copy moved the record past the revocation, whose repeat took it for a later credential.
+**Cause.** Each try of an issue dated the record anew, and a name is revoked up to a date. So the copy moved the record past the revocation, whose repeat took it for a later credential.
+The copy's own certificate was not covered either, if anyone still waited for it.
 
-**Fix.** `refuseRevokedRepeat`, and `revoke` keeps the records that are marked as revoked.
+**Fix.** The deciding site's log keeps a record's first date and returns it, and the node signs with that.
+A first fix, which stays, refuses a copy once its credential is revoked. It missed one that came after the revocation had chosen its date, at a node without the new map.
 
-**Test.** `TestR18_ALateCopyOfAnIssueEscapesNoRevocation` fails without either.
+**Tests.** `TestR18_ALateCopyOfAnIssueThatOvertakesARevocationIsRevokedWithIt` in `access`, and `TestR18_ALateCopyOfAnIssueEscapesNoRevocation` for the first fix.
 
-**Cost.** One more call to issue a name that has been revoked before.
+**Cost.** One more call to issue a name that has been revoked before. A repeat signs twice. The registry's command has one more field.
 
-**What is left.** The copy gets through after the revocation has chosen its date, at a node that has yet to get the new map. If the revocation's first try then ends before it marks the record, the repeat exits 4.
-The certificate that the client holds is revoked all the same. `TestKnownBug_A24_ALateCopyOfAnIssueOvertakesARevocationThatIsThenRepeated` in `access` shows both, and is expected to fail.
-No fix of this part has been tried. One may be for the record to keep its first date beside its last, and for the repeat to go by the first.
+**What was rejected.** Keeping the first date beside the last, for the revocation's repeat to go by. It would exit 0 while the later certificate still worked.

@@ -34,7 +34,7 @@ const (
 const callPatience = 30 * time.Second
 
 var (
-	logRecords  = wire.NewMethod[Command, api.Empty]("enrol.log", vault.RoleNode, wire.NeedsLeader)
+	logRecords  = wire.NewMethod[Command, Dates]("enrol.log", vault.RoleNode, wire.NeedsLeader)
 	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList]("enrol.find", vault.RoleNode, wire.ForClient|wire.NeedsLeader)
 )
 
@@ -113,9 +113,13 @@ func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request,
 	}
 }
 
-func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*api.Empty, error) {
-	_, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, command.encode)
-	return new(api.Empty), err
+func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*Dates, error) {
+	result, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, command.encode)
+	if err != nil {
+		return nil, err
+	}
+	dates := new(Dates)
+	return dates, dates.UnmarshalVT(result)
 }
 
 func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
@@ -132,14 +136,20 @@ var bothSites = []vault.Site{decidingSite, decidingSite.Other()}
 // log merges records into some sites' registries, in order. The first judges the request, which may be nil.
 func (s *Service) log(ctx context.Context, request *requests.Request, sites []vault.Site, records ...*api.Credential) error {
 	for _, at := range sites {
-		_, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), &Command{Credentials: records, Request: request})
-		if request = nil; vault.KindOf(err) == vault.Denied {
+		if _, err := s.logAt(ctx, at, &Command{Credentials: records, Request: request}); err != nil {
 			return err
-		} else if err != nil {
-			return fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[at].Name, err)
 		}
+		request = nil
 	}
 	return nil
+}
+
+func (s *Service) logAt(ctx context.Context, at vault.Site, command *Command) (*Dates, error) {
+	dates, err := logRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), command)
+	if err != nil && vault.KindOf(err) != vault.Denied {
+		return nil, fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[at].Name, err)
+	}
+	return dates, err
 }
 
 // lookUp returns a site's record of a serial, or nil.

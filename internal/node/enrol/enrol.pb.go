@@ -32,7 +32,9 @@ type Command struct {
 	// The records are the other site's. One whose key cannot be taken counts for the rest.
 	Copied bool `protobuf:"varint,4,opt,name=copied,proto3" json:"copied,omitempty"`
 	// In place of records: a node has seen this many changes to the site's recovery credentials.
-	Seen          uint64 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen uint64 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The records issue certificates. One that is stored already keeps its date. The result is a Dates.
+	Issues        bool `protobuf:"varint,170,opt,name=issues,proto3" json:"issues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,16 +97,71 @@ func (x *Command) GetSeen() uint64 {
 	return 0
 }
 
+func (x *Command) GetIssues() bool {
+	if x != nil {
+		return x.Issues
+	}
+	return false
+}
+
+// Dates has the `made` of each record of a command, as it is stored.
+type Dates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Made          []int64                `protobuf:"varint,1,rep,packed,name=made,proto3" json:"made,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dates) Reset() {
+	*x = Dates{}
+	mi := &file_internal_node_enrol_enrol_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dates) ProtoMessage() {}
+
+func (x *Dates) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_enrol_enrol_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dates.ProtoReflect.Descriptor instead.
+func (*Dates) Descriptor() ([]byte, []int) {
+	return file_internal_node_enrol_enrol_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Dates) GetMade() []int64 {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
 var File_internal_node_enrol_enrol_proto protoreflect.FileDescriptor
 
 const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xaf\x01\n" +
+	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xc8\x01\n" +
 	"\aCommand\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x125\n" +
 	"\arequest\x18\x03 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x16\n" +
 	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
-	"\x04seen\x18\x05 \x01(\x04R\x04seenJ\x04\b\x02\x10\x03B4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"
+	"\x04seen\x18\x05 \x01(\x04R\x04seen\x12\x17\n" +
+	"\x06issues\x18\xaa\x01 \x01(\bR\x06issuesJ\x04\b\x02\x10\x03\"\x1b\n" +
+	"\x05Dates\x12\x12\n" +
+	"\x04made\x18\x01 \x03(\x03R\x04madeB4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"
 
 var (
 	file_internal_node_enrol_enrol_proto_rawDescOnce sync.Once
@@ -118,15 +175,16 @@ func file_internal_node_enrol_enrol_proto_rawDescGZIP() []byte {
 	return file_internal_node_enrol_enrol_proto_rawDescData
 }
 
-var file_internal_node_enrol_enrol_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_node_enrol_enrol_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_node_enrol_enrol_proto_goTypes = []any{
 	(*Command)(nil),          // 0: lockvault.enrol.Command
-	(*api.Credential)(nil),   // 1: lockvault.api.Credential
-	(*requests.Request)(nil), // 2: lockvault.requests.Request
+	(*Dates)(nil),            // 1: lockvault.enrol.Dates
+	(*api.Credential)(nil),   // 2: lockvault.api.Credential
+	(*requests.Request)(nil), // 3: lockvault.requests.Request
 }
 var file_internal_node_enrol_enrol_proto_depIdxs = []int32{
-	1, // 0: lockvault.enrol.Command.credentials:type_name -> lockvault.api.Credential
-	2, // 1: lockvault.enrol.Command.request:type_name -> lockvault.requests.Request
+	2, // 0: lockvault.enrol.Command.credentials:type_name -> lockvault.api.Credential
+	3, // 1: lockvault.enrol.Command.request:type_name -> lockvault.requests.Request
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -145,7 +203,7 @@ func file_internal_node_enrol_enrol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_enrol_enrol_proto_rawDesc), len(file_internal_node_enrol_enrol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

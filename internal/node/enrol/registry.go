@@ -61,9 +61,13 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 	} else if used && slices.ContainsFunc(list.Credentials, (*api.Credential).GetRevoked) {
 		return nil, nil
 	}
+	var dates Dates
 	values, running, counted := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials)), make([]bool, len(list.Credentials))
 	for i, update := range list.Credentials {
 		stored := store.Get(recordKey(update.Serial))
+		if list.Issues && stored != nil {
+			update.Made = 0 // a later date would take it past a revocation that is under way
+		}
 		merged, err := merge(stored, update)
 		if list.Copied && vault.KindOf(err) == vault.Denied {
 			update.PublicKey = nil
@@ -71,6 +75,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+		if list.Issues {
+			dates.Made = append(dates.Made, merged.Made)
 		}
 		counted[i] = command[0] == commandVersion && issuedAt(merged, entry.Site)
 		if counted[i] && stored == nil && list.Request == nil {
@@ -99,7 +106,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 			store.Delete(runningKey(update.Serial))
 		}
 	}
-	return nil, nil
+	return dates.MarshalVT()
 }
 
 func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
@@ -126,7 +133,7 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 		record.PublicKey = update.PublicKey
 	}
 	record.Revoked = record.Revoked || update.Revoked
-	record.Made = max(record.Made, update.Made) // a repeated request gets a certificate of its own, which a revocation must cover
+	record.Made = max(record.Made, update.Made) // earlier releases dated each try of a request anew, and a revocation must cover them all
 	record.Expires = max(record.Expires, update.Expires)
 	if record.Recovery != nil {
 		record.Recovery.Used = max(record.Recovery.Used, update.Recovery.GetUsed())
