@@ -16,7 +16,7 @@ Three rules, since the twin may be away throughout:
 
 | The site comes back with | What keeps the credential ended |
 | --- | --- |
-| Old disks | The log counts the changes to the site's recovery credentials, and each node keeps that count outside its data folder. A node that finds the log behind has it end them all. |
+| Old disks | The log counts the changes to the site's recovery credentials, and each node keeps that count outside its data folder. A node that finds the log behind has it end all that the nodes [cannot put back](bug-A25-recovery-credential-ends-early.md). |
 | Images of whole machines | The leader copies each change to the twin, and the comparison merges it back. |
 | Nothing | A record of its own that the site learns from anywhere but the request that issues it is stored as expired. |
 
@@ -35,7 +35,7 @@ The gap is bounded by the credential's life, of 7 days at most. An ordinary `rev
 
 ## Cost
 
-- A good recovery credential ends early if its site is replaced, or goes back by more than a few seconds. A plain restart does not end it.
+- A good recovery credential ends early if its site is replaced. A plain restart does not end it, nor do old disks since [A25](bug-A25-recovery-credential-ends-early.md).
 - While one runs, each node of cell 0 syncs a small file every 10 seconds.
 - The registry's commands have version 2.
 

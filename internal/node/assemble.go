@@ -150,7 +150,7 @@ func (n *node) openRebuild() error {
 	n.rebuild = rebuild.New(rebuild.Config{
 		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
 		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
-		Credential: n.config.Credential, Trust: n.config.Trust,
+		Credential: n.config.Credential, Trust: n.config.Trust, RecallCredentials: func(ctx context.Context) error { return n.enrol.CatchUp(ctx) },
 	})
 	n.gated = n.rebuild.Gated()
 	n.start(n.rebuild.KeepMark)

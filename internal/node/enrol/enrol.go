@@ -7,9 +7,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -55,7 +57,7 @@ type Config struct {
 	// Audit adds an event to the audit trail.
 	Audit func(context.Context, *catalog.Event) error
 	Trail requests.Trail
-	// Mark, which may be nil, outlives the data folder. Its Committed counts the changes to the site's recovery credentials.
+	// Mark, which may be nil, outlives the data folder. Its Committed counts the changes to the site's recovery credentials, and its annex has them.
 	Mark *highwater.Mark
 }
 
@@ -68,6 +70,10 @@ type Service struct {
 	recorded *lru.Cache[string, time.Time]
 	// These ring when one of the site's recovery credentials has changed.
 	toCount, toCopy, toMark pace.Bell
+	// keptAtStart is the count of changes in the copy of the recovery credentials that the node found.
+	keptAtStart uint64
+	polled      atomic.Bool // it has asked the voters whether the log has forgotten any
+	restoring   *semaphore.Weighted
 }
 
 // New registers the service's calls and its leader's job.
@@ -77,7 +83,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{config: config, recorded: recorded, toCount: pace.NewBell(), toCopy: pace.NewBell(), toMark: pace.NewBell()}
-	s.leases.held = map[string]*lease{}
+	s.leases.held, s.keptAtStart, s.restoring = map[string]*lease{}, s.readKept().Changes, semaphore.NewWeighted(1)
 	api.RegisterCredential.Handle(config.Server, bounded(s.register))
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
 	api.Enrol.Handle(config.Server, bounded(s.enrol))
@@ -87,6 +93,7 @@ func New(config Config) (*Service, error) {
 	if self := config.Peers.Self(); self.CellID() == registryCell {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
+		goFirst.Handle(config.Server, s.serveFirst)
 		config.Log.Watch(rsm.Enrol, func([]byte) {
 			s.toCount.Ring()
 			s.toCopy.Ring()
@@ -123,7 +130,7 @@ func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Comma
 }
 
 func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.CatchUp(ctx); err != nil {
 		return nil, vault.NoEffect(err)
 	}
 	state, release := s.config.Log.Snapshot()

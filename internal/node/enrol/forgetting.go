@@ -6,16 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // A recovery credential that has ended must stay so, although only its issuing site need have logged that (R16).
 // The site counts the changes to its recovery credentials. It copies each to the twin, which hands it back to old disks.
-// Each node also keeps the count outside its data folder, and a site that finds itself behind that ends them all.
+// Each node also keeps the count outside its data folder, and a site that finds itself behind that ends all that no node can put back.
 
 // retryGap spaces the tries of a step that needs the log or the twin.
 const retryGap = time.Second
@@ -37,15 +35,37 @@ func countIn(raw []byte) uint64 {
 func noteChange(store rsm.Writer, serial string) {
 	count := binary.BigEndian.AppendUint64(nil, countIn(store.Get(countKey))+1)
 	store.Set(countKey, count)
-	store.Set(append(slices.Clip(changedPrefix), serial...), count)
+	store.Set(changedKey(serial), count)
 }
 
-// endRunning ends the site's recovery credentials if it has logged fewer changes than a node has seen.
-func endRunning(store rsm.Writer, at *rsm.Entry, seen uint64) error {
+func changedKey(serial string) []byte { return append(slices.Clip(changedPrefix), serial...) }
+
+// noteRestored files a record under a count that the log has yet to reach, which shows that it is whole up to there.
+func noteRestored(store rsm.Writer, serial string, count uint64) {
+	store.Set(changedKey(serial), binary.BigEndian.AppendUint64(nil, max(count, countIn(store.Get(changedKey(serial))))))
+}
+
+// changedAfter returns the site's recovery credentials that have changed since a count.
+func (s *Service) changedAfter(after uint64) *Kept {
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	found := &Kept{Changes: countIn(state.Get(countKey))}
+	for key, count := range rsm.ScanPrefix(state, changedPrefix) {
+		if record := new(api.Credential); countIn(count) > after && decode(state.Get(recordKey(string(key[len(changedPrefix):]))), record) == nil {
+			found.Credentials = append(found.Credentials, record)
+		}
+	}
+	return found
+}
+
+// endRunning ends the site's recovery credentials if it has logged fewer changes than a node has seen, but for those that the node has put back.
+func endRunning(store rsm.Writer, at *rsm.Entry, seen uint64, restored bool) error {
 	if seen <= countIn(store.Get(countKey)) {
 		return nil
 	}
-	records := runningIn(store, at.Site)
+	records := slices.DeleteFunc(runningIn(store, at.Site), func(r *api.Credential) bool {
+		return restored && countIn(store.Get(changedKey(r.Serial))) >= seen
+	})
 	values := make([][]byte, len(records))
 	for i, record := range records {
 		record.Recovery.Used = record.Recovery.Life
@@ -69,44 +89,6 @@ func (s *Service) changes() (count uint64) {
 	return count
 }
 
-// catchUp makes the next read linearizable, and free of what this node knows to have been forgotten.
-func (s *Service) catchUp(ctx context.Context) error {
-	seen := s.config.Mark.Value().Committed
-	if err := s.config.Log.Barrier(ctx); err != nil || seen <= s.changes() {
-		return err
-	}
-	s.config.Logger.Warn("the site has forgotten changes to its recovery credentials, and ends them all")
-	_, err := s.logHere(ctx, nil, &Command{Seen: seen})
-	return err
-}
-
-// awaitCatchUp reports whether catchUp succeeded before ctx ended.
-func (s *Service) awaitCatchUp(ctx context.Context) bool {
-	for s.catchUp(ctx) != nil {
-		if !pace.Sleep(ctx, retryGap) {
-			return false
-		}
-	}
-	return true
-}
-
-// Run keeps this node's mark until ctx ends.
-func (s *Service) Run(ctx context.Context) {
-	if s.config.Peers.Self().CellID() != registryCell || s.config.Mark.Value().Committed > 0 && !s.awaitCatchUp(ctx) {
-		return
-	}
-	for {
-		if err := s.config.Mark.Raise(highwater.Level{Committed: s.changes()}); err != nil {
-			s.config.Logger.Warn("the mark of recovery credentials is out of date", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.toMark:
-		}
-	}
-}
-
 // copyChanges is a leader's job. It starts with all the site's recovery credentials, since the twin may have missed any.
 func (s *Service) copyChanges(ctx context.Context, _ uint64) {
 	for copied := uint64(0); ; {
@@ -126,21 +108,13 @@ func (s *Service) copyChanges(ctx context.Context, _ uint64) {
 }
 
 func (s *Service) copyAfter(ctx context.Context, copied uint64) (upTo uint64, _ error) {
-	var records []*api.Credential
-	state, release := s.config.Log.Snapshot()
-	for key, count := range rsm.ScanPrefix(state, changedPrefix) {
-		if record := new(api.Credential); countIn(count) > copied && decode(state.Get(recordKey(string(key[len(changedPrefix):]))), record) == nil {
-			records = append(records, record)
-		}
-	}
-	upTo = countIn(state.Get(countKey))
-	release()
+	changed := s.changedAfter(copied)
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
-	for batch := range slices.Chunk(records, api.MaxCredentialBatch) {
+	for batch := range slices.Chunk(changed.Credentials, api.MaxCredentialBatch) {
 		if _, err := logRecords.Call(ctx, site.Twin(s.config.Peers), &Command{Credentials: batch, Copied: true}); err != nil {
 			return 0, err
 		}
 	}
-	return upTo, nil
+	return changed.Changes, nil
 }

@@ -53,7 +53,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		return nil, err
 	}
 	if list.Seen > 0 {
-		return nil, endRunning(store, entry, list.Seen)
+		return nil, endRunning(store, entry, list.Seen, list.Kept > 0)
 	}
 	// A repeat may have matched credentials that were issued after its revocation.
 	if used, err := list.Request.Used(store); err != nil {
@@ -62,6 +62,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		return nil, nil
 	}
 	var dates Dates
+	restores := list.Kept > countIn(store.Get(countKey))
 	values, running, counted := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials)), make([]bool, len(list.Credentials))
 	for i, update := range list.Credentials {
 		stored := store.Get(recordKey(update.Serial))
@@ -80,7 +81,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 			dates.Made = append(dates.Made, merged.Made)
 		}
 		counted[i] = command[0] == commandVersion && issuedAt(merged, entry.Site)
-		if counted[i] && stored == nil && list.Request == nil {
+		if counted[i] && stored == nil && list.Request == nil && !restores {
 			merged.Recovery.Used = merged.Recovery.Life // the site has forgotten it, and so perhaps its end
 		}
 		running[i] = !merged.Revoked && merged.Recovery.Left() > 0
@@ -92,7 +93,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		return nil, err
 	}
 	for i, update := range list.Credentials {
-		if counted[i] && !bytes.Equal(store.Get(recordKey(update.Serial)), values[i]) {
+		if counted[i] && restores {
+			noteRestored(store, update.Serial, list.Kept)
+		} else if counted[i] && !bytes.Equal(store.Get(recordKey(update.Serial)), values[i]) {
 			noteChange(store, update.Serial)
 			entry.Emit([]byte(update.Serial))
 		}

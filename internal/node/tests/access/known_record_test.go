@@ -32,23 +32,12 @@ func TestKnownBug_A4_WholeMachinesGoBackAndTheTwinNeverHeardOfARevocation(t *tes
 	})
 }
 
-func TestKnownBug_A25_ASiteOnOldDisksEndsAGoodRecoveryCredential(t *testing.T) {
+func TestKnownBug_A25_ASiteThatIsReplacedEndsAGoodRecoveryCredential(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		ctx, id := t.Context(), s.Save("east", "web")
-		issued, err := s.Client("east").Issue(ctx, []client.Grant{{Name: "web", Roles: client.RoleSource, Recovery: time.Hour}})
-		require.NoError(t, err)
-		read := func() error {
-			holder, err := client.New(issued[0], client.Options{Site: "east", Cache: client.NoCache{}, Network: &s.Network})
-			require.NoError(t, err)
-			defer holder.Close()
-			return holder.WriteTar(ctx, io.Discard, id, client.ReadOptions{}, nil)
-		}
-		rollBack := s.Snapshot(s.Site(0))
+		read := recoverer(t, s, "web", time.Hour)
 		time.Sleep(time.Minute)
 		require.NoError(t, read())
-		rollBack()
-		s.Boot(s.Site(0))
-		s.Healthy()
+		s.ReplaceEast(&client.Reshaping{Lost: true, WholeSite: true})
 		knowntest.Expect(t, read() == nil, "a recovery credential works for its stated life")
 	})
 }

@@ -1,0 +1,53 @@
+package highwater
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/folder"
+)
+
+// A mark's annex is a file beside it, in which its owner keeps what the mark counts.
+const annexName = "annex"
+
+// SetAnnex replaces the annex, and returns once that is on disk. Calls must not overlap.
+func (m *Mark) SetAnnex(content []byte) error {
+	if m == nil {
+		return nil
+	}
+	path := m.fs.PathJoin(m.dir, annexName)
+	file, err := m.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return folder.Replace(m.fs, file, path+".new", path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+}
+
+// Annex returns what SetAnnex was last given, or nil if there is none.
+func (m *Mark) Annex() ([]byte, error) {
+	if m == nil {
+		return nil, nil
+	}
+	path := m.fs.PathJoin(m.dir, annexName)
+	file, err := m.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	raw, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	end := len(raw) - crc32.Size
+	if end <= 0 || crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
+		return nil, fmt.Errorf("%s is damaged", path)
+	}
+	return raw[:end], nil
+}
