@@ -145,23 +145,26 @@ func (c *Client) Register(ctx context.Context) error {
 // not empty, it lists those with that name or serial. It needs RoleAdmin or RoleAuditor.
 // The recovery credentials that a site issued while it was cut off are listed only if it answers.
 func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
-	records, failures := c.atEachSite(true, func(_ vault.Site, at remote.Route) (records []*api.Credential, err error) {
-		for request := (&api.ListCredentialsRequest{Match: match}); ; {
-			page, err := api.ListCredentials.Call(ctx, at, request)
-			if err != nil {
-				return nil, err
-			}
-			if records, request.After = append(records, page.Credentials...), page.Next; page.Next == "" {
-				return records, nil
-			}
-		}
-	})
+	records, failures := c.atEachSite(true, func(_ vault.Site, at remote.Route) ([]*api.Credential, error) { return listAt(ctx, at, match) })
 	if at := slices.IndexFunc(failures, func(err error) bool { return !vault.Transient(err) }); at >= 0 {
 		return nil, failures[at]
 	} else if len(failures) == len(c.cluster.Sites()) {
 		return nil, failures[0]
 	}
 	return c.credentialsOf(records), nil
+}
+
+func listAt(ctx context.Context, at remote.Route, match string) (records []*api.Credential, err error) {
+	at.Retry.NoEffect = true
+	for request := (&api.ListCredentialsRequest{Match: match}); ; {
+		page, err := api.ListCredentials.Call(ctx, at, request)
+		if err != nil {
+			return nil, err
+		}
+		if records, request.After = append(records, page.Credentials...), page.Next; page.Next == "" {
+			return records, nil
+		}
+	}
 }
 
 // Revoke ends the credential with a serial, or all with a name, tokens and those made from the secrets
@@ -180,10 +183,19 @@ func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential,
 }
 
 // RevokeRecovery ends the recovery credentials with a name or serial that the sites in reach have issued. It needs RoleAdmin.
+// With a site out of reach, it fails if one of that site's is known to be live, or if it has ended no live one of the name.
 func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Credential, error) {
+	var live []*api.Credential // beforehand, as any site knew them
+	var answered [vault.Sites]bool
 	records, failures := c.atEachSite(false, func(issuer vault.Site, at remote.Route) ([]*api.Credential, error) {
+		known, err := listAt(ctx, at, nameOrSerial)
+		if err != nil {
+			return nil, err
+		}
+		live = append(live, slices.DeleteFunc(known, func(r *api.Credential) bool { return r.Revoked || r.Recovery.Left() == 0 })...)
 		request := &api.RevokeRequest{Match: nameOrSerial, Recovery: true}
 		list, err := judged(ctx, at, remote.Judge{Site: issuer}, api.RevokeCredential, request, &request.Ticket)
+		answered[issuer] = err == nil
 		return list.GetCredentials(), err
 	})
 	for _, err := range failures {
@@ -191,8 +203,19 @@ func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Cre
 			return nil, err
 		}
 	}
+	unfinished, away := Unknown, c.cluster.Map().Sites[max(slices.Index(answered[:], false), 0)].Name
 	if len(records) == 0 {
+		unfinished = Unavailable
+	}
+	switch left := slices.IndexFunc(live, func(r *api.Credential) bool { return !answered[r.Recovery.Site%vault.Sites] }); {
+	case left >= 0:
+		return nil, vault.Errorf(unfinished, "the recovery credential %s is not revoked, since only %s, which issued it, can do that: repeat this when that site is in reach",
+			live[left].Serial, away)
+	case len(records) == 0:
 		return nil, vault.Errorf(NotFound, "no recovery credential has the name or serial %q", nameOrSerial)
+	case len(failures) > 0 && len(live) == 0 && records[0].Serial != nameOrSerial:
+		return nil, vault.Errorf(Unknown, "the known recovery credentials for %q had all ended already, and %s, which is out of reach, may have issued another: repeat this when it is back",
+			nameOrSerial, away)
 	}
 	return c.credentialsOf(records), nil
 }
