@@ -40,7 +40,9 @@ func Enrol(ctx context.Context, token, configPath string, options Options) (*Con
 	if err != nil {
 		return nil, err
 	}
-	enrolled, err := c.certify(ctx, api.Enrol, key)
+	spending := remote.Query
+	spending.NoEffect = false // a try that got no answer may have spent the token
+	enrolled, err := c.certify(ctx, api.Enrol, spending, key)
 	if err == nil {
 		err = enrolled.Save(configPath)
 	}
@@ -85,7 +87,7 @@ func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed boo
 	if configPath, err = filepath.EvalSymlinks(configPath); err != nil {
 		return false, err
 	}
-	certified, err := c.certify(ctx, api.RenewCredential, pki.NewKey())
+	certified, err := c.certify(ctx, api.RenewCredential, remote.Query, pki.NewKey())
 	if err == nil {
 		err = certified.Renew(configPath)
 	}
@@ -119,9 +121,9 @@ func (c *Client) keepShape(configPath string) error {
 }
 
 func (c *Client) certify(
-	ctx context.Context, method wire.Method[api.CertifyRequest, api.CertifyReply], key ed25519.PrivateKey,
+	ctx context.Context, method wire.Method[api.CertifyRequest, api.CertifyReply], retry remote.RetryPolicy, key ed25519.PrivateKey,
 ) (*Config, error) {
-	reply, err := method.Call(ctx, c.anywhere(0).With(remote.Query), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
+	reply, err := method.Call(ctx, c.anywhere(0).With(retry), &api.CertifyRequest{PublicKey: pki.PublicKey(key)})
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,9 @@ type Command struct {
 	// The records issue certificates. One that is stored already keeps its date. The result is a Dates.
 	Issues bool `protobuf:"varint,170,opt,name=issues,proto3" json:"issues,omitempty"`
 	// The records are from a node's own copy, made at this count of changes. With seen, it has given them all.
-	Kept          uint64 `protobuf:"varint,171,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept uint64 `protobuf:"varint,171,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The one record spends a token. The request has only its events, which are recorded unless it was spent before.
+	Spends        bool `protobuf:"varint,172,opt,name=spends,proto3" json:"spends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Command) GetKept() uint64 {
 		return x.Kept
 	}
 	return 0
+}
+
+func (x *Command) GetSpends() bool {
+	if x != nil {
+		return x.Spends
+	}
+	return false
 }
 
 // Kept is a node's copy of its site's recovery credentials. A call has only the count.
@@ -215,14 +224,15 @@ var File_internal_node_enrol_enrol_proto protoreflect.FileDescriptor
 
 const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xdd\x01\n" +
+	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xf6\x01\n" +
 	"\aCommand\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x125\n" +
 	"\arequest\x18\x03 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x16\n" +
 	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
 	"\x04seen\x18\x05 \x01(\x04R\x04seen\x12\x17\n" +
 	"\x06issues\x18\xaa\x01 \x01(\bR\x06issues\x12\x13\n" +
-	"\x04kept\x18\xab\x01 \x01(\x04R\x04keptJ\x04\b\x02\x10\x03\"]\n" +
+	"\x04kept\x18\xab\x01 \x01(\x04R\x04kept\x12\x17\n" +
+	"\x06spends\x18\xac\x01 \x01(\bR\x06spendsJ\x04\b\x02\x10\x03\"]\n" +
 	"\x04Kept\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\x04R\achanges\x12;\n" +
 	"\vcredentials\x18\x02 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\"\x1b\n" +

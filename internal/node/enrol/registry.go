@@ -69,6 +69,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		if list.Issues && stored != nil {
 			update.Made = 0 // a later date would take it past a revocation that is under way
 		}
+		if earlier := new(api.Credential); list.Spends && stored != nil && decode(stored, earlier) == nil && len(earlier.PublicKey) > 0 {
+			list.Request = nil
+		}
 		merged, err := merge(stored, update)
 		if list.Copied && vault.KindOf(err) == vault.Denied {
 			update.PublicKey = nil
@@ -81,7 +84,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 			dates.Made = append(dates.Made, merged.Made)
 		}
 		counted[i] = command[0] == commandVersion && issuedAt(merged, entry.Site)
-		if counted[i] && stored == nil && list.Request == nil && !restores {
+		if counted[i] && stored == nil && (list.Request == nil || list.Spends) && !restores {
 			merged.Recovery.Used = merged.Recovery.Life // the site has forgotten it, and so perhaps its end
 		}
 		running[i] = !merged.Revoked && merged.Recovery.Left() > 0
