@@ -190,12 +190,12 @@ func TestR15_AnErasureWaitsForLeasesAndOnlyForLeases(t *testing.T) {
 		timeErasure := func(restore func(id vault.BackupID, lease uint64)) time.Duration {
 			id, began := r.backup(east, laptop()), time.Now()
 			if restore != nil {
-				_, lease, _, err := r.at(west).Open(r.Context(), officer, id)
+				opened, err := r.at(west).Open(r.Context(), officer, id)
 				require.NoError(r, err)
-				go restore(id, lease)
+				go restore(id, opened.Lease)
 			}
 			require.Zero(r, r.erase(east, id))
-			_, _, _, err := r.at(west).Open(r.Context(), officer, id)
+			_, err := r.at(west).Open(r.Context(), officer, id)
 			require.ErrorIs(r, err, vault.NotFound)
 			return time.Since(began)
 		}
@@ -253,7 +253,7 @@ func TestRestoresOpenWithTheOtherSiteDeadAndReachItsAuditTrailLater(t *testing.T
 	simulate(t, func(r *rig) {
 		id := r.backup(east, laptop())
 		r.net.Cut.Store(true)
-		_, _, _, err := r.at(west).Open(r.Context(), officer, id)
+		_, err := r.at(west).Open(r.Context(), officer, id)
 		require.NoError(r, err)
 		time.Sleep(time.Minute)
 		r.net.Cut.Store(false)

@@ -122,11 +122,11 @@ func TestR13_ClocksThatAreSlewedFastEndNoLockEarly(t *testing.T) {
 func TestR15_AnErasureOutlastsALeaseThoughTheClocksAreSlewedApart(t *testing.T) {
 	simulate(t, func(r *rig) {
 		id := r.backup(east, laptop())
-		_, _, leaseFor, err := r.at(east).Open(r.Context(), officer, id)
+		_, err := r.at(east).Open(r.Context(), officer, id)
 		require.NoError(r, err)
 		opened := time.Now()
 		require.Zero(r, r.erase(east, id))
-		require.Greater(r, time.Since(opened), leaseFor*11/9)
+		require.Greater(r, time.Since(opened), LeaseFor*11/9)
 	})
 }
 

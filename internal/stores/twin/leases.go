@@ -21,13 +21,22 @@ const (
 	drainPoll = 10 * time.Millisecond
 )
 
+// Opening is a restore that may begin, under a lease of LeaseFor.
+type Opening struct {
+	Backup *catalog.Backup
+	Lease  uint64
+	// Uncopied says that the other site may lack its entry of the audit trail.
+	Uncopied bool
+}
+
 // Open checks that a backup exists at this site now, takes a lease on it, and records the
 // restore in the audit trail. The caller has checked that from may read it.
-func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.BackupID) (b *catalog.Backup, lease uint64, leaseFor time.Duration, err error) {
+func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.BackupID) (*Opening, error) {
 	if view(s, func(r rsm.Reader) bool { return s.withheld(r, catalog.GetBackup(r, id)) }) {
-		return nil, 0, 0, vault.Errorf(vault.Unavailable, "this site has yet to hear that the other has backup %s", id)
+		return nil, vault.Errorf(vault.Unavailable, "this site has yet to hear that the other has backup %s", id)
 	}
-	lease = rand.Uint64()
+	var b *catalog.Backup
+	lease := rand.Uint64()
 	granted, err := askLeader(ctx, s, leaseCall, &api.LeaseRequest{Backup: id[:], Lease: lease})
 	if err == nil {
 		err = s.config.Log.WaitApplied(ctx, granted.Index)
@@ -36,15 +45,16 @@ func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.Backu
 		b, err = s.Backup(ctx, id)
 	}
 	if err == nil {
-		err = s.noteAndCopy(ctx, &catalog.Note{
+		err = s.note(ctx, &catalog.Note{
 			Nonce: rand.Uint64(), Covers: readerNonce(from, id), Event: &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source},
 		})
 	}
 	if err != nil {
-		return nil, 0, 0, vault.NoEffect(err)
+		return nil, vault.NoEffect(err)
 	}
+	copied := s.copyTrailBriefly(ctx)
 	b.Unconfirmed = b.Unconfirmed || view(s, func(r rsm.Reader) bool { return catalog.InDoubt(r, id) })
-	return b, lease, LeaseFor, nil
+	return &Opening{Backup: b, Lease: lease, Uncopied: !copied}, nil
 }
 
 // Lease renews a lease, if the backup still exists at this site, or gives it back.

@@ -88,7 +88,6 @@ type Service struct {
 	trailCopies *batch.Batcher[struct{}, struct{}]
 	fence       atomic.Uint64             // the twin's, as of the last probe
 	touched     atomic.Pointer[time.Time] // when the last call that the twin answered was sent
-	uncopied    atomic.Pointer[time.Time] // when an answer last went without its entry's copy
 	rolling     singleflight.Group
 	calendar    calendar
 	denials     denials

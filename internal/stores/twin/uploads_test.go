@@ -26,7 +26,7 @@ func TestR5_TheLeaderRollsACommitForwardAfterAHeal(t *testing.T) {
 		require.ErrorContains(r, err, u.ID().String())
 		time.Sleep(time.Hour)
 		require.Equal(r, [...]string{"withheld", "absent"}, r.states(u.ID()))
-		_, _, _, err = r.at(east).Open(r.Context(), officer, u.ID())
+		_, err = r.at(east).Open(r.Context(), officer, u.ID())
 		require.ErrorIs(r, err, vault.Unavailable, "R6: it shows nothing of it meanwhile")
 		_, err = r.at(east).Begin(r.Context(), officer, laptop())
 		require.NoError(r, err, "this node has not yet found the twin gone")
