@@ -1,6 +1,6 @@
 # A15: Quotas missed what a source put in the log, and backups that ran side by side
 
-Partly fixed. Log entries and records are counted, and the logs hold parallel commits to the quota, but a source's restores and renewals still grow the audit trail without limit.
+Fixed. Log entries and records are counted, the logs hold parallel commits to the quota, and a source's repeated restores and renewals share entries of the audit trail.
 
 ## How it showed
 
@@ -32,10 +32,17 @@ Past half of its quota a commit costs a trip across the link, an entry in the tw
 
 **Attacked.** By reading: a reservation ends with its upload, and every call of a source that logs is counted, but for its restores and renewals, which only add to the trail. Its script passed three times.
 
-## What is open
+## The audit trail
 
-`TestKnownBug_A15_ASourcesRestoresGrowTheTrailPastItsQuota` in `access`: under a quota of 32 KiB, a source lists its one backup 800 times, and a node then keeps 63 KiB of trail, for good.
-That is 81 bytes a call, before keys and nonces, on each node of the cell at both sites. A renewal adds an entry too; that is known by reading only.
+Under a quota of 32 KiB, a source listed its one backup 800 times, and each node then kept 63 KiB of trail for good. Renewals and denied calls did the same.
 
-**Left to try.** Restores may not be refused, and each must be in the trail. So record one `restore` entry a minute for each credential and backup, as is done for `denied`, and count the rest in the next.
-A source may have 20,000 backups, so past a budget for each hour its entries would have to name only the source. Refuse a renewal that comes within an hour of the last.
+Restores may not be refused, each is owed to the trail, and the trail is never pruned. Those three allow no fixed bound, so the fix bounds the rate.
+A source with a quota gets up to 10,000 entries a day at each site. Past that, each act, such as restoring one backup under one name, gets one entry at once, and the log counts its repeats. A tick records the count when the day is over.
+So a flood cannot hide the restore of another backup. A day's growth is at most some 1 MB and two entries for each backup, where it had no limit.
+
+**Tests.** `TestASourcesRestoresAndRenewalsDoNotGrowTheTrailPastItsQuota` in `access`, and `TestRepeatsPastARationAreCountedInOneEntryWhenTheDayIsOver` in `catalog`.
+
+**Cost.** Of the repeats past the ration, the trail has the number and the last date, up to a day late. A cell that loses its log meanwhile loses the number, but not the entry that announces it.
+A command that the log applies twice is counted twice. `Note` has one more field, and the catalog a table.
+
+**What was rejected.** One entry a minute for each backup, for everyone: ordinary restores would lose their own entries. Slowing a source's restores: they are never limited.

@@ -252,7 +252,7 @@ func (n *node) openEnrolment() error {
 	}
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
-		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.Audit, Trail: n.twin, Mark: mark,
+		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin, Mark: mark,
 		SpreadMap: n.settings.Spread,
 	})
 	if err == nil {

@@ -130,8 +130,10 @@ func (m *machine) note(c *Note) error {
 		return malformed("note")
 	}
 	if seen := nonceTable.key().u64(c.Nonce); m.Get(seen) == nil {
-		m.Set(seen, present)
-		m.record(c.Event)
+		if !m.countRepeat(c.Ration, c.Event) {
+			m.Set(seen, present)
+			m.record(c.Event)
+		}
 		if c.Covers != 0 {
 			m.Set(nonceTable.key().u64(c.Covers), present)
 		}

@@ -2081,7 +2081,9 @@ type Note struct {
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Event *audit.Event           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
 	// Another nonce that the event uses up.
-	Covers        uint64 `protobuf:"fixed64,150,opt,name=covers,proto3" json:"covers,omitempty"`
+	Covers uint64 `protobuf:"fixed64,150,opt,name=covers,proto3" json:"covers,omitempty"`
+	// Set for what a source that has a quota may repeat at will.
+	Ration        *Ration `protobuf:"bytes,170,opt,name=ration,proto3" json:"ration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2137,6 +2139,66 @@ func (x *Note) GetCovers() uint64 {
 	return 0
 }
 
+func (x *Note) GetRation() *Ration {
+	if x != nil {
+		return x.Ration
+	}
+	return nil
+}
+
+// Ration is how many entries a source's credentials get in a day, before their repeats are only counted.
+type Ration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Entries       uint64                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ration) Reset() {
+	*x = Ration{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ration) ProtoMessage() {}
+
+func (x *Ration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ration.ProtoReflect.Descriptor instead.
+func (*Ration) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Ration) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Ration) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
 // Mirror copies stored entries of the twin's audit trail. Its result is how many this site holds.
 type Mirror struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2153,7 +2215,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2227,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2240,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -2220,7 +2282,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2294,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2307,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Copied) GetEntries() uint64 {
@@ -2295,7 +2357,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2369,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2382,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -2425,7 +2487,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2499,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2512,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -2480,7 +2542,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2554,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2567,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Release) GetCounts() bool {
@@ -2672,11 +2734,15 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\x12\x12\n" +
-	"\x04date\x18\x04 \x01(\x03R\x04date\"c\n" +
+	"\x04date\x18\x04 \x01(\x03R\x04date\"\x97\x01\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\x12\x17\n" +
-	"\x06covers\x18\x96\x01 \x01(\x06R\x06covers\"\x82\x01\n" +
+	"\x06covers\x18\x96\x01 \x01(\x06R\x06covers\x122\n" +
+	"\x06ration\x18\xaa\x01 \x01(\v2\x19.lockvault.catalog.RationR\x06ration\":\n" +
+	"\x06Ration\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\"\x82\x01\n" +
 	"\x06Mirror\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x15\n" +
 	"\x05tells\x18\x96\x01 \x01(\bR\x05tells\x12*\n" +
@@ -2719,7 +2785,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -2747,35 +2813,36 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Revise)(nil),      // 23: lockvault.catalog.Revise
 	(*Tick)(nil),        // 24: lockvault.catalog.Tick
 	(*Note)(nil),        // 25: lockvault.catalog.Note
-	(*Mirror)(nil),      // 26: lockvault.catalog.Mirror
-	(*Copied)(nil),      // 27: lockvault.catalog.Copied
-	(*Adopt)(nil),       // 28: lockvault.catalog.Adopt
-	(*Settled)(nil),     // 29: lockvault.catalog.Settled
-	(*Release)(nil),     // 30: lockvault.catalog.Release
-	(*api.Ticket)(nil),  // 31: lockvault.api.Ticket
-	(*Intent)(nil),      // 32: lockvault.catalog.Intent
-	(*Upload)(nil),      // 33: lockvault.catalog.Upload
-	(*SourceHolds)(nil), // 34: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 35: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 36: lockvault.catalog.Refusal
-	(*History)(nil),     // 37: lockvault.catalog.History
-	(*Wrap)(nil),        // 38: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 39: lockvault.audit.Event
-	(*audit.Seal)(nil),  // 40: lockvault.audit.Seal
+	(*Ration)(nil),      // 26: lockvault.catalog.Ration
+	(*Mirror)(nil),      // 27: lockvault.catalog.Mirror
+	(*Copied)(nil),      // 28: lockvault.catalog.Copied
+	(*Adopt)(nil),       // 29: lockvault.catalog.Adopt
+	(*Settled)(nil),     // 30: lockvault.catalog.Settled
+	(*Release)(nil),     // 31: lockvault.catalog.Release
+	(*api.Ticket)(nil),  // 32: lockvault.api.Ticket
+	(*Intent)(nil),      // 33: lockvault.catalog.Intent
+	(*Upload)(nil),      // 34: lockvault.catalog.Upload
+	(*SourceHolds)(nil), // 35: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 36: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 37: lockvault.catalog.Refusal
+	(*History)(nil),     // 38: lockvault.catalog.History
+	(*Wrap)(nil),        // 39: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 40: lockvault.audit.Event
+	(*audit.Seal)(nil),  // 41: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	31, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	32, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	32, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	33, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
 	17, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
 	20, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
 	22, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
 	14, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	33, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	34, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
 	18, // 12: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 13: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 14: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
@@ -2783,51 +2850,52 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	23, // 16: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
 	24, // 17: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
 	25, // 18: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	26, // 19: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	27, // 19: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
 	11, // 20: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
 	12, // 21: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	27, // 22: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	34, // 23: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	28, // 24: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	28, // 22: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	35, // 23: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	29, // 24: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
 	8,  // 25: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	26, // 26: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	30, // 27: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	27, // 26: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	31, // 27: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
 	0,  // 28: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
 	3,  // 29: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	33, // 30: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	34, // 30: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
 	7,  // 31: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	35, // 32: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	36, // 32: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
 	7,  // 33: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	31, // 34: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	32, // 34: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
 	13, // 35: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
 	15, // 36: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
 	10, // 37: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	36, // 38: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	32, // 39: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	36, // 40: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	32, // 41: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	35, // 42: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	37, // 38: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	33, // 39: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	37, // 40: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	33, // 41: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	36, // 42: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
 	7,  // 43: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
 	19, // 44: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	35, // 45: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	35, // 46: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	36, // 47: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	37, // 48: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	35, // 49: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	38, // 50: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	39, // 51: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	40, // 52: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	35, // 53: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 54: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	39, // 55: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	32, // 56: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	39, // 57: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	29, // 58: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	36, // 45: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	36, // 46: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	37, // 47: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	38, // 48: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	36, // 49: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	39, // 50: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	40, // 51: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	26, // 52: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	41, // 53: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	36, // 54: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 55: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	40, // 56: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	33, // 57: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	40, // 58: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	30, // 59: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -2881,7 +2949,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

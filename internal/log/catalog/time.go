@@ -55,6 +55,7 @@ func (m *machine) tick(t *Tick) error {
 			m.meta.date, m.meta.jumped = uint64(date), 0
 		}
 	}
+	m.recordRepeats()
 	return nil
 }
 

@@ -54,8 +54,8 @@ type Config struct {
 	SpreadMap func(context.Context) error
 	// UpdateMap changes the map at both sites.
 	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
-	// Audit adds an event to the audit trail.
-	Audit func(context.Context, *catalog.Event) error
+	// Audit adds a credential's act to the audit trail.
+	Audit func(context.Context, *vault.Identity, *catalog.Event) error
 	Trail requests.Trail
 	// Mark, which may be nil, outlives the data folder. Its Committed counts the changes to the site's recovery credentials, and its annex has them.
 	Mark *highwater.Mark
@@ -186,8 +186,4 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 		}
 	}
 	return found, err
-}
-
-func (s *Service) audit(ctx context.Context, from *vault.Identity, action, detail string) error {
-	return s.config.Audit(ctx, &catalog.Event{Action: action, By: from.Name, Detail: detail})
 }

@@ -68,26 +68,12 @@ func New(config Config) (s *Service, err error) {
 	return s, nil
 }
 
-// limit returns the source's own quota, or else that of the longest pattern that stands for it, or 0.
-func (s *Service) limit(source string) (bytes uint64) {
-	longest := 0
-	for _, q := range s.config.Peers.Map().Quotas {
-		if q.Sources == source {
-			return q.Bytes
-		}
-		if len(q.Sources) > longest && policy.Matches([]string{q.Sources}, source) {
-			longest, bytes = len(q.Sources), q.Bytes
-		}
-	}
-	return bytes
-}
-
 // limitOf is 0 for a redaction, which only takes away.
 func (s *Service) limitOf(u *catalog.Upload) uint64 {
 	if u.Replaces != nil {
 		return 0
 	}
-	return s.limit(u.Source)
+	return s.config.Peers.Map().QuotaOf(u.Source)
 }
 
 // checkCell keeps a source from using its quota once in every cell.
@@ -119,7 +105,7 @@ func (s *Service) serveUsage(ctx context.Context, from *vault.Identity, request 
 	}
 	used := s.usageOf(request.Source)
 	bytes, err := s.exactly(ctx, used)
-	return &api.Usage{Backups: used.backups, Bytes: bytes, Limit: s.limit(request.Source)}, err
+	return &api.Usage{Backups: used.backups, Bytes: bytes, Limit: s.config.Peers.Map().QuotaOf(request.Source)}, err
 }
 
 func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.QuotaChange) (*api.Empty, error) {

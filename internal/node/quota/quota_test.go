@@ -29,7 +29,7 @@ func newService(t *testing.T, quotas ...*site.Quota) *Service {
 
 func TestTheNameWinsAndThenTheLongestPattern(t *testing.T) {
 	s := newService(t, &site.Quota{Sources: "*", Bytes: 1}, &site.Quota{Sources: "lab", Bytes: 2}, &site.Quota{Sources: "lab*", Bytes: 3})
-	require.Equal(t, []uint64{1, 2, 3}, []uint64{s.limit("la"), s.limit("lab"), s.limit("lab-7")})
+	require.Equal(t, []uint64{1, 2, 3}, []uint64{s.config.Peers.Map().QuotaOf("la"), s.config.Peers.Map().QuotaOf("lab"), s.config.Peers.Map().QuotaOf("lab-7")})
 }
 
 func TestUploadsThatNeverCommitCannotFillTheCluster(t *testing.T) {

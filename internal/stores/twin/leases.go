@@ -45,9 +45,9 @@ func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.Backu
 		b, err = s.Backup(ctx, id)
 	}
 	if err == nil {
-		err = s.note(ctx, &catalog.Note{
-			Nonce: rand.Uint64(), Covers: readerNonce(from, id), Event: &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source},
-		})
+		note := s.noteOf(from, &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source})
+		note.Covers = readerNonce(from, id)
+		err = s.note(ctx, note)
 	}
 	if err != nil {
 		return nil, vault.NoEffect(err)
