@@ -73,11 +73,14 @@ func LockOf(tier *policy.Tier) *api.Span {
 	return &api.Span{Years: tier.GetLockYears(), Nanos: tier.GetLockNanos()}
 }
 
-// lacks returns the longest of the tiers' locks, if that is still running and ends after the backup's own.
+// lacks returns the longest of the tiers' locks, if that is still running and ends after the backup's own, by date or by countdown.
 func (b *Backup) lacks(tiers []*policy.Tier, counted time.Duration) (longest *Period) {
 	for _, tier := range tiers {
 		// The lock counts from the commit, so only the rest of its countdown is asked for.
 		lock := NewPeriod(b.Created, LockOf(tier))
+		if lock.Until < b.Lock.GetUntil() && b.Lock.lasts(b.Made) < lock.Length {
+			lock.Until = b.Lock.Until + 1 // its own was dated by fast clocks, and only a later date counts as a change
+		}
 		if lock.Length -= int64(counted); lock.Length > 0 && lock.Until > max(b.Lock.GetUntil(), longest.GetUntil()) {
 			longest = lock
 		}

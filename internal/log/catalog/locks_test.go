@@ -104,9 +104,9 @@ func TestR13_WildClocksAddNoYears(t *testing.T) {
 	w.pass(time.Minute)
 	w.date += 10 * year.Milliseconds()
 	w.pass(time.Hour)
-	require.Equal(t, dawn+(61*time.Minute).Milliseconds(), Steady(w.at(east), w.date))
+	require.Equal(t, dawn+(61*time.Minute).Milliseconds(), Steady(Calendar(w.at(east)), w.date))
 	w.pass(believeAfter)
-	require.Equal(t, w.date, Steady(w.at(east), w.date), "clocks that stay there are believed in the end")
+	require.Equal(t, w.date, Steady(Calendar(w.at(east)), w.date), "clocks that stay there are believed in the end")
 }
 
 func TestLocksCountCalendarYears(t *testing.T) {

@@ -49,9 +49,12 @@ func (m *machine) tick(t *Tick) error {
 	if m.meta.date != 0 {
 		m.meta.date += uint64(elapsed.Milliseconds())
 	}
+	if t.GetCalendar() > 0 {
+		m.meta.date = uint64(t.Calendar)
+	}
 	if date := t.GetDate(); date > 0 {
 		m.meta.jumped += uint64(elapsed)
-		if m.meta.steady(date) == date || m.meta.jumped > uint64(believeAfter) {
+		if Steady(int64(m.meta.date), date) == date || m.meta.jumped > uint64(believeAfter) {
 			m.meta.date, m.meta.jumped = uint64(date), 0
 		}
 	}
@@ -59,18 +62,18 @@ func (m *machine) tick(t *Tick) error {
 	return nil
 }
 
-func (m *meta) steady(date int64) int64 {
-	if known := int64(m.date); known != 0 && max(date-known, known-date) > wildJump.Milliseconds() {
-		return known
-	}
-	return date
-}
+// Calendar returns the date that the cell has kept by its run time, or 0 if it has none yet.
+func Calendar(r rsm.Reader) int64 { return int64(readMeta(r).date) }
 
-// Steady returns the voters' median clock, unless it has lately jumped by over a
-// year: then the calendar that the cell has kept by its run time.
-func Steady(r rsm.Reader, median int64) int64 {
-	m := readMeta(r)
-	return m.steady(median)
+// Seasoned reports whether the cell has run for as long as it would distrust its clocks.
+func Seasoned(r rsm.Reader) bool { return readMeta(r).runTime > uint64(believeAfter) }
+
+// Steady returns a clock, unless it is over a year from a calendar: then the calendar.
+func Steady(calendar, clock int64) int64 {
+	if calendar != 0 && max(clock-calendar, calendar-clock) > wildJump.Milliseconds() {
+		return calendar
+	}
+	return clock
 }
 
 // AgreedDate returns the date to use, given each site's (R13).
@@ -125,6 +128,11 @@ func (p *Period) left(r rsm.Reader, now *Moment) time.Duration {
 
 // earliestEnd is a run time before which the countdown cannot run out.
 func (p *Period) earliestEnd() int64 { return p.GetStart().GetRunTime() + p.GetLength() }
+
+// lasts returns the run time from a moment to the countdown's earliest end.
+func (p *Period) lasts(from *Moment) int64 {
+	return p.earliestEnd() - from.GetRunTime() + from.GetEarlier()
+}
 
 // started returns a copy of p whose countdown starts now, at this site.
 func (m *machine) started(p *Period) *Period {

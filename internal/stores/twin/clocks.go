@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -9,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -34,7 +34,7 @@ func (s *Service) serveClock(context.Context, *vault.Identity, *api.Empty) (*Clo
 
 // OwnDate is this node's idea of the date. It is good only for showing to people.
 func (s *Service) OwnDate() int64 {
-	return view(s, func(r rsm.Reader) int64 { return catalog.Steady(r, s.config.Clock.Now().UnixMilli()) })
+	return catalog.Steady(view(s, catalog.Calendar), s.config.Clock.Now().UnixMilli())
 }
 
 // readVoters returns the clocks of most of the cell's voters or more, in order, and how many are "most".
@@ -119,7 +119,12 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 	if err != nil {
 		return nil, err
 	}
-	date := view(s, func(r rsm.Reader) int64 { return catalog.Steady(r, dates[len(dates)/2]) })
+	median := dates[len(dates)/2]
+	other, err := s.betterCalendar(ctx, median)
+	if err != nil {
+		return nil, err
+	}
+	date := catalog.Steady(cmp.Or(other, view(s, catalog.Calendar)), median)
 	return &Reading{
 		Date: date, Reached: dates[len(dates)-majority], HoldsRevision: view(s, catalog.GetSourceHolds).GetRevision(), Fence: view(s, catalog.Fence),
 	}, nil

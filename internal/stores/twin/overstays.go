@@ -1,11 +1,13 @@
 package twin
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 // A client that goes on renewing never times out. Erased bytes must leave the disks all the same, so the home ends
@@ -39,12 +41,12 @@ func (l *leader) endOverstays(ctx context.Context) (time.Duration, error) {
 	}
 	awaited := map[checkpointOf]time.Time{}
 	defer func() { l.awaited = awaited }()
-	if len(uploads) == 0 {
-		return restFor, nil
+	if err := l.notePins(ctx, state, uploads); err != nil || len(uploads) == 0 {
+		return restFor, err
 	}
 	// No checkpoint can be taken while the twin is away, so that starts the wait afresh.
 	behind, unheard := l.behindBatch(ids)
-	now, timeout := l.config.Clock.Now(), time.Duration(l.settings().UploadTimeout)
+	timeout := time.Duration(l.settings().UploadTimeout)
 	for i, u := range uploads {
 		var why string
 		// A redaction's copy takes no checkpoints, and is driven by a node.
@@ -57,11 +59,8 @@ func (l *leader) endOverstays(ctx context.Context) (time.Duration, error) {
 				why = "it has given cleanup no checkpoint"
 			}
 		}
-		if len(u.Parent) > 0 {
-			erasure := catalog.GetTombstone(state, vault.BackupID(u.Parent)).GetErasure()
-			if erasure != nil && now.Sub(time.UnixMilli(erasure.Date)) >= l.longestPin() {
-				why = "it keeps the chunks of an erased backup"
-			}
+		if since, pins := l.pinning[u.ID()]; pins && time.Since(since) >= l.longestPin() {
+			why = "it keeps the chunks of an erased backup"
 		}
 		if why == "" {
 			continue
@@ -72,6 +71,30 @@ func (l *leader) endOverstays(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	return 0, nil
+}
+
+// notePins notes since when each upload's parent has been erased. The date counts only for what came before this leader's first look.
+func (l *leader) notePins(ctx context.Context, state rsm.Reader, uploads []*catalog.Upload) error {
+	pinning := map[vault.BackupID]time.Time{}
+	for _, u := range uploads {
+		if len(u.Parent) == 0 {
+			continue
+		}
+		erasure := catalog.GetTombstone(state, vault.BackupID(u.Parent)).GetErasure()
+		if erasure == nil {
+			continue
+		}
+		pinning[u.ID()] = cmp.Or(l.pinning[u.ID()], time.Now())
+		if l.pinning == nil {
+			today, err := l.Today(ctx)
+			if err != nil {
+				return err
+			}
+			pinning[u.ID()] = time.Now().Add(-time.UnixMilli(today).Sub(time.UnixMilli(min(erasure.Date, today))))
+		}
+	}
+	l.pinning = pinning
+	return nil
 }
 
 // longestPin is never less than a silent upload may take to go.

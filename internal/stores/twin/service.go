@@ -110,6 +110,7 @@ func New(config Config) (*Service, error) {
 
 	on := config.Server
 	clockCall.Handle(on, s.serveClock)
+	calendarCall.Handle(on, s.serveCalendar)
 	tickCall.Handle(on, s.serveTick)
 	leaseCall.Handle(on, s.serveLease)
 	drainCall.Handle(on, s.serveDrain)

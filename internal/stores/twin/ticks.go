@@ -41,7 +41,9 @@ func (t *ticker) logTick(ctx context.Context, l *leader) error {
 	tick := &catalog.Tick{Term: l.term}
 	if t.dated.IsZero() || time.Since(t.dated) > datedEvery {
 		if dates, _, err := l.readVoters(ctx); err == nil {
-			tick.Date, t.dated = dates[len(dates)/2], time.Now()
+			if tick.Calendar, err = l.betterCalendar(ctx, dates[len(dates)/2]); err == nil {
+				tick.Date, t.dated = dates[len(dates)/2], time.Now()
+			}
 		}
 	}
 	// The count is read before the clock: a tick applies only if it was measured after the

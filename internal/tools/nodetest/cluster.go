@@ -55,6 +55,7 @@ type Cluster struct {
 
 // Machine is a node's host: its config, its disk, and its process while it runs.
 type Machine struct {
+	skew    atomic.Int64
 	Config  *config.Node
 	Disk    *disktest.Disk
 	Process *Process

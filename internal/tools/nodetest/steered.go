@@ -182,6 +182,7 @@ type SteeringRig struct {
 	machine *Machine
 	Log     atomic.Pointer[node.Cell]
 	Keys    atomic.Pointer[keys.Service]
+	wall    atomic.Pointer[clock.Wall]
 }
 
 // NewPeers implements node.Rig.
@@ -198,7 +199,21 @@ func (r *SteeringRig) OpenCell(config cell.Config) (log node.Cell, err error) {
 }
 
 // Assembled implements node.Rig.
-func (r *SteeringRig) Assembled(_ *clock.Wall, service *keys.Service) { r.Keys.Store(service) }
+func (r *SteeringRig) Assembled(wall *clock.Wall, service *keys.Service) {
+	r.Keys.Store(service)
+	r.wall.Store(wall)
+	wall.SetOffset(time.Duration(r.machine.skew.Load()))
+}
+
+// Skew sets the machines' clocks wrong by so much, now and after they restart.
+func (s *Steered) Skew(machines []*Machine, by time.Duration) {
+	for _, m := range machines {
+		m.skew.Store(int64(by))
+		if rig, booted := s.Rigs.Load(m); booted {
+			rig.(*SteeringRig).wall.Load().SetOffset(by)
+		}
+	}
+}
 
 type steeredPeers struct {
 	*peers.Peers
