@@ -2012,7 +2012,9 @@ type Tick struct {
 	// Monotonic time since the leader measured the previous tick.
 	Elapsed int64 `protobuf:"varint,3,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
 	// The voters' median clock, or 0 if unknown.
-	Date          int64 `protobuf:"varint,4,opt,name=date,proto3" json:"date,omitempty"`
+	Date int64 `protobuf:"varint,4,opt,name=date,proto3" json:"date,omitempty"`
+	// If set, the calendar to go by in place of the cell's own.
+	Calendar      int64 `protobuf:"varint,5,opt,name=calendar,proto3" json:"calendar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2073,13 @@ func (x *Tick) GetElapsed() int64 {
 func (x *Tick) GetDate() int64 {
 	if x != nil {
 		return x.Date
+	}
+	return 0
+}
+
+func (x *Tick) GetCalendar() int64 {
+	if x != nil {
+		return x.Calendar
 	}
 	return 0
 }
@@ -2729,12 +2738,13 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"openSecret\x12>\n" +
 	"\rswitch_secret\x18\x04 \x01(\v2\x17.lockvault.catalog.WrapH\x00R\fswitchSecret\x12\x1c\n" +
 	"\bkey_lost\x18\x8c\x01 \x01(\bH\x00R\akeyLostB\b\n" +
-	"\x06change\"^\n" +
+	"\x06change\"z\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\x12\x12\n" +
-	"\x04date\x18\x04 \x01(\x03R\x04date\"\x97\x01\n" +
+	"\x04date\x18\x04 \x01(\x03R\x04date\x12\x1a\n" +
+	"\bcalendar\x18\x05 \x01(\x03R\bcalendar\"\x97\x01\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\x12\x17\n" +

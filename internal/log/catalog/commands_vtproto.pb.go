@@ -896,6 +896,7 @@ func (m *Tick) CloneVT() *Tick {
 	r.After = m.After
 	r.Elapsed = m.Elapsed
 	r.Date = m.Date
+	r.Calendar = m.Calendar
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3305,6 +3306,11 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Calendar != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Calendar))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Date != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Date))
 		i--
@@ -4851,6 +4857,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.Date != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Date))
+	}
+	if m.Calendar != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Calendar))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9402,6 +9411,25 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Date |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calendar", wireType)
+			}
+			m.Calendar = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Calendar |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14946,6 +14974,25 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Date |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calendar", wireType)
+			}
+			m.Calendar = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Calendar |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
