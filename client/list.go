@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -105,7 +106,13 @@ func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager)
 			if pages = slices.DeleteFunc(pages, func(p *cellPage) bool { return len(p.Backups) == 0 }); len(pages) == 0 {
 				return
 			}
-			oldest := slices.MinFunc(pages, func(a, b *cellPage) int { return bytes.Compare(a.Positions[0], b.Positions[0]) })
+			oldest := slices.MinFunc(pages, func(a, b *cellPage) int {
+				// A cell's positions stay ahead of its dates after its clocks have been fast. A source's newest goes by them all the same.
+				if first, second := a.Backups[0].Created, b.Backups[0].Created; first != second && request.Source == "" && !request.Erased {
+					return cmp.Compare(first, second)
+				}
+				return bytes.Compare(a.Positions[0], b.Positions[0])
+			})
 			var listing *Listing
 			if listing, err = listingOf(oldest.Backups[0]); err != nil {
 				break

@@ -89,6 +89,8 @@ func (j *judge) risk() (atRisk bool, text string) {
 	return false, fmt.Sprintf("No data is at risk: both sites can read all of it; %s, and %s.", margin(worse), margin(better))
 }
 
+const erasuresWait = " Erasures and redactions cannot be completed in a cell with three nodes down."
+
 func (j *judge) works() string {
 	restores := "Every backup can be restored."
 	if j.anySite(func(s Site) bool { return s.LostKeys > 0 }) {
@@ -99,6 +101,8 @@ func (j *judge) works() string {
 		restores = "Some backups cannot be restored for now."
 	}
 	switch {
+	case j.Writable && j.erasuresWait:
+		return restores + " New backups and locks work." + erasuresWait
 	case j.Writable:
 		return restores + " New backups, locks and erasures work."
 	case j.anySite(func(s Site) bool { return !s.Reachable }):
@@ -107,6 +111,9 @@ func (j *judge) works() string {
 		return len(s.CellsWithoutLeader) > 0 || len(s.FullCells) == 0 && len(s.NodesDown) > 0
 	}) &&
 		j.anySite(func(s Site) bool { return len(s.FullCells) > 0 }):
+		if j.erasuresWait {
+			return restores + " New backups are refused for lack of room. Locks work." + erasuresWait
+		}
 		return restores + " New backups are refused for lack of room. Locks, erasures and redactions work."
 	}
 	return restores + " New backups, locks and erasures may be refused."

@@ -27,6 +27,7 @@ type judge struct {
 	clockSlack   time.Duration
 	cutOff       bool // some cell does not reach its twin
 	unwritable   bool // some node's disk fails its writes
+	erasuresWait bool // some cell with backups has too many nodes down to destroy a key
 	nodeProblems []string
 	readable     map[int]bool // the cells whose data some site can read
 }
@@ -77,7 +78,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 	for id, cell := range status.Cells {
 		var lead *api.CellReport
 		var leader string
-		ready, full, failing := 0, 0, 0
+		ready, full, failing, downBefore := 0, 0, 0, len(s.Down)
 		for _, node := range cell.Nodes {
 			if j.node(&s, node); node.Report.GetUnwritable() {
 				failing++
@@ -110,6 +111,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		s.addCell(lead)
+		j.erasuresWait = j.erasuresWait || len(s.Down)-downBefore > vault.ParityShards && lead.Backups+lead.RemovedBackups > 0
 		// A disk that fails its writes may fail its reads too.
 		tolerated := min(failuresTolerated(lead, len(cell.Nodes)), max(vault.ParityShards-failing, 0))
 		if s.FailuresTolerated = min(s.FailuresTolerated, tolerated); tolerated >= 0 {

@@ -28,3 +28,18 @@ func TestOneSitesWrongClocksDoNotMoveTheTimeHoweverManyNodesAreDown(t *testing.T
 		require.Equal(t, now, timeOf(wrong, site(0, 0), site(8, 0)), "and a site is down")
 	}
 }
+
+func TestErasuresAreNotSaidToWorkWithThreeNodesOfACellDown(t *testing.T) {
+	works := func(down int) string {
+		cell := &api.CellStatus{TwinAnswers: true}
+		for i := range 10 {
+			if cell.Nodes = append(cell.Nodes, new(api.NodeStatus)); i >= down {
+				cell.Nodes[i].Report = &api.NodeReport{CaughtUp: true, FreeBytes: 1 << 40, Cell: &api.CellReport{LiveVoters: 7, Backups: 1}}
+			}
+		}
+		site := &api.SiteStatus{Cells: []*api.CellStatus{cell}}
+		return Judge(&api.StatusReply{Sites: []*api.SiteStatus{site, site}}, time.Now()).Advice.Works
+	}
+	require.Contains(t, works(2), "erasures work")
+	require.Contains(t, works(3), "New backups and locks work. Erasures and redactions cannot be completed")
+}

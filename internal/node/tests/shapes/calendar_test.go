@@ -84,3 +84,25 @@ func TestR13_AClusterThatIsFoundedUnderWrongClocksBelievesThemOnceTheyAreRight(t
 		requireDated(s, "afterwards", 0)
 	})
 }
+
+func TestAListingIsOldestFirstAfterOneCellsClocksHaveBeenFast(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 2, func(m *site.Map) { m.Settings.CatalogCells = 2 }, func(t *testing.T, s *nodetest.Steered) {
+		s.Skew(s.Machines, time.Hour)
+		time.Sleep(5 * time.Second)
+		early := s.Save("", "early")
+		s.Skew(s.Machines, 0)
+		time.Sleep(5 * time.Second)
+		_, err := s.Client("").Erase(t.Context(), early)
+		require.NoError(t, err)
+		var saved, listed []client.BackupID
+		for _, source := range "abcdefghijkl" {
+			saved = append(saved, s.Save("", string(source)))
+			time.Sleep(time.Second)
+		}
+		for _, l := range s.ListedAt(0) {
+			listed = append(listed, l.ID)
+		}
+		require.Equal(t, saved, listed)
+	})
+}
