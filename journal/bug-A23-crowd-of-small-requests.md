@@ -15,4 +15,5 @@ The same searches now peak at 95 MiB. Reads of chunks were bounded already, by t
 **Cost.** A credential's ninth search at one node waits. A root that comes with its commit is opened twice.
 
 **A gap.** On busy cores the test once measured 320 MiB against its limit of 300, where 50 to 70 are usual. By reading, each check of a root that is preempted keeps its buffer, and those checks had no turns. They now have.
-The check of a Put's chunks has the same shape, and has not been tried.
+The check of a Put's chunks had the same shape: 400 puts of a few kilobytes took a real node from 44 to 1,232 MiB. Now every check of a chunk or a root takes one of its credential's eight turns, which `TestACrowdOfSmallPutsFromOneMachineTakesLittleMemory` shows.
+So one credential's uploads keep at most eight cores of a node busy with checks.

@@ -31,3 +31,27 @@ func TestACrowdOfSmallCommitsFromOneMachineTakesLittleMemory(t *testing.T) {
 	t.Logf("the greatest peak went from %d to %d MiB", before, greatestPeak(t, c))
 	require.Less(t, greatestPeak(t, c)-before, 300, "MiB")
 }
+
+// Each request has a few kilobytes, and chunks that open to 32 MiB. The last is spoilt, so that nothing is stored.
+func TestACrowdOfSmallPutsFromOneMachineTakesLittleMemory(t *testing.T) {
+	c := e2e.StartCluster(t)
+	u, zeros := beginRaw(c, "faulty"), make([]byte, 4<<20)
+	key, request := u.codec.Key(zeros), &api.PutRequest{Upload: u.id}
+	sealed := u.codec.Seal(nil, &key, zeros)
+	for range 8 {
+		request.Keys, request.Lengths, request.Sealed = append(request.Keys, key[:]...), append(request.Lengths, uint32(len(sealed))), append(request.Sealed, sealed...)
+	}
+	request.Sealed[len(request.Sealed)-1] ^= 1
+
+	before := greatestPeak(t, c)
+	var all sync.WaitGroup
+	for range 400 {
+		all.Go(func() {
+			_, err := api.Put.Call(t.Context(), u.route, request)
+			assert.Error(t, err)
+		})
+	}
+	all.Wait()
+	t.Logf("the greatest peak went from %d to %d MiB", before, greatestPeak(t, c))
+	require.Less(t, greatestPeak(t, c)-before, 300, "MiB")
+}

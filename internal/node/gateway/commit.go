@@ -153,16 +153,6 @@ type treeRoot struct {
 	flush  *packs.Pending
 }
 
-// verifyRoot waits for a turn, since each check holds the opened root.
-func (g *Gateway) verifyRoot(ctx context.Context, u *upload, root treeRoot) error {
-	leave, err := g.surveys.Enter(ctx, u.By)
-	if err != nil {
-		return err
-	}
-	defer leave()
-	return g.verify(ctx, []pack.Chunk{{Sealed: root.sealed}}, root.Key[:])
-}
-
 func (g *Gateway) takeRoot(ctx context.Context, u *upload, request *api.CommitRequest) (root treeRoot, err error) {
 	if root.Pointer, err = vault.ParsePointer(request.Manifest.GetRoot()); err != nil {
 		return root, err
@@ -174,7 +164,7 @@ func (g *Gateway) takeRoot(ctx context.Context, u *upload, request *api.CommitRe
 		return root, nil
 	}
 	root.sealed = request.SealedRoot
-	if err := g.verifyRoot(ctx, u, root); err != nil {
+	if err := g.verify(ctx, u.By, []pack.Chunk{{Sealed: root.sealed}}, root.Key[:]); err != nil {
 		return root, err
 	}
 	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {
