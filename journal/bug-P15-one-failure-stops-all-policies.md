@@ -11,4 +11,7 @@ By reading, a zone such as `posix/Europe/London` stopped all policies, erasures 
 
 **Tests.** `TestR20_ACellThatCanExpireNothingStillLocksEverySourcesBackups` and `TestAZoneDoesNotDependOnFoldersThatOnlySomeSystemsHave`.
 
-**Cost.** None. A zone that is newer than the program, and that only some nodes' systems know, still has the others refuse every removal, and say why.
+**Other names.** `policy set` still took any name that the asked node's system knew, such as `posixrules`, `Europe//London` or a zone newer than the program. A node without that file then planned nothing.
+A new policy's zone must now be on the list of those that are built in (`TestAPolicyCannotHaveAZoneThatOnlySomeSystemsKnow`). The rules of a zone still come from the system first, which may have newer ones.
+
+**Cost.** A zone that is newer than the program exits 2. A stored policy keeps its zone, and a node that lacks that refuses every removal and says why, until the policy is given another.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	_ "time/tzdata" // a node may have no zone files
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -49,16 +48,6 @@ func (r *Rules) Check() error {
 		return vault.Errorf(vault.Invalid, "a policy keeps at most %d periods of each kind", MaxKeep)
 	}
 	return CheckPatterns(r.Sources)
-}
-
-func (r *Rules) location() (*time.Location, error) {
-	// Only some systems have these two folders, and every node must know the zone.
-	name := strings.TrimPrefix(strings.TrimPrefix(r.GetZone(), "posix/"), "right/")
-	zone, err := time.LoadLocation(name)
-	if err != nil || name == "" || name == "Local" || name == "localtime" {
-		return nil, vault.Errorf(vault.Invalid, "%q is not a time zone such as UTC or Europe/London", r.GetZone())
-	}
-	return zone, nil
 }
 
 // Covers reports whether the rules apply to a source.

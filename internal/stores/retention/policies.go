@@ -47,7 +47,11 @@ func (s *Service) checkRules(rules *policy.Rules) error {
 			return err
 		}
 	}
-	return rules.Check()
+	// A preview brings the other policies too, and an earlier release may have let one have a zone of the system's.
+	if slices.ContainsFunc(s.policies().Coming(), func(set *policy.Rules) bool { return set.GetZone() == rules.GetZone() }) {
+		return rules.Check()
+	}
+	return rules.CheckNew()
 }
 
 // ChangePolicy starts the delay in which a change can be undone (R17), or undoes one.
