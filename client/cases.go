@@ -218,19 +218,30 @@ func (c *Client) Case(ctx context.Context, reference string) (*Case, error) {
 	if reference == "" {
 		return nil, vault.Errorf(Invalid, "the case's reference is empty")
 	}
-	for found, err := range c.cases(ctx, &api.CasesRequest{Reference: reference}) {
-		return found, err
+	var whole *api.Case
+	for request := (&api.CasesRequest{Reference: reference, Paged: true}); ; {
+		reply, err := api.ListCases.Call(ctx, c.anywhere(0).With(remote.Query), request)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(reply.Cases) == 0:
+			return nil, vault.Errorf(NotFound, "no case has the reference %q", reference)
+		case whole == nil:
+			whole = reply.Cases[0]
+		default:
+			whole.Backups = append(whole.Backups, reply.Cases[0].Backups...)
+		}
+		if !reply.More || len(reply.Cases[0].Backups) == 0 {
+			return caseOf(whole, todayIn(reply))
+		}
+		request.AfterBackup = whole.Backups[len(whole.Backups)-1]
 	}
-	return nil, vault.Errorf(NotFound, "no case has the reference %q", reference)
 }
 
 // Cases yields every case in the order of their references, without paths and backups.
 func (c *Client) Cases(ctx context.Context) iter.Seq2[*Case, error] {
-	return func(yield func(*Case, error) bool) { c.cases(ctx, new(api.CasesRequest))(yield) }
-}
-
-func (c *Client) cases(ctx context.Context, request *api.CasesRequest) iter.Seq2[*Case, error] {
 	return func(yield func(*Case, error) bool) {
+		request := new(api.CasesRequest)
 		for more := true; more; {
 			reply, err := api.ListCases.Call(ctx, c.anywhere(0).With(remote.Query), request)
 			if err != nil {

@@ -10,4 +10,5 @@ Tests: `TestPagesOfFindingsAndOfEffectsEndByTheirBytes` and `TestARestoreHearsOf
 
 The script that first showed the last of these opens cases for paths that no backup holds, which now needs `--allow-absent`. With that flag, and no other change, it passes.
 
-**Attacked.** By reading, each reply about cases was added up at its limits. One case's list of noted backups is still sent whole, which would fail past some 930,000.
+**Attacked.** By reading, each reply about cases was added up at its limits. One case's list of noted backups was still sent whole. At 18 bytes each it passes a message at some 930,000, and every command on that case would have failed.
+It now comes in pages of 4,096 (`TestACasesBackupsComeInPages`), at the cost of two fields in the request. An export is still one signed statement and one file: `verify-receipt` reads 512 MiB, which is some 250,000 receipts, and no export of over 930,000 can be made.

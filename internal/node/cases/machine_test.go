@@ -33,11 +33,11 @@ func TestLateCommandsNeitherReopenACaseNorBringItsPathsBack(t *testing.T) {
 		_, err := Apply(state, nil, command)
 		require.NoError(t, err)
 	}
-	c, err := new(service).whole(state, "DSR-1")
-	require.NoError(t, err)
+	var shown api.CasesReply
+	require.NoError(t, new(service).show(state, &api.CasesRequest{Reference: "DSR-1"}, &shown))
 	require.Equal(t, &api.Case{
 		Reference: "DSR-1", Deadline: 30, Nonce: 1, Closed: 20, ClosedBy: "carol", Backups: [][]byte{[]byte("one backup's ID.")},
-	}, c)
+	}, shown.Cases[0])
 }
 
 func FuzzApply(f *testing.F) {

@@ -539,8 +539,12 @@ func (x *CaseChange) GetTicket() *Ticket {
 type CasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One case with its paths and backups, or if empty a page of all without them.
-	Reference     string `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Reference string `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	After     string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// For one case: its backups may come in pages, and more then says so. Clients up to 0.4.0 get them all at once.
+	Paged bool `protobuf:"varint,190,opt,name=paged,proto3" json:"paged,omitempty"`
+	// The last backup of the page before. The case then has nothing but its backups.
+	AfterBackup   []byte `protobuf:"bytes,191,opt,name=after_backup,json=afterBackup,proto3" json:"after_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +591,20 @@ func (x *CasesRequest) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *CasesRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *CasesRequest) GetAfterBackup() []byte {
+	if x != nil {
+		return x.AfterBackup
+	}
+	return nil
 }
 
 type CasesReply struct {
@@ -1729,10 +1747,12 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06review\x18\x04 \x01(\bR\x06review\x12\x19\n" +
 	"\bin_steps\x18\x05 \x01(\bR\ainSteps\x12\x1a\n" +
 	"\bprogress\x18\x06 \x01(\fR\bprogress\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"B\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"}\n" +
 	"\fCasesRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\x97\x01\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x15\n" +
+	"\x05paged\x18\xbe\x01 \x01(\bR\x05paged\x12\"\n" +
+	"\fafter_backup\x18\xbf\x01 \x01(\fR\vafterBackup\"\x97\x01\n" +
 	"\n" +
 	"CasesReply\x12)\n" +
 	"\x05cases\x18\x01 \x03(\v2\x13.lockvault.api.CaseR\x05cases\x12\x12\n" +
