@@ -27,3 +27,5 @@ While it names the files of a damaged backup, `check` reads nodes of extents one
 
 **Attacked.** A symlink in a machine's backup could lead a case through 32,000 folders, each looked up in turn. The search now goes by halves, and follows no link of over 4,096 bytes (`TestASymlinkThroughThousandsOfFoldersTakesFewLookups`).
 Finding a file's other names took the square of the entries that share an inode's number, and kept 25,000 paths of any length. It now uses sets, and stops at 4 MiB.
+
+Each of these tests has been seen to fail with its part of the fix taken out. That of the deep path had asserted nothing, since it returned once the commit was refused. It now demands that refusal, and goes on with the deepest path that is allowed.

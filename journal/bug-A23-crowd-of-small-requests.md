@@ -10,7 +10,7 @@ A node lets in sixteen times as many calls.
 **Fix.** Such methods have the trait `Heavy`, which gives them turns and lets a reply be dropped for want of room. A commit checks its root in a shared buffer, and opens it only in its turn.
 The same searches now peak at 95 MiB. Reads of chunks were bounded already, by their own gate: a thousand took 1.7 GB.
 
-**Tests.** `TestACrowdOfSmallCommitsFromOneMachineTakesLittleMemory` (`e2e/storage`) and `TestACredentialsHeavyCallsTakeTurns`.
+**Tests.** `TestACrowdOfSmallCommitsFromOneMachineTakesLittleMemory` (`e2e/storage`), `TestACredentialsHeavyCallsTakeTurns`, and `TestANodeMakesACredentialsNinthSearchWait`, which fails unless a node really gives those turns.
 
 **Cost.** A credential's ninth search at one node waits. A root that comes with its commit is opened twice.
 

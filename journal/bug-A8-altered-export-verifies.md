@@ -17,7 +17,7 @@ Earlier receipts verify as before. An earlier export exits 1 unless `--receipts-
 
 ## Test
 
-`TestAFileThatCanBeReadInTwoWaysIsRefused` in `receipt`, and `TestAnExportIsValidOnlyAsBothSitesSignedIt` in `node`.
+`TestAFileThatCanBeReadInTwoWaysIsRefused` in `receipt`, and `TestAnExportIsValidOnlyAsBothSitesSignedIt` in `node`. The first fails with `encoding/json`, and the second without the check of the signatures.
 
 ## Cost
 

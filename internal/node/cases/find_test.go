@@ -41,6 +41,11 @@ func TestACostlyPatternStopsWithItsCaller(t *testing.T) {
 	folder := strings.Repeat("a", 255) + "/"
 	require.NoError(t, anywhere.CheckCost(strings.Repeat(folder, 16)))
 	require.ErrorIs(t, anywhere.CheckCost(strings.Repeat(folder, 250)), vault.Invalid)
+	var deep []tree.Entry
+	for depth := range 20 {
+		deep = append(deep, tree.Entry{Path: strings.Repeat(strings.Repeat("c", 1000)+"/", depth) + strings.Repeat("c", 1000), Kind: tree.Dir})
+	}
+	require.ErrorIs(t, match(t.Context(), treeOf(t, deep...), anywhere.In(api.Origin{}), "", new(api.FindReply)), vault.Invalid, "a search asks before it matches")
 }
 
 func TestASymlinkThroughThousandsOfFoldersTakesFewLookups(t *testing.T) {

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -168,14 +169,25 @@ func TestAnIdleCellLogsOnlyAFewTicksAMinute(t *testing.T) {
 }
 
 // leaver is a caller that has gone, but ends no wait, as if it had left just after the last.
-type leaver struct{ context.Context }
+type leaver struct {
+	context.Context
+	asked *atomic.Int64
+}
 
-func (leaver) Err() error { return context.Canceled }
+func (l leaver) Err() error {
+	l.asked.Add(1)
+	return context.Canceled
+}
 
 func TestAListingStopsOnceItsCallerHasGone(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.backup(east, laptop())
-		_, err := r.at(east).serveList(leaver{r.Context()}, officer, &api.ListRequest{SourcePattern: "*"})
+		const backups = 8
+		for range backups {
+			r.backup(east, laptop())
+		}
+		gone := leaver{r.Context(), new(atomic.Int64)}
+		_, err := r.at(east).serveList(gone, officer, &api.ListRequest{SourcePattern: "*"})
 		require.ErrorIs(r, err, vault.Unavailable)
+		require.Greater(r, gone.asked.Load(), int64(backups), "it looks before each name")
 	})
 }

@@ -49,9 +49,7 @@ func TestOneBackupOfManyRepeatsDoesNotStopTheCheck(t *testing.T) {
 	}
 	wrong.Key[0]++
 	faulty, err := h.Commit(&api.Manifest{}, nodetest.FileOf("long", 4, long), nodetest.FileOf("wrong", 0, wrong))
-	if err != nil {
-		return // to refuse it is sound too
-	}
+	require.NoError(t, err)
 
 	ctx, cancel := context.WithTimeout(o.Ctx, time.Minute)
 	defer cancel()

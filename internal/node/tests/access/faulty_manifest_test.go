@@ -3,11 +3,13 @@ package access_test
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -20,9 +22,10 @@ func TestOneDeepPathInAManifestDoesNotTakeGigabytesFromEveryCase(t *testing.T) {
 		defer done()
 		h.Begin()
 		_, err := h.Commit(&api.Manifest{Paths: [][]byte{bytes.Repeat([]byte("/a"), 32_000)}}, nodetest.FileOf("file", 0))
-		if err != nil {
-			return // to refuse it is sound too
-		}
+		require.ErrorIs(o, err, vault.Invalid)
+		h.Begin()
+		_, err = h.Commit(&api.Manifest{Paths: slices.Repeat([][]byte{bytes.Repeat([]byte("/a"), 2048)}, 15)}, nodetest.FileOf("file", 0))
+		require.NoError(o, err, "the deepest that a commit takes")
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err = o.OpenCase(o.Ctx, "DSR-1", []string{"patients/4471"}, []string{"*"}, time.Time{})
