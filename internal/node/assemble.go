@@ -291,7 +291,7 @@ func (n *node) openGateway() error {
 	})
 	check.Register(check.Config{
 		Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
-		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background),
+		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background), ScrubKeys: n.keys.ScrubCell,
 	})
 	return nil
 }

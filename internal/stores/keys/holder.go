@@ -40,6 +40,7 @@ func (s *Service) register() {
 	destroyCall.Handle(s.Server, s.serveDestroy)
 	wrapCall.Handle(s.Server, s.serveWrap)
 	lacksCall.Handle(s.Server, s.serveLacks)
+	scrubCall.Handle(s.Server, s.serveScrub)
 	revealCall.Handle(s.Server, s.serveReveal)
 }
 
@@ -89,10 +90,13 @@ func (s *Service) serveFetch(_ context.Context, _ *vault.Identity, request *Blob
 	names, err := parseItems(request, nameSize, parseName)
 	reply := &Blob{Items: make([]byte, 0, len(names)*SlotSize)}
 	for _, name := range names {
-		var found bool
-		if reply.Items, found = s.slots.read(reply.Items, name); !found {
-			reply.Items = append(reply.Items, freeSlot[:]...)
-			if s.slots.holds(name) {
+		items, found, failed := s.slots.read(reply.Items, name)
+		switch reply.Items = items; {
+		case found:
+		case failed != nil:
+			reply.Items = append(reply.Items, unreadSlot...)
+		default:
+			if reply.Items = append(reply.Items, freeSlot[:]...); s.slots.holds(name) {
 				s.examineAll.Ring() // the slot has rotted
 			}
 		}

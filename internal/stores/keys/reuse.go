@@ -24,7 +24,7 @@ func (s *Service) serveFound(_ context.Context, _ *vault.Identity, request *Blob
 	reply := new(Blob)
 	for _, id := range ids {
 		for _, name := range s.foundOf(id) {
-			reply.Items, _ = s.slots.read(reply.Items, name)
+			reply.Items, _, _ = s.slots.read(reply.Items, name)
 		}
 	}
 	return reply, err

@@ -3,16 +3,20 @@ package keys
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const (
-	scrubEvery = time.Hour
+	scrubEvery    = time.Hour
+	scrubPatience = time.Minute
 	// A scrub gives way to backups after each scrubStep of them, which count as leastStepTime.
 	scrubStep = 1 << 14
 )
@@ -21,10 +25,33 @@ const (
 // queues for repair each key of which this node should hold a shard and does not.
 func (s *Service) Reconcile(ctx context.Context) error {
 	if err := s.slots.load(); err != nil {
-		return err
+		return errors.Join(err, s.examine(ctx, s.slots.noteUnread(), false))
 	}
 	held, _ := s.slots.inspect()
 	return s.examine(ctx, s.mismatches(held, func() {}), true)
+}
+
+var scrubCall = wire.NewMethod[Blob, Blob]("keys.scrub", vault.RoleNode, wire.Ordinary)
+
+// ScrubCell has each node of the cell read all of its slots. What they lack is in their reports when it returns.
+func (s *Service) ScrubCell(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, scrubPatience)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, node := range s.Peers.Members() {
+		if s.Peers.Alive(node.NodeID()) {
+			// One that fails is silent, or reports its disk.
+			all.Go(func() { _, _ = scrubCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob)) })
+		}
+	}
+	all.Wait()
+}
+
+func (s *Service) serveScrub(ctx context.Context, _ *vault.Identity, _ *Blob) (*Blob, error) {
+	if _, whole := s.slots.inspect(); whole {
+		return new(Blob), nil
+	}
+	return new(Blob), s.Reconcile(ctx)
 }
 
 // keepScrubbed does Reconcile's work now and then, without holding up any write.
