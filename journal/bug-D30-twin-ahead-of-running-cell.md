@@ -19,4 +19,4 @@ Adopting in a cell that serves was rejected: cleanup, leases and tickets are mad
 at most a hundredth of the time. For a second or two after the newer disks have started, the other site still gives its old answers.
 
 **Attacked.** With one cell or two, and either site returning, a backup, a lock, an erasure and a hold on a source all reached the running site, and a backup made meanwhile stayed.
-A case does not, and a map that was changed meanwhile is not merged: [D42](bug-D42-parted-maps-and-cases.md).
+A case did not, and a map that was changed meanwhile was not merged: [D42](bug-D42-parted-maps-and-cases.md).

@@ -1,19 +1,37 @@
-# D42: After both sites went back, a returning map lifts a hold, and a returning case stays at one site
+# D42: After both sites went back, a returning map lifted a hold, and a returning case stayed at one site
 
-Open. Maps whose histories have parted are chosen between and not merged, and a running cell watches its twin only for backups.
+Fixed. Maps and cases whose histories have parted are merged wherever they meet, and a running cell 0 takes up its twin's cases.
 
-**How it shows.** As in [D30](bug-D30-twin-ahead-of-running-cell.md), both sites go back to images of whole machines and serve, and then one gets its own disks again.
+**How it showed.** As in [D30](bug-D30-twin-ahead-of-running-cell.md), both sites went back to images of whole machines and served, and then one got its own disks again.
 
-- A hold on a source is acknowledged meanwhile. West returns with a map of the same version, which had changed a quota. Neither site then lists the hold, and `erase` succeeds.
-  `status` is healthy, and only `audit verify` fails. If east is the one that returns, the hold stands.
-- If the returning map has a higher version, `erase` is refused, but only the site that kept running lists the hold. By reading, the next change to the holds lifts it there too.
-- A case that only the returning disks have is still unknown at the running site three minutes later. It arrives if that site starts again, as it does for a backup that it lacks.
+- A hold on a source was acknowledged meanwhile. West returned with a map of the same version, which had changed a quota. Neither site then listed the hold, and `erase` succeeded.
+- If the returning map had a higher version, only the site that kept running listed the hold.
+- A case that only the returning disks had stayed unknown at the running site until that started again.
 
-**Cause.** Of two maps of one version, `level` takes the second site's, and `outrankRival` ([P18](bug-P18-stray-map-passed-for-current.md)) raises its revisions above those that the cells go by.
-That is right when the first site's map is a stray, but here both were acknowledged. With that call taken out, the erasure was refused in both of two runs, so the fix of P18 is what lets it through.
-P18 needs only one site to lose its disks. `watchTwin` reads only the summaries of backups.
+**Cause.** Maps were compared by version, and versions are used again after a log has gone back. One of two maps was then chosen, and [P18](bug-P18-stray-map-passed-for-current.md)'s fix forced it on every cell.
+That is right for a stray, but here both were acknowledged. `watchTwin` read only the summaries of backups, and of two openings of one reference each site kept its first.
 
-**Tests.** `TestKnownBug_D42_AReturningMapLiftsAnAcknowledgedHold` and `TestKnownBug_D42_ARunningSiteNeverLearnsOfAReturningCase` in `olddisks`.
+**Fix.** A map has a lineage: for each life of a cell 0 that changed it, the last version which that made. A life never forks, so this says exactly whether one map has all of another's changes.
+If neither has, `settings.merge` makes a third. It is a pure function, and every node, cache and log applies it, so no step waits for another and no node ever drops a hold for want of a later version.
 
-**Left to try.** No fix has been tried. Have a map name the changes that it descends from. When a cell 0 meets one that does not descend from its own, make a successor with the holds and revocations of both, and say so in `status`.
-Add a digest of the cases to what `watchTwin` compares.
+| Part | Changed in one history | Changed in both |
+| --- | --- | --- |
+| Holds on sources | That history's | All that either has. A hold that one had released comes back, and can be released again. |
+| Revocations | All of both | All of both |
+| A policy | That history's | Both stay, one under its name and a suffix |
+| A quota | That history's | The larger |
+| Nodes and cells | That history's | Those of the history that has replaced a site, or has more cells, or has added more nodes |
+
+A `hold --source` that is told that its hold stands already counts as a change to the holds, or a returning release would lift it.
+A reference that was opened in both histories is one case with the paths and sources of both, and a closing ends only the openings that it has searched for.
+Whenever cell 0's leader reads its twin's summaries it also reads its cases, and logs those that would change its own.
+
+**Tests.** In `olddisks`: `TestR16_AReturningMapLiftsNoAcknowledgedHold` and those after it, and the seeded `TestR16_PartedHistoriesMeetWithAllThatEitherAdded`, which varies the changes, the cells, the site, and which nodes return in what order.
+`settings/merge_test.go` lets four logs change, go back and meet, for 2,000 seeds.
+
+**Cost.** About 15 bytes of the map for each life that changes it, up to 1,024, and 20 for each policy and quota. Calls that compare maps carry the first. The commands about maps and cases have a new version.
+Cell 0's leader reads the twin's cases every two minutes. A repeated hold logs a map.
+
+**Limits.** Two histories that both added nodes have given the same IDs to different ones, so only one's stay. A map from before this fix has no lineage, and is ordered by its version among its like.
+
+**Rejected.** Having the first site's cell 0 make the merged map. The returning site would serve by its own until both had opened.

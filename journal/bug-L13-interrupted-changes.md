@@ -33,4 +33,4 @@ Each change to a case takes two more entries of the logs, in the background. The
 Each such change costs one more crossing of the link and an entry of the second site's log, which for the map holds all of it. There is a new state machine, and the map has one more field.
 An entry that is handed back is listed only once the first site has been rebuilt or replaced, as for a backup's.
 
-**Attacked again.** With a first site that runs on empty disks and then gets its own back, a change and its entry can still part: [L33](bug-L33-lost-case-change-returns.md) and [L34](bug-L34-trail-records-a-lost-change.md).
+**Attacked again.** With a first site that runs on empty disks and then gets its own back, a change and its entry could still part: [L33](bug-L33-lost-case-change-returns.md) and [L34](bug-L34-trail-records-a-lost-change.md).

@@ -1,16 +1,17 @@
-# L33: A change to a case that was lost with its disks acts when they return
+# L33: A change to a case that was lost with its disks acted when they returned
 
-Open. It is [L30](bug-L30-lost-map-change-returns.md) for cases, which have no version to use up.
+Fixed. An opening or a closing is tentative until the first site knows that the second has it, and disks that return take back one that is void.
 
-**How it shows.** East logs a change as the link fails, and the client exits 6. East runs on empty disks, and later gets its own again.
+**How it showed.** It is [L30](bug-L30-lost-map-change-returns.md) for cases. East logged a change as the link failed, and the client exited 6. East ran on empty disks, and later got its own again.
 
-- The lost change was an opening. Meanwhile the reference is opened again with other paths, and that is acknowledged. East then has the lost case and west the acknowledged one, and `status` is healthy.
-  `case close` succeeds while a backup still holds the acknowledged paths.
-- The lost change was a closing. Meanwhile a new backup holds the paths, and `case close` is refused. The case is then closed at both sites, and its paths are forgotten.
+- The lost change was an opening. Meanwhile the reference was opened again with other paths. East then had the lost case and west the acknowledged one, and `case close` succeeded while a backup held the acknowledged paths.
+- The lost change was a closing. Meanwhile a new backup held the paths, and `case close` was refused. The case was then closed at both sites, and its paths were forgotten.
 
-**Cause.** In `cases.Apply` the first opening that a site has stays, and a closed case stays closed. Returning disks also forward what their outbox has.
+**Cause.** The first opening that a site had stayed, and a closed case stayed closed. Returning disks also forwarded what their outbox had.
 
-**Tests.** `TestKnownBug_L33_ALostOpeningReturnsInPlaceOfAnAcknowledgedCase` and `TestKnownBug_L33_ALostClosingReturnsAndEndsACaseThatHasFilesAgain` in `olddisks`.
+**Fix.** The step that voids a lost map voids the deposits of cases too, and both sites keep the record. The first site marks an opening or a closing with its deposit's key, and keeps a closed case's paths while the mark stands.
+The second site's answer clears the mark before the client hears of it. A marked change whose key is void is taken back with its part of the outbox, and neither site accepts it.
 
-**Left to try.** No fix has been tried. The second site has a [deposit](bug-L13-interrupted-changes.md) of the change. Have a first site that lacks it mark that deposit as void, for good, before it serves.
-The second site then refuses that change, and returning disks take its case in place of their own.
+**Tests.** `TestR18_ALostOpeningDoesNotReturnInPlaceOfAnAcknowledgedCase`, `TestR18_ALostClosingDoesNotReturnAndEndACaseThatHasFilesAgain`, and those of L30.
+
+**Cost.** One more entry of the first site's log before an opening or a closing is acknowledged. After a closing that exits 6, that site keeps the sealed paths until the other is back.

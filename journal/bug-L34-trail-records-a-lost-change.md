@@ -1,13 +1,17 @@
-# L34: The trail records a change to the map that never acted
+# L34: The trail recorded a change to the map that never acted
 
-Open. Disks that return bring back the entry of a change that [L30](bug-L30-lost-map-change-returns.md)'s fix has made void.
+Fixed. Before disks that return with the entry of a void change serve, the trail gains the same entry again, as refused.
 
-**How it shows.** East logs the release of a hold on a source as the link fails, runs on empty disks, and later gets its own again. The hold rightly stands at both sites.
-But the trail now ends with its release, which is not marked as refused, and `audit verify` passes.
+**How it showed.** East logged the release of a hold on a source as the link failed, ran on empty disks, and later got its own again. The hold rightly stood at both sites.
+But the trail now ended with its release, which was not marked as refused, and `audit verify` passed.
 
-**Cause.** The change and its entry are one entry of the log. The map gives way to its rival, while a trail never drops an entry.
+**Cause.** The change and its entry are one entry of the log. The map gives way, while a trail never drops an entry.
 
-**Test.** `TestKnownBug_L34_TheTrailGainsAReleaseThatNeverActed` in `olddisks`.
+**Fix.** Both sites keep the entries of a change that is [void](bug-L30-lost-map-change-returns.md). If the first site's cell 0 finds one in its trail as it starts, and lacks the change, it records the refusal:
+"it was logged on disks that the site then ran without, so its earlier entry never took effect". It also forgets that the request was used, so that a repeat is not told that it has acted.
 
-**Left to try.** No fix has been tried. When `escrow.Finish` finds that a deposit's entries have come and its map is in conflict, have it record that the change did not act.
-Such a deposit must then not lapse. [L33](bug-L33-lost-case-change-returns.md) needs the same mark.
+**Tests.** `TestR18_TheTrailRetractsAReleaseThatNeverActed`, and the seeded test of L30, in `olddisks`.
+
+**Cost.** The first entry stays as it was, so a reader who counts entries must take off the refusal.
+
+**Rejected.** Dropping or editing the entry, which is what `audit verify` is there to catch. Recording the refusal when the deposit is made void: most such deposits were never logged, and some were repeated with success.

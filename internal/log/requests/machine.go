@@ -1,7 +1,7 @@
 // Package requests makes clients' changes perish (R18). All the state machines that judge a change share it.
 //
 // A request acts only under a ticket that is young and of the cell's present life, and
-// never once it has been withdrawn. Whether it was used or withdrawn stays logged for good.
+// never once it has been withdrawn. Whether it was used or withdrawn stays logged for good, unless its change is void.
 package requests
 
 import (
@@ -18,7 +18,7 @@ import (
 const TicketLife = 2 * time.Minute
 
 // formatVersion is the first byte of a command.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of a request's record. Its digest follows used.
 const (
@@ -92,6 +92,11 @@ func ToWithdraw(t *api.Ticket) []byte {
 	return encode(&Command{Op: &Command_Withdraw{Withdraw: t.Known()}})
 }
 
+// ToForget returns the command that has the log's present life forget a request, whose change is void.
+func ToForget(r rsm.Reader, request []byte) []byte {
+	return encode(&Command{Op: &Command_Forget{Forget: &Forget{Request: request, Token: Token(r)}}})
+}
+
 func encode(c *Command) []byte {
 	raw, _ := c.MarshalVT() // no field can fail
 	return append([]byte{formatVersion}, raw...)
@@ -109,12 +114,17 @@ func Apply(store rsm.Writer, _ *rsm.Entry, raw []byte) ([]byte, error) {
 	switch op := command.Op.(type) {
 	case *Command_Void:
 		if past := pastTokenKey(op.Void); store.Get(past) == nil {
-			store.Set(past, []byte{formatVersion})
+			store.Set(past, []byte{1})
 			store.Set(tokenKey, binary.BigEndian.AppendUint64(nil, op.Void))
 		}
 		return nil, nil
 	case *Command_Withdraw:
 		return withdraw(store, op.Withdraw)
+	case *Command_Forget:
+		if op.Forget.GetToken() == Token(store) {
+			store.Delete(recordKey(&api.Ticket{Request: op.Forget.GetRequest()}))
+		}
+		return nil, nil
 	}
 	return nil, vault.Errorf(vault.Invalid, "the command about requests is empty")
 }

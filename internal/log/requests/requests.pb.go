@@ -94,6 +94,7 @@ type Command struct {
 	//
 	//	*Command_Void
 	//	*Command_Withdraw
+	//	*Command_Forget
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -154,6 +155,15 @@ func (x *Command) GetWithdraw() *api.Ticket {
 	return nil
 }
 
+func (x *Command) GetForget() *Forget {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -168,9 +178,69 @@ type Command_Withdraw struct {
 	Withdraw *api.Ticket `protobuf:"bytes,2,opt,name=withdraw,proto3,oneof"`
 }
 
+type Command_Forget struct {
+	// A request that was used for a change which is void.
+	Forget *Forget `protobuf:"bytes,3,opt,name=forget,proto3,oneof"`
+}
+
 func (*Command_Void) isCommand_Op() {}
 
 func (*Command_Withdraw) isCommand_Op() {}
+
+func (*Command_Forget) isCommand_Op() {}
+
+type Forget struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The life in which it is asked for, so that a late repeat does nothing.
+	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forget) Reset() {
+	*x = Forget{}
+	mi := &file_internal_log_requests_requests_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forget) ProtoMessage() {}
+
+func (x *Forget) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_requests_requests_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forget.ProtoReflect.Descriptor instead.
+func (*Forget) Descriptor() ([]byte, []int) {
+	return file_internal_log_requests_requests_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Forget) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Forget) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
 
 var File_internal_log_requests_requests_proto protoreflect.FileDescriptor
 
@@ -180,11 +250,15 @@ const file_internal_log_requests_requests_proto_rawDesc = "" +
 	"\aRequest\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12.\n" +
-	"\x06events\x18\x03 \x03(\v2\x16.lockvault.audit.EventR\x06events\"Z\n" +
+	"\x06events\x18\x03 \x03(\v2\x16.lockvault.audit.EventR\x06events\"\x90\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x04void\x18\x01 \x01(\x06H\x00R\x04void\x123\n" +
-	"\bwithdraw\x18\x02 \x01(\v2\x15.lockvault.api.TicketH\x00R\bwithdrawB\x04\n" +
-	"\x02opB6Z4github.com/lockvault/lockvault/internal/log/requestsb\x06proto3"
+	"\bwithdraw\x18\x02 \x01(\v2\x15.lockvault.api.TicketH\x00R\bwithdraw\x124\n" +
+	"\x06forget\x18\x03 \x01(\v2\x1a.lockvault.requests.ForgetH\x00R\x06forgetB\x04\n" +
+	"\x02op\"8\n" +
+	"\x06Forget\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05tokenB6Z4github.com/lockvault/lockvault/internal/log/requestsb\x06proto3"
 
 var (
 	file_internal_log_requests_requests_proto_rawDescOnce sync.Once
@@ -198,22 +272,24 @@ func file_internal_log_requests_requests_proto_rawDescGZIP() []byte {
 	return file_internal_log_requests_requests_proto_rawDescData
 }
 
-var file_internal_log_requests_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_log_requests_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_log_requests_requests_proto_goTypes = []any{
 	(*Request)(nil),     // 0: lockvault.requests.Request
 	(*Command)(nil),     // 1: lockvault.requests.Command
-	(*api.Ticket)(nil),  // 2: lockvault.api.Ticket
-	(*audit.Event)(nil), // 3: lockvault.audit.Event
+	(*Forget)(nil),      // 2: lockvault.requests.Forget
+	(*api.Ticket)(nil),  // 3: lockvault.api.Ticket
+	(*audit.Event)(nil), // 4: lockvault.audit.Event
 }
 var file_internal_log_requests_requests_proto_depIdxs = []int32{
-	2, // 0: lockvault.requests.Request.ticket:type_name -> lockvault.api.Ticket
-	3, // 1: lockvault.requests.Request.events:type_name -> lockvault.audit.Event
-	2, // 2: lockvault.requests.Command.withdraw:type_name -> lockvault.api.Ticket
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: lockvault.requests.Request.ticket:type_name -> lockvault.api.Ticket
+	4, // 1: lockvault.requests.Request.events:type_name -> lockvault.audit.Event
+	3, // 2: lockvault.requests.Command.withdraw:type_name -> lockvault.api.Ticket
+	2, // 3: lockvault.requests.Command.forget:type_name -> lockvault.requests.Forget
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_requests_requests_proto_init() }
@@ -224,6 +300,7 @@ func file_internal_log_requests_requests_proto_init() {
 	file_internal_log_requests_requests_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Void)(nil),
 		(*Command_Withdraw)(nil),
+		(*Command_Forget)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -231,7 +308,7 @@ func file_internal_log_requests_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_requests_requests_proto_rawDesc), len(file_internal_log_requests_requests_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,8 +29,12 @@ type Command struct {
 	Case  *api.Case              `protobuf:"bytes,1,opt,name=case,proto3" json:"case,omitempty"`
 	// Only at the first site, which judges it.
 	Request *requests.Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// In their place: the second site has logged the change with this hash.
-	Forwarded     []byte `protobuf:"bytes,3,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// The second site has logged the change with this hash.
+	Forwarded []byte `protobuf:"bytes,3,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// The case is a copy from the other site, which therefore has it.
+	Copied bool `protobuf:"varint,4,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The case has only a reference and a tentative key: that change was lost, and never acts.
+	Void          bool `protobuf:"varint,5,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +90,20 @@ func (x *Command) GetForwarded() []byte {
 	return nil
 }
 
+func (x *Command) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+func (x *Command) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
+}
+
 // Review is how far the servers' search for a case's paths has come. The client carries it, sealed.
 type Review struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -95,8 +113,9 @@ type Review struct {
 	// When the last step was taken, in Unix milliseconds.
 	Date   int64    `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
 	Shares []*Share `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
-	// How many other names the case had when the shares began.
+	// How many other names and other openings the case had when the shares began.
 	Names         uint32 `protobuf:"varint,130,opt,name=names,proto3" json:"names,omitempty"`
+	Rivals        uint32 `protobuf:"varint,180,opt,name=rivals,proto3" json:"rivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +181,13 @@ func (x *Review) GetShares() []*Share {
 func (x *Review) GetNames() uint32 {
 	if x != nil {
 		return x.Names
+	}
+	return 0
+}
+
+func (x *Review) GetRivals() uint32 {
+	if x != nil {
+		return x.Rivals
 	}
 	return 0
 }
@@ -458,6 +484,7 @@ type SealedHolds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Sealed        []byte                 `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Rivals        [][]byte               `protobuf:"bytes,3,rep,name=rivals,proto3" json:"rivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +529,13 @@ func (x *SealedHolds) GetRevision() uint64 {
 func (x *SealedHolds) GetSealed() []byte {
 	if x != nil {
 		return x.Sealed
+	}
+	return nil
+}
+
+func (x *SealedHolds) GetRivals() [][]byte {
+	if x != nil {
+		return x.Rivals
 	}
 	return nil
 }
@@ -617,17 +651,20 @@ var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\x87\x01\n" +
+	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\xb3\x01\n" +
 	"\aCommand\x12'\n" +
 	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x1c\n" +
-	"\tforwarded\x18\x03 \x01(\fR\tforwarded\"\x8f\x01\n" +
+	"\tforwarded\x18\x03 \x01(\fR\tforwarded\x12\x16\n" +
+	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
+	"\x04void\x18\x05 \x01(\bR\x04void\"\xa8\x01\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12.\n" +
 	"\x06shares\x18\x04 \x03(\v2\x16.lockvault.cases.ShareR\x06shares\x12\x15\n" +
-	"\x05names\x18\x82\x01 \x01(\rR\x05names\"\x9f\x02\n" +
+	"\x05names\x18\x82\x01 \x01(\rR\x05names\x12\x17\n" +
+	"\x06rivals\x18\xb4\x01 \x01(\rR\x06rivals\"\x9f\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
@@ -649,10 +686,11 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x124\n" +
 	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\";\n" +
 	"\bHoldList\x12)\n" +
-	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsJ\x04\b\x02\x10\x03\"A\n" +
+	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsJ\x04\b\x02\x10\x03\"Y\n" +
 	"\vSealedHolds\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\":\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x16\n" +
+	"\x06rivals\x18\x03 \x03(\fR\x06rivals\":\n" +
 	"\fSearchTicket\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\fR\x06search\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\x03R\x04date\"e\n" +

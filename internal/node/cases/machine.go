@@ -10,8 +10,10 @@ import (
 
 // The first byte of a stored case, which is also a command that merges it, and that of a Command.
 const (
-	formatVersion  = 1
-	commandVersion = 2
+	formatVersion = 1
+	// firstStaysVersion is that of a Command which knows only one opening of a case, and nothing tentative.
+	firstStaysVersion = 2
+	commandVersion    = 3
 )
 
 func caseKey(reference string) []byte { return append([]byte{byte(rsm.Cases), 'c'}, reference...) }
@@ -47,33 +49,60 @@ func decodeCommand(raw []byte) (c *Command, err error) {
 	}
 	if c = new(Command); raw[0] == formatVersion {
 		c.Case, err = decode(raw)
-	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil && c.Forwarded == nil {
+	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil && c.Forwarded == nil || c.Void && c.Case.GetTentative() == 0 {
 		err = vault.Errorf(vault.Failed, "a change to a case is malformed")
 	}
 	return c, err
 }
 
-// Apply merges a case into the one stored under its reference, and returns the result without
-// its backups. The first opening stays, backups and names are only added, the latest review counts, and a closed
-// case stays closed. So the commands may come in any order, any number of times.
+// Apply merges a case into the one stored under its reference, and returns the result without its backups.
+// A client's second opening does nothing, backups and names are only added, the latest review counts, and a closed
+// case stays closed but for an opening from another history. So the commands may come in any order, any number of times.
 func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	command, err := decodeCommand(encoded)
 	if err != nil {
 		return nil, err
 	}
 	sent := command.Case
-	if sent == nil {
-		store.Delete(outboxKey(command.Forwarded))
+	if command.Void {
+		takeBack(store, sent.Reference, sent.Tentative)
 		return nil, nil
+	}
+	var raw []byte
+	if sent != nil {
+		raw, err = command.merge(store, at, encoded[0])
+	}
+	if err == nil && command.Forwarded != nil {
+		store.Delete(outboxKey(command.Forwarded))
+	}
+	return raw, err
+}
+
+func (c *Command) merge(store rsm.Writer, at *rsm.Entry, version byte) ([]byte, error) {
+	sent, current := c.Case, version >= commandVersion
+	key := sent.Tentative
+	if c.Request != nil && (sent.Deadline != 0 || sent.Closed != 0) {
+		key = escrowKey(sent)
+	}
+	if current && escrow.IsVoid(store, key) {
+		return nil, vault.Errorf(vault.Stale, "the change to case %q was under way when the first site's cell 0 started again", sent.Reference)
 	}
 	merged, err := get(store, sent.Reference)
 	// A request to open a case that exists, or to close one that is closed, does nothing, and so is not recorded.
 	idle := err == nil && (sent.Deadline != 0 || sent.Closed != 0 && merged.Closed != 0)
-	if vault.KindOf(err) == vault.NotFound && sent.Deadline != 0 {
+	closes := sent.Closed != 0
+	switch {
+	case vault.KindOf(err) == vault.NotFound && sent.Deadline != 0:
 		merged, err = sent.CloneVT(), nil
+		merged.Tentative = 0
+	case err != nil || !current || c.Request != nil && sent.Deadline != 0:
+	case sent.Deadline != 0 && (!includes(sent, merged) || !includes(merged, sent)):
+		merged, closes = join(merged, sent), false
+	case closes && !includes(sent, merged): // it has not searched for all the paths
+		idle, closes = true, false
 	}
 	if err == nil && !idle {
-		_, err = catalog.Fulfil(store, at, command.Request) // a repeat merges to the same
+		_, err = catalog.Fulfil(store, at, c.Request) // a repeat merges to the same
 	}
 	if err != nil {
 		return nil, err
@@ -81,8 +110,25 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	if sent.Deadline != 0 || sent.Closed != 0 {
 		escrow.Redeem(store, escrowKey(sent))
 	}
-	if merged.Closed == 0 && sent.Closed != 0 {
-		merged.Closed, merged.ClosedBy, merged.SealedPaths = sent.Closed, sent.ClosedBy, nil
+	if merged.Closed == 0 && closes {
+		merged.Closed, merged.ClosedBy = sent.Closed, sent.ClosedBy
+	}
+	if current && c.Request != nil && key != 0 && !idle {
+		merged.Tentative = key
+	} else if c.Copied && sent.Deadline != 0 && includes(sent, merged) && (sent.Closed != 0 || merged.Closed == 0) {
+		merged.Tentative = 0
+	}
+	raw, err := keep(store, merged, sent)
+	if err == nil && version >= firstStaysVersion && at.Site == 0 && !c.Copied {
+		keepForTwin(store, at, merged, sent)
+	}
+	return raw, err
+}
+
+// keep stores a case with what a change adds to it.
+func keep(store rsm.Writer, merged, sent *api.Case) ([]byte, error) {
+	if isFinal(merged) {
+		dropPaths(merged)
 	}
 	if sent.Reviewed > merged.Reviewed {
 		merged.Reviewed, merged.RetainedUntil = sent.Reviewed, sent.RetainedUntil
@@ -97,11 +143,11 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	for _, id := range sent.Backups {
 		store.Set(append(backupsPrefix(sent.Reference), id...), []byte{1})
 	}
-	if encoded[0] == commandVersion && at.Site == 0 {
-		keepForTwin(store, at, merged, sent)
-	}
 	return raw, nil
 }
+
+// isFinal reports whether a case is closed, by a change that cannot be taken back.
+func isFinal(c *api.Case) bool { return c.Closed != 0 && c.Tentative == 0 }
 
 // escrowKey names a case's closing or else its opening, whose sealed paths are like no other's.
 func escrowKey(c *api.Case) uint64 {

@@ -41,9 +41,9 @@ func getWithNames(r rsm.Reader, reference string) (*api.Case, error) {
 	return c, err
 }
 
-// mergeNames keeps them only while the case is open.
+// mergeNames keeps them only until the case is closed for good.
 func mergeNames(store rsm.Writer, c *api.Case, sent []*api.SealedNames) {
-	if c.Closed != 0 {
+	if isFinal(c) {
 		for _, names := range sealedNames(store, c.Reference) {
 			store.Delete(append(namesPrefix(c.Reference), names.Id...))
 		}

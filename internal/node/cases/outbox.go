@@ -59,10 +59,11 @@ func (s *service) forwardOne(ctx context.Context, digest, raw []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := mergeCall.Call(ctx, site.Twin(s.Peers), &Command{Case: change}); err != nil {
+	theirs, err := mergeCall.Call(ctx, site.Twin(s.Peers), &Command{Case: change})
+	if err != nil {
 		return err
 	}
-	command, err := (&Command{Forwarded: digest}).encode()
+	command, err := (&Command{Forwarded: digest, Case: theirs, Copied: true}).encode()
 	if err == nil {
 		_, err = s.Log.Propose(ctx, rsm.Cases, command)
 	}

@@ -38,7 +38,7 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		return nil, err
 	}
 	if c.Closed != 0 {
-		return s.merge(ctx, nil, &api.Case{Reference: c.Reference, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
+		return s.merge(ctx, nil, &api.Case{Reference: c.Reference, Nonce: c.Nonce, Rivals: c.Rivals, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
 	}
 	r, fresh := s.resume(c, change, today)
 	if fresh && r.Close {
@@ -67,7 +67,7 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		}
 		r.searchFor(c)
 	}
-	all, outcome := r.total(), &api.Case{Reference: c.Reference, Reviewed: max(today, c.Reviewed+1)}
+	all, outcome := r.total(), &api.Case{Reference: c.Reference, Nonce: c.Nonce, Rivals: c.Rivals, Reviewed: max(today, c.Reviewed+1)}
 	if all.Due+all.Held == 0 {
 		outcome.RetainedUntil = all.FirstLockEnds
 	}
@@ -81,6 +81,9 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 	}
 	if c, err = s.merge(ctx, closing, outcome); err != nil || !r.Close || c.Closed != 0 {
 		return c, err
+	}
+	if all.holders() == 0 {
+		return nil, vault.Errorf(vault.Failed, "case %q stays open: it has just gained paths from disks that returned, so repeat the command", c.Reference)
 	}
 	kind := vault.Locked
 	if all.Due > 0 {
@@ -116,12 +119,12 @@ func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) (r *R
 	return r, fresh
 }
 
-// searchFor starts the passes again if the case has gained names since they began.
+// searchFor starts the passes again if the case has gained names or openings since they began.
 func (r *Review) searchFor(c *api.Case) {
-	if int(r.Names) == len(c.Links) {
+	if int(r.Names) == len(c.Links) && int(r.Rivals) == len(c.Rivals) {
 		return
 	}
-	r.Names = uint32(len(c.Links))
+	r.Names, r.Rivals = uint32(len(c.Links)), uint32(len(c.Rivals))
 	for i, share := range r.Shares {
 		r.Shares[i] = &Share{Site: share.Site, Cell: share.Cell, Asked: share.Asked}
 	}

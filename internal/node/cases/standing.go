@@ -2,6 +2,8 @@ package cases
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -41,6 +43,8 @@ type trail struct {
 type trailKey struct {
 	reference string
 	names     int
+	// scope is a hash of its paths and sources, which change when histories meet.
+	scope [sha256.Size]byte
 }
 
 // follower keeps the trails of one term as leader: a cell that has copied from its twin may have gained earlier backups.
@@ -79,7 +83,7 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 	if err := f.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	key := trailKey{request.Reference, len(search.Links)}
+	key := trailKey{request.Reference, len(search.Links), sha256.Sum256(fmt.Appendf(nil, "%q %q", search.Paths, search.Sources))}
 	known, _ := f.trails.Get(key)
 	next := trail{known.after, map[vault.BackupID]bool{}}
 	var unsure []*catalog.Backup

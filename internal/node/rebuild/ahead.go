@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -52,7 +53,7 @@ func (s *Service) watchTwin(ctx context.Context, _ uint64) {
 		}
 		began := time.Now()
 		missed, err := s.findMissed(ctx)
-		if err == nil && s.actOn(ctx, missed) == nil {
+		if err == nil && errors.Join(s.takeUpCases(ctx), s.actOn(ctx, missed)) == nil {
 			searched, due = now, time.Now().Add(max(searchEvery, searchRest*time.Since(began)))
 		}
 	}

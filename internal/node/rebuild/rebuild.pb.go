@@ -9,6 +9,7 @@ package rebuild
 import (
 	audit "github.com/lockvault/lockvault/internal/formats/audit"
 	catalog "github.com/lockvault/lockvault/internal/log/catalog"
+	escrow "github.com/lockvault/lockvault/internal/stores/escrow"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -655,6 +656,60 @@ func (x *RegistryReply) GetCommands() [][]byte {
 	return nil
 }
 
+// Deposits are changes that the first site was about to log, without their commands and entries.
+type Deposits struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Deposits []*escrow.Deposit      `protobuf:"bytes,1,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	// With those that are void: a command that logs the first site's map, if any is a change to that.
+	Map           []byte `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposits) Reset() {
+	*x = Deposits{}
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposits) ProtoMessage() {}
+
+func (x *Deposits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
+func (*Deposits) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Deposits) GetDeposits() []*escrow.Deposit {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
+func (x *Deposits) GetMap() []byte {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
 type CycleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Refuse unless the answer is known to hold for the whole site.
@@ -665,7 +720,7 @@ type CycleRequest struct {
 
 func (x *CycleRequest) Reset() {
 	*x = CycleRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +732,7 @@ func (x *CycleRequest) String() string {
 func (*CycleRequest) ProtoMessage() {}
 
 func (x *CycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +745,7 @@ func (x *CycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRequest.ProtoReflect.Descriptor instead.
 func (*CycleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CycleRequest) GetSettled() bool {
@@ -709,7 +764,7 @@ type CycleReply struct {
 
 func (x *CycleReply) Reset() {
 	*x = CycleReply{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +776,7 @@ func (x *CycleReply) String() string {
 func (*CycleReply) ProtoMessage() {}
 
 func (x *CycleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +789,7 @@ func (x *CycleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleReply.ProtoReflect.Descriptor instead.
 func (*CycleReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CycleReply) GetBegun() uint64 {
@@ -756,7 +811,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +823,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +836,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetFence() uint64 {
@@ -802,7 +857,7 @@ var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\"\t\n" +
+	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\x1a#internal/stores/escrow/escrow.proto\"\t\n" +
 	"\aNothing\"k\n" +
 	"\x0fStandingRequest\x125\n" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
@@ -839,7 +894,10 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\x04R\x04skip\"+\n" +
 	"\rRegistryReply\x12\x1a\n" +
-	"\bcommands\x18\x01 \x03(\fR\bcommands\"(\n" +
+	"\bcommands\x18\x01 \x03(\fR\bcommands\"S\n" +
+	"\bDeposits\x125\n" +
+	"\bdeposits\x18\x01 \x03(\v2\x19.lockvault.escrow.DepositR\bdeposits\x12\x10\n" +
+	"\x03map\x18\x02 \x01(\fR\x03map\"(\n" +
 	"\fCycleRequest\x12\x18\n" +
 	"\asettled\x18\x01 \x01(\bR\asettled\"\"\n" +
 	"\n" +
@@ -868,7 +926,7 @@ func file_internal_node_rebuild_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_rebuild_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(Stage)(0),              // 0: lockvault.rebuild.Stage
 	(*Nothing)(nil),         // 1: lockvault.rebuild.Nothing
@@ -881,22 +939,25 @@ var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(*TrailRequest)(nil),    // 8: lockvault.rebuild.TrailRequest
 	(*RegistryRequest)(nil), // 9: lockvault.rebuild.RegistryRequest
 	(*RegistryReply)(nil),   // 10: lockvault.rebuild.RegistryReply
-	(*CycleRequest)(nil),    // 11: lockvault.rebuild.CycleRequest
-	(*CycleReply)(nil),      // 12: lockvault.rebuild.CycleReply
-	(*Progress)(nil),        // 13: lockvault.rebuild.Progress
-	(*audit.Seal)(nil),      // 14: lockvault.audit.Seal
-	(*catalog.Command)(nil), // 15: lockvault.catalog.Command
+	(*Deposits)(nil),        // 11: lockvault.rebuild.Deposits
+	(*CycleRequest)(nil),    // 12: lockvault.rebuild.CycleRequest
+	(*CycleReply)(nil),      // 13: lockvault.rebuild.CycleReply
+	(*Progress)(nil),        // 14: lockvault.rebuild.Progress
+	(*audit.Seal)(nil),      // 15: lockvault.audit.Seal
+	(*catalog.Command)(nil), // 16: lockvault.catalog.Command
+	(*escrow.Deposit)(nil),  // 17: lockvault.escrow.Deposit
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
-	14, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
-	15, // 3: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	15, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
+	16, // 3: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	17, // 4: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_rebuild_proto_init() }
@@ -911,7 +972,7 @@ func file_internal_node_rebuild_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_rebuild_proto_rawDesc), len(file_internal_node_rebuild_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

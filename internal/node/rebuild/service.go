@@ -26,6 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
@@ -50,6 +51,8 @@ type Config struct {
 	Trust      *pki.Trust
 	Settings   interface {
 		Refresh(ctx context.Context, from wire.Caller) error
+		Made(d *escrow.Deposit) bool
+		Void(ctx context.Context, deposits []*escrow.Deposit) (command []byte, err error)
 	}
 }
 

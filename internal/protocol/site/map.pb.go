@@ -45,7 +45,11 @@ type Map struct {
 	SealedHolds   []byte `protobuf:"bytes,40,opt,name=sealed_holds,json=sealedHolds,proto3" json:"sealed_holds,omitempty"`
 	HoldsRevision uint64 `protobuf:"varint,41,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
 	// Random. It tells the change that made this version from its rivals.
-	Change        uint64 `protobuf:"fixed64,42,opt,name=change,proto3" json:"change,omitempty"`
+	Change uint64 `protobuf:"fixed64,42,opt,name=change,proto3" json:"change,omitempty"`
+	// Absent from a cluster's first map, and from those that an earlier release made.
+	Lineage *Lineage `protobuf:"bytes,43,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// More lists like sealed_holds, from histories that had parted. All of their holds stand.
+	RivalHolds    [][]byte `protobuf:"bytes,44,rep,name=rival_holds,json=rivalHolds,proto3" json:"rival_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +175,165 @@ func (x *Map) GetChange() uint64 {
 	return 0
 }
 
+func (x *Map) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Map) GetRivalHolds() [][]byte {
+	if x != nil {
+		return x.RivalHolds
+	}
+	return nil
+}
+
+// Lineage says which changes a map descends from. Each list is in order of life and part, and has a pair once.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the last map without a lineage.
+	Inherited uint64 `protobuf:"varint,1,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// The last change that each life of a cell 0 has made. A life's changes follow one another.
+	Made []*Step `protobuf:"bytes,2,rep,name=made,proto3" json:"made,omitempty"`
+	// The last change of a life that was lost with its disks, and must not act if they return.
+	Voided []*Step `protobuf:"bytes,3,rep,name=voided,proto3" json:"voided,omitempty"`
+	// The last change to each part of the map. A part has several only where histories have met.
+	Edits []*Step `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
+	// Lives that made nothing after this version are no longer listed.
+	Forgotten     uint64 `protobuf:"varint,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_protocol_site_map_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_site_map_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetInherited() uint64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
+}
+
+func (x *Lineage) GetMade() []*Step {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
+func (x *Lineage) GetVoided() []*Step {
+	if x != nil {
+		return x.Voided
+	}
+	return nil
+}
+
+func (x *Lineage) GetEdits() []*Step {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *Lineage) GetForgotten() uint64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
+// Step names a change to the map.
+type Step struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token of the tickets of the log that judged it.
+	Life    uint64 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Only in edits.
+	Part          uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_internal_protocol_site_map_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_site_map_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Step) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Step) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Step) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
 type SiteInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -182,7 +345,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[1]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +357,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[1]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +370,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -238,7 +401,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[2]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +413,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[2]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +426,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cell) GetJoining() bool {
@@ -304,7 +467,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[3]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +479,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[3]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +492,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetId() uint32 {
@@ -408,7 +571,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[4]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +583,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[4]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +596,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetChunkSize() uint32 {
@@ -513,7 +676,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[5]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +688,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[5]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +701,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Credentials) GetDate() int64 {
@@ -569,7 +732,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[6]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +744,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[6]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +757,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -629,7 +792,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +804,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +817,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Quota) GetSources() string {
@@ -675,7 +838,7 @@ var File_internal_protocol_site_map_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/site/map.proto\x12\x0elockvault.site\x1a$internal/formats/policy/policy.proto\"\x9c\x04\n" +
+	" internal/protocol/site/map.proto\x12\x0elockvault.site\x1a$internal/formats/policy/policy.proto\"\xf0\x04\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -690,7 +853,20 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\tlast_node\x18\x14 \x01(\rR\blastNode\x12!\n" +
 	"\fsealed_holds\x18( \x01(\fR\vsealedHolds\x12%\n" +
 	"\x0eholds_revision\x18) \x01(\x04R\rholdsRevision\x12\x16\n" +
-	"\x06change\x18* \x01(\x06R\x06change\"@\n" +
+	"\x06change\x18* \x01(\x06R\x06change\x121\n" +
+	"\alineage\x18+ \x01(\v2\x17.lockvault.site.LineageR\alineage\x12\x1f\n" +
+	"\vrival_holds\x18, \x03(\fR\n" +
+	"rivalHolds\"\xc9\x01\n" +
+	"\aLineage\x12\x1c\n" +
+	"\tinherited\x18\x01 \x01(\x04R\tinherited\x12(\n" +
+	"\x04made\x18\x02 \x03(\v2\x14.lockvault.site.StepR\x04made\x12,\n" +
+	"\x06voided\x18\x03 \x03(\v2\x14.lockvault.site.StepR\x06voided\x12*\n" +
+	"\x05edits\x18\x04 \x03(\v2\x14.lockvault.site.StepR\x05edits\x12\x1c\n" +
+	"\tforgotten\x18\x05 \x01(\x04R\tforgotten\"H\n" +
+	"\x04Step\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\"@\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"Y\n" +
@@ -742,32 +918,38 @@ func file_internal_protocol_site_map_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_site_map_proto_rawDescData
 }
 
-var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_protocol_site_map_proto_goTypes = []any{
 	(*Map)(nil),         // 0: lockvault.site.Map
-	(*SiteInfo)(nil),    // 1: lockvault.site.SiteInfo
-	(*Cell)(nil),        // 2: lockvault.site.Cell
-	(*Node)(nil),        // 3: lockvault.site.Node
-	(*Settings)(nil),    // 4: lockvault.site.Settings
-	(*Credentials)(nil), // 5: lockvault.site.Credentials
-	(*Revocation)(nil),  // 6: lockvault.site.Revocation
-	(*Quota)(nil),       // 7: lockvault.site.Quota
-	(*policy.Set)(nil),  // 8: lockvault.policy.Set
+	(*Lineage)(nil),     // 1: lockvault.site.Lineage
+	(*Step)(nil),        // 2: lockvault.site.Step
+	(*SiteInfo)(nil),    // 3: lockvault.site.SiteInfo
+	(*Cell)(nil),        // 4: lockvault.site.Cell
+	(*Node)(nil),        // 5: lockvault.site.Node
+	(*Settings)(nil),    // 6: lockvault.site.Settings
+	(*Credentials)(nil), // 7: lockvault.site.Credentials
+	(*Revocation)(nil),  // 8: lockvault.site.Revocation
+	(*Quota)(nil),       // 9: lockvault.site.Quota
+	(*policy.Set)(nil),  // 10: lockvault.policy.Set
 }
 var file_internal_protocol_site_map_proto_depIdxs = []int32{
-	1, // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
-	2, // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
-	3, // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
-	4, // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
-	8, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
-	7, // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
-	5, // 6: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
-	6, // 7: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
+	4,  // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
+	5,  // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
+	6,  // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
+	10, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
+	9,  // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
+	7,  // 6: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
+	1,  // 7: lockvault.site.Map.lineage:type_name -> lockvault.site.Lineage
+	2,  // 8: lockvault.site.Lineage.made:type_name -> lockvault.site.Step
+	2,  // 9: lockvault.site.Lineage.voided:type_name -> lockvault.site.Step
+	2,  // 10: lockvault.site.Lineage.edits:type_name -> lockvault.site.Step
+	8,  // 11: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_site_map_proto_init() }
@@ -781,7 +963,7 @@ func file_internal_protocol_site_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_site_map_proto_rawDesc), len(file_internal_protocol_site_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,7 @@ func Lodge(ctx context.Context, peers site.Peers, trail requests.Trail, q *reque
 	if d.Events = q.GetEvents(); len(d.Events) == 0 {
 		return nil
 	}
+	d.Request = q.GetTicket().GetRequest()
 	q.Complete(trail)
 	for i, event := range d.Events {
 		event.SetNonce(KeyOf(d.Key, i))

@@ -33,8 +33,12 @@ type Deposit struct {
 	Machine uint32 `protobuf:"varint,3,opt,name=machine,proto3" json:"machine,omitempty"`
 	Command []byte `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	// Only as stored: whether the second site has made the change, and its run time when it took the deposit.
-	Redeemed      bool  `protobuf:"varint,5,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
-	Taken         int64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
+	Redeemed bool  `protobuf:"varint,5,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
+	Taken    int64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
+	// What the machine needs to tell whether it has made the change, and to void it. Absent if it cannot be voided.
+	Name []byte `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	// The ID of the client's request, if any.
+	Request       []byte `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,12 +115,27 @@ func (x *Deposit) GetTaken() int64 {
 	return 0
 }
 
+func (x *Deposit) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Deposit) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Take
 	//	*Command_Drop
+	//	*Command_Void
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,6 +196,15 @@ func (x *Command) GetDrop() uint64 {
 	return 0
 }
 
+func (x *Command) GetVoid() *Deposit {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Void); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -190,25 +218,35 @@ type Command_Drop struct {
 	Drop uint64 `protobuf:"fixed64,2,opt,name=drop,proto3,oneof"`
 }
 
+type Command_Void struct {
+	// A change that the first site has lost, without its command.
+	Void *Deposit `protobuf:"bytes,3,opt,name=void,proto3,oneof"`
+}
+
 func (*Command_Take) isCommand_Op() {}
 
 func (*Command_Drop) isCommand_Op() {}
+
+func (*Command_Void) isCommand_Op() {}
 
 var File_internal_stores_escrow_escrow_proto protoreflect.FileDescriptor
 
 const file_internal_stores_escrow_escrow_proto_rawDesc = "" +
 	"\n" +
-	"#internal/stores/escrow/escrow.proto\x12\x10lockvault.escrow\x1a\"internal/formats/audit/event.proto\"\xb1\x01\n" +
+	"#internal/stores/escrow/escrow.proto\x12\x10lockvault.escrow\x1a\"internal/formats/audit/event.proto\"\xdf\x01\n" +
 	"\aDeposit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.lockvault.audit.EventR\x06events\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\rR\amachine\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12\x1a\n" +
 	"\bredeemed\x18\x05 \x01(\bR\bredeemed\x12\x14\n" +
-	"\x05taken\x18\x06 \x01(\x03R\x05taken\"V\n" +
+	"\x05taken\x18\x06 \x01(\x03R\x05taken\x12\x12\n" +
+	"\x04name\x18\a \x01(\fR\x04name\x12\x18\n" +
+	"\arequest\x18\b \x01(\fR\arequest\"\x87\x01\n" +
 	"\aCommand\x12/\n" +
 	"\x04take\x18\x01 \x01(\v2\x19.lockvault.escrow.DepositH\x00R\x04take\x12\x14\n" +
-	"\x04drop\x18\x02 \x01(\x06H\x00R\x04dropB\x04\n" +
+	"\x04drop\x18\x02 \x01(\x06H\x00R\x04drop\x12/\n" +
+	"\x04void\x18\x03 \x01(\v2\x19.lockvault.escrow.DepositH\x00R\x04voidB\x04\n" +
 	"\x02opB7Z5github.com/lockvault/lockvault/internal/stores/escrowb\x06proto3"
 
 var (
@@ -232,11 +270,12 @@ var file_internal_stores_escrow_escrow_proto_goTypes = []any{
 var file_internal_stores_escrow_escrow_proto_depIdxs = []int32{
 	2, // 0: lockvault.escrow.Deposit.events:type_name -> lockvault.audit.Event
 	0, // 1: lockvault.escrow.Command.take:type_name -> lockvault.escrow.Deposit
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: lockvault.escrow.Command.void:type_name -> lockvault.escrow.Deposit
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_escrow_escrow_proto_init() }
@@ -247,6 +286,7 @@ func file_internal_stores_escrow_escrow_proto_init() {
 	file_internal_stores_escrow_escrow_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Take)(nil),
 		(*Command_Drop)(nil),
+		(*Command_Void)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

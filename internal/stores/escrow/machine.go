@@ -2,7 +2,8 @@
 // first site is destroyed while they cross the link one by one.
 //
 // The second site takes both before the first logs either. If the entries arrive, it makes the change.
-// If the change arrives, it keeps the entries for a first site that has lost them.
+// If the change arrives, it keeps the entries for a first site that has lost them. If the first site
+// starts without either, the change is void, and both sites keep a record of that.
 package escrow
 
 import (
@@ -19,7 +20,7 @@ import (
 )
 
 // formatVersion is the first byte of a command and of a stored deposit.
-const formatVersion = 1
+const formatVersion = 2
 
 // lapseAfter is how long a deposit is kept of which nothing more is heard. Only a later one ends it, which shows the link to be whole.
 const lapseAfter = time.Hour
@@ -86,6 +87,8 @@ func Apply(store rsm.Writer, _ *rsm.Entry, raw []byte) ([]byte, error) {
 		take(store, op.Take)
 	case *Command_Drop:
 		drop(store, op.Drop)
+	case *Command_Void:
+		void(store, op.Void)
 	}
 	return nil, nil
 }
@@ -97,24 +100,13 @@ func take(store rsm.Writer, d *Deposit) {
 			drop(store, old.Key)
 		}
 	}
-	if store.Get(depositKey(d.Key)) != nil || len(d.missing(store)) == 0 {
+	if store.Get(depositKey(d.Key)) != nil || IsVoid(store, d.Key) || len(d.missing(store)) == 0 {
 		return
 	}
 	if len(d.Command) > 0 {
 		store.Set(commandKey(d.Key), d.Command)
 	}
-	store.Set(depositKey(d.Key), encode(&Deposit{Key: d.Key, Events: d.Events, Machine: d.Machine, Taken: now}))
-}
-
-// Lodged yields a machine's commands that are deposited, and not yet made here.
-func Lodged(r rsm.Reader, machine rsm.Machine) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for _, d := range deposits(r) {
-			if command := r.Get(commandKey(d.Key)); command != nil && rsm.Machine(d.Machine) == machine && !yield(command) {
-				return
-			}
-		}
-	}
+	store.Set(depositKey(d.Key), encode(&Deposit{Key: d.Key, Events: d.Events, Machine: d.Machine, Taken: now, Name: d.Name, Request: d.Request}))
 }
 
 // Redeem is for another machine, as it makes a change that may have been deposited.

@@ -25,7 +25,7 @@ const (
 	cacheVersion = 2
 )
 
-// Cached returns the newer of the map that a node was configured with and the one
+// Cached merges the map that a node was configured with and the one
 // on its disk. A damaged cache counts as none, since the cell has the map too.
 func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
 	body, err := readCache(disk, dir)
@@ -36,13 +36,13 @@ func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
 	if err := cmp.Or(rsm.CheckFormat("it", body, cacheVersion), cached.UnmarshalVT(body[1:])); err != nil {
 		return nil, fmt.Errorf("read the cluster's map in %s: %w", dir, err)
 	}
-	switch {
-	case !bytes.Equal(cached.ClusterId, first.ClusterId):
+	if !bytes.Equal(cached.ClusterId, first.ClusterId) {
 		return nil, vault.Errorf(vault.Invalid, "%s holds the data of another cluster", dir)
-	case cached.Version > first.Version:
-		return cached, cached.Check()
 	}
-	return first, nil
+	if err := cached.Check(); err != nil {
+		return nil, err
+	}
+	return merge(first, cached), nil
 }
 
 // readCache returns the file without its hash, or nil if it is missing or damaged.

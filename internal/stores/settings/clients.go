@@ -20,7 +20,7 @@ func alikeForClients(a, b *site.Map) bool {
 		m = m.CloneVT()
 		date := m.GetCredentials().GetDate() / clientDateStep
 		m.Version, m.Policies, m.Quotas, m.Credentials = 0, nil, nil, &site.Credentials{Date: date}
-		m.SealedHolds, m.HoldsRevision, m.Change = nil, 0, 0
+		m.SealedHolds, m.RivalHolds, m.HoldsRevision, m.Change, m.Lineage = nil, nil, 0, 0, nil
 		return m
 	}
 	return proto.Equal(theirs(a), theirs(b))

@@ -24,8 +24,6 @@ var (
 	confirmLimits = batch.Limits{InFlight: 4, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
 )
 
-var errRival = vault.Errorf(vault.Unavailable, "the caller's map is not the one that cell 0 has of that version")
-
 // Confirm returns once this node's map has every change that was acknowledged before the call.
 // It fails as Unavailable if no cell 0 that has caught up with its twin is in reach.
 func (s *Service) Confirm(ctx context.Context) error {
@@ -82,9 +80,6 @@ func (s *Service) serveBorrow(ctx context.Context, from *vault.Identity, request
 	if err := s.askCellsZero(ctx); err != nil {
 		return nil, err
 	}
-	if s.meetsRival(request, s.Map()) {
-		return nil, errRival
-	}
 	return s.serveFetch(ctx, from, request)
 }
 
@@ -105,10 +100,10 @@ func (s *Service) askCellsZero(ctx context.Context) error {
 
 // use is take for a caller that needs the map in force, and not on disk.
 func (s *Service) use(m *site.Map) error {
-	if m.GetVersion() <= s.Map().Version {
+	if m == nil || !s.having().lacks(m) {
 		return nil
 	}
-	if err := s.take(m); s.Map().Version < m.Version {
+	if err := s.take(m); s.having().lacks(m) {
 		return err
 	}
 	return nil
@@ -134,10 +129,7 @@ func (s *Service) serveConfirm(ctx context.Context, _ *vault.Identity, request *
 		return nil, vault.Errorf(vault.Unavailable, "%s has yet to catch up with the other site", s.config.Peers.Self().Name)
 	}
 	m, err := s.readCurrent(ctx)
-	if s.meetsRival(request, m) {
-		return nil, errRival
-	}
-	if m.GetVersion() <= request.Have {
+	if !request.lacks(m) {
 		m = nil
 	}
 	return &FetchReply{Map: m}, err

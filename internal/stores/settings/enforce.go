@@ -3,7 +3,6 @@ package settings
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -38,7 +37,7 @@ func (s *Service) Spread(ctx context.Context) error {
 		for at := range vault.Site(vault.Sites) {
 			asking.Go(func() {
 				err := pace.Retry(ctx, site.ElectionPatience, func() error {
-					_, err := enforceMethod.Call(ctx, s.config.Peers.Cell(at, cell), &Notice{Version: m.Version})
+					_, err := enforceMethod.Call(ctx, s.config.Peers.Cell(at, cell), noticeOf(m))
 					return err
 				})
 				if err != nil {
@@ -68,8 +67,8 @@ func (s *Service) serveEnforce(ctx context.Context, from *vault.Identity, notice
 }
 
 func (s *Service) catchUp(ctx context.Context, from *vault.Identity, notice *Notice) error {
-	if notice.Version > s.Map().Version {
-		if err := s.fetch(ctx, s.config.Peers.Node(from.Node)); notice.Version > s.Map().Version {
+	if s.misses(notice) {
+		if err := s.fetch(ctx, s.config.Peers.Node(from.Node)); s.misses(notice) {
 			return vault.Errorf(vault.Unavailable, "%s cannot fetch the map: %v", s.config.Peers.Self().Name, err)
 		}
 	}
@@ -88,7 +87,7 @@ func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice 
 	voters := s.config.Log.Voters()
 	for _, member := range peers.Members() {
 		members.Go(func() error {
-			down, err := s.bringUp(ctx, member, notice.Version)
+			down, err := s.bringUp(ctx, member, notice)
 			if down {
 				missed.Store(true)
 			} else if slices.Contains(voters, member.NodeID()) {
@@ -115,12 +114,12 @@ func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice 
 	return &Noted{}, nil
 }
 
-// bringUp succeeds once a member has a version of the map, or is down.
-func (s *Service) bringUp(ctx context.Context, member *site.Node, version uint64) (down bool, _ error) {
+// bringUp succeeds once a member has a map, or is down.
+func (s *Service) bringUp(ctx context.Context, member *site.Node, notice *Notice) (down bool, _ error) {
 	to := s.config.Peers.Node(member.NodeID())
 	for offered := false; ; offered = true {
-		switch reply, err := fetchMethod.Call(ctx, to, &FetchRequest{Have: math.MaxUint64}); {
-		case err != nil && wire.Down(to), err == nil && reply.Version >= version:
+		switch reply, err := fetchMethod.Call(ctx, to, &FetchRequest{OnlyAsk: true}); {
+		case err != nil && wire.Down(to), err == nil && !notice.isNewsTo(reply.Version, reply.Lineage):
 			return err != nil, nil
 		case err != nil:
 			return false, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/escrow"
@@ -21,9 +22,9 @@ func nonceKey(version uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{byte(rsm.Settings), 'n'}, version)
 }
 
-// A command's first byte is commandVersion. Earlier releases wrote none, so theirs start with the tag of the map.
+// A command's first byte is commandVersion. Releases up to 0.4.0 wrote none, so theirs start with the tag of the map.
 const (
-	commandVersion = 2
+	commandVersion = 3
 	mapTag         = 0x0a
 )
 
@@ -34,6 +35,7 @@ func (c *Command) encode() ([]byte, error) {
 
 // Apply is the settings' rsm.Apply.
 func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
+	merges := bytes.HasPrefix(raw, []byte{commandVersion}) // an earlier command goes by versions alone
 	if !bytes.HasPrefix(raw, []byte{mapTag}) {
 		if err := rsm.CheckFormat("a change to the map", raw, commandVersion); err != nil {
 			return nil, err
@@ -49,13 +51,26 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 		return nil, err
 	}
 	next, nonce := command.Map, binary.BigEndian.AppendUint64(nil, command.Nonce)
+	check := checkChange
 	switch {
-	case command.Base != 0 && command.Base != old.GetVersion():
+	case command.Base != 0 && (command.Base != old.GetVersion() || merges && !covers(lineageOf(next), lineageOf(old))):
 		return (&Outcome{Conflict: !bytes.Equal(store.Get(nonceKey(next.GetVersion())), nonce)}).MarshalVT()
-	case next.GetVersion() <= old.GetVersion():
+	case command.Base != 0 && merges && latest(next.GetLineage().GetMade()).GetLife() != requests.Token(store):
+		// Another history of that life may have the same step.
+		if err := command.Request.Admit(store, catalog.Now(store).RunTime); err != nil {
+			return nil, err
+		}
+		return (&Outcome{Conflict: true}).MarshalVT()
+	case command.Base == 0 && merges && old != nil:
+		if err := next.Check(); err != nil {
+			return nil, err
+		}
+		next, check = merge(old, next), checkSuccessor
+	}
+	if next.GetVersion() <= old.GetVersion() {
 		return nil, nil
 	}
-	if err := checkChange(old, next); err != nil {
+	if err := check(old, next); err != nil {
 		return nil, err
 	}
 	encoded, err := encodeMap(next)

@@ -6,5 +6,5 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// Refresh takes up another node's map, if that is newer. It needs no log at either end.
+// Refresh exchanges maps with another node. It needs no log at either end.
 func (s *Service) Refresh(ctx context.Context, from wire.Caller) error { return s.fetch(ctx, from) }

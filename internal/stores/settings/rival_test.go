@@ -19,7 +19,7 @@ type lostLog struct{ *site.Map }
 
 func (l lostLog) Call(_ context.Context, _ wire.Spec, _, reply wire.Message) error {
 	fetched := reply.(*settings.FetchReply)
-	fetched.Map, fetched.Version = l.Map, l.Version
+	fetched.Map, fetched.Version, fetched.Change, fetched.Lineage = l.Map, l.Version, l.Change, &site.Lineage{Inherited: l.Version}
 	return nil
 }
 

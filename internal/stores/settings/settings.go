@@ -1,8 +1,8 @@
 // Package settings keeps the cluster's map: in the log of cell 0 at both sites,
 // and in a cache on every node's disk, from which nodes work when cell 0 is down.
 //
-// A node's map only ever gets newer, and a version names one map. The first site
-// orders changes, and is never more than one version ahead of the second.
+// A node's map only ever gains changes, and its version only rises. The first site orders changes, and is never
+// more than one ahead of the second. Maps whose histories have parted are merged wherever they meet.
 package settings
 
 import (
@@ -43,8 +43,6 @@ type Service struct {
 	current atomic.Pointer[site.Map]
 	logged  pace.Bell // cell 0's log has a new map
 	changed pace.Bell // current has; for the leader
-	// rivalled tells cell 0 that a node has another map of its version.
-	rivalled pace.Bell
 
 	clientsNeed   atomic.Uint64
 	confirmations *batch.Batcher[struct{}, struct{}]
@@ -60,7 +58,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, saved: m.Version, logged: pace.NewBell(), changed: pace.NewBell(), rivalled: pace.NewBell()}
+	s := &Service{config: config, saved: m.Version, logged: pace.NewBell(), changed: pace.NewBell()}
 	s.clientsNeed.Store(m.Version)
 	if s.current.Store(m); m != config.Peers.Map() {
 		config.OnChange(m)
@@ -88,10 +86,17 @@ func New(config Config) (*Service, error) {
 // Map returns the newest map that this node knows.
 func (s *Service) Map() *site.Map { return s.current.Load() }
 
-// take adopts m, which may be nil, if it is newer. A full disk does not keep it from being used.
+// take merges m, which may be nil, into this node's map. A full disk does not keep it from being used.
 func (s *Service) take(m *site.Map) error {
 	s.taking.Lock()
 	defer s.taking.Unlock()
+	sent := m
+	if m != nil {
+		if err := m.Check(); err != nil {
+			return err
+		}
+		m = merge(s.Map(), m)
+	}
 	if m.GetVersion() > s.Map().Version {
 		if err := checkSuccessor(s.Map(), m); err != nil {
 			return err
@@ -102,6 +107,9 @@ func (s *Service) take(m *site.Map) error {
 		}
 		if int(self.Cell) >= len(m.Cells) {
 			return vault.Errorf(vault.Invalid, "the map lacks the cell of %s", self.Name)
+		}
+		if own := lineageOf(s.Map()); !covers(own, lineageOf(sent)) && !covers(lineageOf(sent), own) {
+			s.config.Logger.Warn("two histories of the cluster's map have met, and are merged: check the holds on sources, the policies and the nodes", "version", m.Version)
 		}
 		alike := alikeForClients(s.Map(), m)
 		if s.current.Store(m); !alike {

@@ -27,7 +27,7 @@ const (
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Map   *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
-	// If set, the map must follow this version directly. Otherwise any older map gives way.
+	// If set, the map must follow this version directly. Otherwise it is merged with the log's.
 	Base uint64 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
 	// Random. With base, it lets a repeated command know that it has succeeded.
 	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -142,14 +142,18 @@ func (x *Outcome) GetConflict() bool {
 
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only a map past this version is sent.
+	// Only a map past this version is sent, or one with a change that the caller's lineage lacks.
 	Have uint64 `protobuf:"varint,1,opt,name=have,proto3" json:"have,omitempty"`
 	// Reads cell 0's log linearizably, instead of the node's cache.
 	Logged bool `protobuf:"varint,2,opt,name=logged,proto3" json:"logged,omitempty"`
 	// With logged: the reply says whether it has acted.
 	Request *requests.Request `protobuf:"bytes,150,opt,name=request,proto3" json:"request,omitempty"`
 	// The change that made the caller's map, if it has that version.
-	Change        uint64 `protobuf:"varint,170,opt,name=change,proto3" json:"change,omitempty"`
+	Change uint64 `protobuf:"varint,170,opt,name=change,proto3" json:"change,omitempty"`
+	// That of the caller's map, without edits.
+	Lineage *site.Lineage `protobuf:"bytes,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// No map is sent.
+	OnlyAsk       bool `protobuf:"varint,181,opt,name=only_ask,json=onlyAsk,proto3" json:"only_ask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,14 +216,32 @@ func (x *FetchRequest) GetChange() uint64 {
 	return 0
 }
 
+func (x *FetchRequest) GetLineage() *site.Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *FetchRequest) GetOnlyAsk() bool {
+	if x != nil {
+		return x.OnlyAsk
+	}
+	return false
+}
+
 type FetchReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Map   *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// The version that the node has.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Used    bool   `protobuf:"varint,150,opt,name=used,proto3" json:"used,omitempty"`
-	// With logged: the highest version that the first site has said it was about to log.
-	Lodged        uint64 `protobuf:"varint,110,opt,name=lodged,proto3" json:"lodged,omitempty"`
+	// That of the node's map, without edits, and the change that made it.
+	Lineage *site.Lineage `protobuf:"bytes,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Change  uint64        `protobuf:"fixed64,181,opt,name=change,proto3" json:"change,omitempty"`
+	// With logged: the log's life, and the changes that the first site has said it was about to log.
+	Life          uint64       `protobuf:"fixed64,182,opt,name=life,proto3" json:"life,omitempty"`
+	Lodged        []*site.Step `protobuf:"bytes,183,rep,name=lodged,proto3" json:"lodged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,11 +297,32 @@ func (x *FetchReply) GetUsed() bool {
 	return false
 }
 
-func (x *FetchReply) GetLodged() uint64 {
+func (x *FetchReply) GetLineage() *site.Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *FetchReply) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *FetchReply) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *FetchReply) GetLodged() []*site.Step {
 	if x != nil {
 		return x.Lodged
 	}
-	return 0
+	return nil
 }
 
 // Offer is a map for a node that has an older one.
@@ -329,8 +372,10 @@ func (x *Offer) GetMap() *site.Map {
 
 // Notice says that the sender has a map of this version.
 type Notice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Without edits.
+	Lineage       *site.Lineage `protobuf:"bytes,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +415,13 @@ func (x *Notice) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Notice) GetLineage() *site.Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type Noted struct {
@@ -419,22 +471,28 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x126\n" +
 	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\"%\n" +
 	"\aOutcome\x12\x1a\n" +
-	"\bconflict\x18\x01 \x01(\bR\bconflict\"\x8b\x01\n" +
+	"\bconflict\x18\x01 \x01(\bR\bconflict\"\xdb\x01\n" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12\x16\n" +
 	"\x06logged\x18\x02 \x01(\bR\x06logged\x126\n" +
 	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x17\n" +
-	"\x06change\x18\xaa\x01 \x01(\x04R\x06change\"z\n" +
+	"\x06change\x18\xaa\x01 \x01(\x04R\x06change\x122\n" +
+	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x12\x1a\n" +
+	"\bonly_ask\x18\xb5\x01 \x01(\bR\aonlyAsk\"\xf9\x01\n" +
 	"\n" +
 	"FetchReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x13\n" +
-	"\x04used\x18\x96\x01 \x01(\bR\x04used\x12\x16\n" +
-	"\x06lodged\x18n \x01(\x04R\x06lodged\".\n" +
+	"\x04used\x18\x96\x01 \x01(\bR\x04used\x122\n" +
+	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x12\x17\n" +
+	"\x06change\x18\xb5\x01 \x01(\x06R\x06change\x12\x13\n" +
+	"\x04life\x18\xb6\x01 \x01(\x06R\x04life\x12-\n" +
+	"\x06lodged\x18\xb7\x01 \x03(\v2\x14.lockvault.site.StepR\x06lodgedJ\x04\bn\x10o\".\n" +
 	"\x05Offer\x12%\n" +
-	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"\"\n" +
+	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"V\n" +
 	"\x06Notice\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\a\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
+	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\"\a\n" +
 	"\x05NotedB9Z7github.com/lockvault/lockvault/internal/stores/settingsb\x06proto3"
 
 var (
@@ -460,18 +518,24 @@ var file_internal_stores_settings_settings_proto_goTypes = []any{
 	(*Noted)(nil),            // 6: lockvault.settings.Noted
 	(*site.Map)(nil),         // 7: lockvault.site.Map
 	(*requests.Request)(nil), // 8: lockvault.requests.Request
+	(*site.Lineage)(nil),     // 9: lockvault.site.Lineage
+	(*site.Step)(nil),        // 10: lockvault.site.Step
 }
 var file_internal_stores_settings_settings_proto_depIdxs = []int32{
-	7, // 0: lockvault.settings.Command.map:type_name -> lockvault.site.Map
-	8, // 1: lockvault.settings.Command.request:type_name -> lockvault.requests.Request
-	8, // 2: lockvault.settings.FetchRequest.request:type_name -> lockvault.requests.Request
-	7, // 3: lockvault.settings.FetchReply.map:type_name -> lockvault.site.Map
-	7, // 4: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: lockvault.settings.Command.map:type_name -> lockvault.site.Map
+	8,  // 1: lockvault.settings.Command.request:type_name -> lockvault.requests.Request
+	8,  // 2: lockvault.settings.FetchRequest.request:type_name -> lockvault.requests.Request
+	9,  // 3: lockvault.settings.FetchRequest.lineage:type_name -> lockvault.site.Lineage
+	7,  // 4: lockvault.settings.FetchReply.map:type_name -> lockvault.site.Map
+	9,  // 5: lockvault.settings.FetchReply.lineage:type_name -> lockvault.site.Lineage
+	10, // 6: lockvault.settings.FetchReply.lodged:type_name -> lockvault.site.Step
+	7,  // 7: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
+	9,  // 8: lockvault.settings.Notice.lineage:type_name -> lockvault.site.Lineage
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_settings_settings_proto_init() }

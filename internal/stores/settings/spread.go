@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -49,8 +50,6 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.logged:
-		case <-s.rivalled:
-			s.outrankRival(ctx)
 		}
 	}
 }
@@ -71,17 +70,40 @@ func (s *Service) warn(err error) {
 	}
 }
 
-// fetch leaves both nodes with the newer of their maps. One whose disk is old or empty
+// having returns a request that names this node's map.
+func (s *Service) having() *FetchRequest {
+	m := s.Map()
+	return &FetchRequest{Have: m.Version, Change: m.Change, Lineage: outline(m)}
+}
+
+// lacks reports whether merging m, which may be nil, would change the caller's map.
+func (r *FetchRequest) lacks(m *site.Map) bool {
+	return m != nil && (noticeOf(m).isNewsTo(r.Have, r.Lineage) || m.Version == r.Have && m.Change != r.Change)
+}
+
+func noticeOf(m *site.Map) *Notice { return &Notice{Version: m.Version, Lineage: outline(m)} }
+
+func (n *Notice) isNewsTo(version uint64, l *site.Lineage) bool {
+	return n.Version > version || !covers(l, n.Lineage)
+}
+
+func (s *Service) misses(n *Notice) bool {
+	m := s.Map()
+	return n.isNewsTo(m.Version, lineageOf(m))
+}
+
+// fetch leaves both nodes with the changes of both. One whose disk is old or empty
 // may know no node that still exists, and so cannot ask for itself.
 func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
 	reply, err := fetchMethod.Call(ctx, from, s.having())
 	if err != nil {
 		return err
 	}
-	if m := s.Map(); reply.Version < m.Version {
+	err = s.take(reply.Map)
+	if m := s.Map(); (&FetchRequest{Have: reply.Version, Change: reply.Change, Lineage: reply.Lineage}).lacks(m) {
 		_, _ = offerMethod.Call(ctx, from, &Offer{Map: m}) // the next poll repeats it
 	}
-	return s.take(reply.Map)
+	return err
 }
 
 func (s *Service) serveOffer(_ context.Context, _ *vault.Identity, offer *Offer) (*Noted, error) {
@@ -89,30 +111,31 @@ func (s *Service) serveOffer(_ context.Context, _ *vault.Identity, offer *Offer)
 }
 
 func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *FetchRequest) (reply *FetchReply, err error) {
-	m, used, lodged := s.Map(), false, uint64(0)
+	m := s.Map()
+	reply = &FetchReply{Map: m, Version: m.Version, Change: m.Change, Lineage: outline(m)}
 	if request.Logged {
 		if err = s.config.Log.Barrier(ctx); err == nil {
 			err = escrow.Finish(ctx, s.config.Log) // or the caller's change could take a version that one of those has
 		}
 		if err == nil {
 			s.config.Log.View(func(r rsm.Reader) {
-				lodged = lodgedVersion(r)
-				if used, err = request.Request.Used(r); err == nil {
-					m, err = logged(r)
+				reply.Life, reply.Lodged = requests.Token(r), stepsOf(escrow.Lodged(r))
+				if reply.Used, err = request.Request.Used(r); err == nil {
+					reply.Map, err = logged(r)
 				}
 			})
 		}
 	}
-	if s.meetsRival(request, m); m.GetVersion() <= request.Have {
-		m = nil
+	if request.OnlyAsk || !request.lacks(reply.Map) {
+		reply.Map = nil
 	}
-	return &FetchReply{Map: m, Version: s.Map().Version, Used: used, Lodged: lodged}, err
+	return reply, err
 }
 
 // serveNotice fetches the newer map, and has the leader of this cell do so too.
 func (s *Service) serveNotice(ctx context.Context, from *vault.Identity, notice *Notice) (*Noted, error) {
 	var err error
-	if notice.Version > s.Map().Version {
+	if s.misses(notice) {
 		err = s.fetch(ctx, s.config.Peers.Node(from.Node))
 	} else {
 		err = s.take(nil)
@@ -137,12 +160,11 @@ type listener struct {
 // lead keeps this node's map the newest, and tells those who depend on it.
 func (s *Service) lead(ctx context.Context, _ uint64) {
 	var told sync.Map // of versions, by listener
-	for first, outranked := s.Map().Version, false; ; {
+	for first := s.Map().Version; ; {
 		step, cancel := context.WithTimeout(ctx, stepTimeout)
 		wait := pollInterval
 		toldAll, polled := s.tellAll(step, &told, first), s.poll(step) == nil
-		outranked = outranked || polled && s.outrankLost(step) == nil
-		if !toldAll || !polled || !outranked {
+		if !toldAll || !polled {
 			wait = retryInterval
 		}
 		cancel()
@@ -191,7 +213,7 @@ func (s *Service) tellAll(ctx context.Context, told *sync.Map, first uint64) boo
 	for who, to := range listeners {
 		if version, _ := told.Load(who); version != m.Version {
 			all.Go(func() error {
-				_, err := noticeMethod.Call(ctx, to, &Notice{Version: m.Version})
+				_, err := noticeMethod.Call(ctx, to, noticeOf(m))
 				if err == nil {
 					told.Store(who, m.Version)
 				}

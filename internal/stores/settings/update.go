@@ -2,6 +2,7 @@ package settings
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -30,7 +31,18 @@ var proposeMethod = wire.NewMethod[Command, Outcome]("settings.propose", vault.R
 // The request, which may be nil, is judged and recorded in the entry that logs the map, so change may give it
 // its events. If it has acted already, Update returns the newest map.
 func (s *Service) Update(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
-	next, err := s.swap(ctx, []vault.Site{ordering, ordering.Other()}, 1, request, change)
+	next, err := s.updateBoth(ctx, request, change)
+	if err != nil || request == nil {
+		return next, err
+	}
+	if err := s.ratify(ctx, latest(next.GetLineage().GetMade())); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "both sites have logged the change, and one has failed before it was confirmed: %s", err.Error())
+	}
+	return next, nil
+}
+
+func (s *Service) updateBoth(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
+	next, err := s.swap(ctx, []vault.Site{ordering, ordering.Other()}, request, change)
 	if err != nil {
 		return nil, err
 	}
@@ -38,6 +50,26 @@ func (s *Service) Update(ctx context.Context, request *requests.Request, change 
 		return nil, vault.Errorf(vault.Unknown, "one site has logged the change, and the other will when it is back: %s", err.Error())
 	}
 	return next, nil
+}
+
+var errRatified = errors.New("another change has followed it")
+
+// ratify has both sites log a later step than one that is about to be acknowledged. If both sites go back, its deposit
+// may pass for that of a lost change. No deposit names the later step, so disks that return with it are still merged.
+func (s *Service) ratify(ctx context.Context, step *site.Step) error {
+	_, err := s.updateBoth(ctx, nil, func(m *site.Map) error {
+		switch {
+		case !has(lineageOf(m), step):
+			return vault.Errorf(vault.Failed, "the first site has lost it")
+		case lastOf(lineageOf(m).Made, step.GetLife()) > step.GetVersion():
+			return errRatified
+		}
+		return nil
+	})
+	if errors.Is(err, errRatified) {
+		return nil
+	}
+	return err
 }
 
 // Supersede changes the map at this site alone, and raises the incarnation of the
@@ -50,22 +82,13 @@ func (s *Service) Supersede(ctx context.Context, request *requests.Request, chan
 }
 
 // UpdateAlone changes the map at this site alone. The change must retire the other site's cell 0.
+// It makes void what that cell may have logged and never passed on.
 func (s *Service) UpdateAlone(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
-	here := s.config.Peers.Self().SiteID()
-	// The lost cell may have logged one version that never arrived, so that number is skipped.
-	return s.swap(ctx, []vault.Site{here}, 2, request, func(m *site.Map) error {
-		if err := change(m); err != nil {
-			return err
-		}
-		skipRevisions(m)
-		return nil
-	})
+	return s.swap(ctx, []vault.Site{s.config.Peers.Self().SiteID()}, request, change)
 }
 
 // swap brings the sites level, and then logs a change at the first of them by compare-and-swap.
-func (s *Service) swap(
-	ctx context.Context, sites []vault.Site, step uint64, request *requests.Request, change func(*site.Map) error,
-) (next *site.Map, err error) {
+func (s *Service) swap(ctx context.Context, sites []vault.Site, request *requests.Request, change func(*site.Map) error) (next *site.Map, err error) {
 	// A conflict may be with this very command, if it was repeated to a log that had forgotten the request but
 	// not the map. What follows from that is no answer: the client asks again, and has the log settle it (R18).
 	conflicted := false
@@ -75,13 +98,13 @@ func (s *Service) swap(
 		}
 	}()
 	for began := time.Now(); time.Since(began) < updatePatience; {
-		base, used, err := s.level(ctx, sites, request)
+		base, judge, err := s.level(ctx, sites, request)
 		switch {
 		case vault.KindOf(err) == vault.Invalid:
 			return nil, err
 		case err != nil:
 			return nil, vault.Errorf(vault.Unavailable, "the settings cannot be changed now: %s", err.Error())
-		case used:
+		case judge.Used:
 			s.warn(s.take(base))
 			return base, nil
 		}
@@ -89,14 +112,13 @@ func (s *Service) swap(
 		if err := change(next); err != nil {
 			return nil, err
 		}
-		next.Version, next.Change = base.Version+step, rand.Uint64()
 		if err := checkChange(base, next); err != nil {
 			return nil, err
 		}
-		if len(sites) > 1 {
-			if err := s.lodge(ctx, request, next); err != nil {
-				return nil, err
-			}
+		if len(sites) == 1 {
+			overtake(base, next, judge.Life, judge.Lodged)
+		} else if err := s.lodge(ctx, request, base, next, judge.Life); err != nil {
+			return nil, err
 		}
 		outcome, err := s.propose(ctx, sites[0], &Command{Map: next, Base: base.Version, Nonce: next.Change, Request: request})
 		if err != nil {
@@ -110,35 +132,41 @@ func (s *Service) swap(
 	return nil, vault.Errorf(vault.Busy, "the settings keep being changed by others")
 }
 
-func (s *Service) lodge(ctx context.Context, request *requests.Request, next *site.Map) error {
+// lodge makes next follow base, and leaves it at the second site.
+func (s *Service) lodge(ctx context.Context, request *requests.Request, base, next *site.Map, life uint64) error {
+	step := &site.Step{Life: life, Version: base.Version + 1}
+	follow(base, next, step, nil)
+	next.Change = rand.Uint64()
 	command, err := (&Command{Map: next}).encode()
 	if err != nil {
 		return err
 	}
-	return escrow.Lodge(ctx, s.config.Peers, s.config.Trail, request, &escrow.Deposit{Key: next.Change, Machine: uint32(rsm.Settings), Command: command})
+	name, _ := step.MarshalVT() // no field can fail
+	return escrow.Lodge(ctx, s.config.Peers, s.config.Trail, request, &escrow.Deposit{Key: next.Change, Machine: uint32(rsm.Settings), Command: command, Name: name})
 }
 
-// level makes each site's log hold the newest map, and returns it, and whether the request has acted.
-func (s *Service) level(ctx context.Context, sites []vault.Site, request *requests.Request) (newest *site.Map, used bool, _ error) {
-	newest, versions := s.Map(), [vault.Sites]uint64{}
-	for _, at := range sites {
+// level makes each site's log hold the newest map, and returns it with the first site's reply. That says whether the request has acted at any.
+func (s *Service) level(ctx context.Context, sites []vault.Site, request *requests.Request) (newest *site.Map, judge *FetchReply, _ error) {
+	newest = s.Map()
+	replies := make([]*FetchReply, len(sites))
+	for i, at := range sites {
 		reply, err := fetchMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Logged: true, Request: request})
 		if err != nil {
-			return nil, false, err
+			return nil, nil, err
 		}
-		used = used || reply.Used
-		if versions[at] = reply.Map.GetVersion(); versions[at] >= newest.Version {
-			newest = reply.Map
+		if replies[i] = reply; reply.Map != nil {
+			newest = merge(reply.Map, newest)
 		}
+		replies[0].Used = replies[0].Used || reply.Used
 	}
-	for _, at := range sites {
-		if versions[at] < newest.Version {
+	for i, at := range sites {
+		if replies[i].Map.GetVersion() < newest.Version {
 			if _, err := s.propose(ctx, at, &Command{Map: newest}); err != nil {
-				return nil, false, err
+				return nil, nil, err
 			}
 		}
 	}
-	return newest, used, nil
+	return newest, replies[0], nil
 }
 
 func (s *Service) propose(ctx context.Context, at vault.Site, command *Command) (outcome *Outcome, err error) {

@@ -4,7 +4,6 @@ package shapes_test
 
 import (
 	"context"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -12,11 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -87,8 +84,8 @@ func strayHoldMeetsAnother(t *testing.T, collide bool) {
 		})
 		require.ErrorIs(t, hold("east", "stray"), client.Unknown)
 		c.Steer(func(h *nodetest.HeldCall) error { // or cell 0 would learn of the stray one from its deposit, and skip those numbers
-			if asked, ok := h.Request.(*settings.FetchRequest); collide && ok && asked.Logged && asked.Have == math.MaxUint64 {
-				return vault.Errorf(vault.Unavailable, "the call was lost")
+			if collide && h.Method == "rebuild.lodged" {
+				return nil // an empty reply
 			}
 			return h.Send()
 		})
@@ -105,10 +102,16 @@ func strayHoldMeetsAnother(t *testing.T, collide bool) {
 		nodetest.Join(stays, slices.Concat(lost, west))
 		c.Healthy()
 
-		if collide {
-			require.NoError(t, hold("", "order"))
-		} else {
-			require.ErrorContains(t, hold("", "order"), "already has a hold")
+		require.ErrorContains(t, hold("", "order"), "already has a hold")
+		for _, at := range nodetest.SiteNames {
+			listing, err := c.Client(at).Describe(ctx, id)
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(listing.Holds, func(h client.Hold) bool { return h.Name == "order" }), at)
+			require.True(t, collide || len(listing.Holds) == 1, "%s has a hold that is void", at)
+		}
+		if collide { // nothing has shown the stray one to be unacknowledged
+			_, err := c.Client("").ReleaseSources(ctx, "*", "stray", "why")
+			require.NoError(t, err)
 		}
 		_, err := c.Client("east").Erase(ctx, id)
 		require.ErrorContains(t, err, `"order"`)

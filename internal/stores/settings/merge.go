@@ -1,0 +1,210 @@
+package settings
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// merge returns the map that all take up who meet these two, in either order: one of them, or a new one whose version
+// and revisions are above both. It has every change that either has, unless the other has made that void (R16).
+func merge(a, b *site.Map) *site.Map {
+	if a.Version == b.Version && a.Change == b.Change {
+		return a
+	}
+	if cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Change, b.Change)) < 0 {
+		a, b = b, a
+	}
+	var m *site.Map
+	switch ahead, behind := covers(lineageOf(a), lineageOf(b)), covers(lineageOf(b), lineageOf(a)); {
+	case ahead && a.Version > b.Version && (a.Lineage == nil || passesRevisions(a, b)):
+		return a
+	case ahead && (a.Version > b.Version || !behind):
+		m = a.CloneVT()
+		m.Lineage = lineageOf(m)
+	case behind && !ahead:
+		m = b.CloneVT()
+		m.Lineage = lineageOf(m)
+	default:
+		m = join(a.CloneVT(), b.CloneVT())
+	}
+	m.Version, m.Change = a.Version+1, site.Rendezvous(a.Change, b.Change)
+	m.HoldsRevision = max(a.HoldsRevision, b.HoldsRevision) + 1
+	if a.Policies != nil || b.Policies != nil {
+		m.Policies = &policy.Set{Policies: m.Policies.GetPolicies(), Revision: max(a.Policies.GetRevision(), b.Policies.GetRevision()) + 1}
+	}
+	return m
+}
+
+// passesRevisions reports whether a cell that goes by an older map's revisions would take up a newer one's holds and policies.
+func passesRevisions(newer, older *site.Map) bool {
+	return newer.Policies.GetRevision() >= older.Policies.GetRevision() &&
+		(newer.HoldsRevision > older.HoldsRevision || newer.HoldsRevision == older.HoldsRevision && sameHolds(newer, older))
+}
+
+// parted is two maps of which each has changes that the other lacks.
+type parted struct{ a, b *site.Map }
+
+// takes reports whose a part is to be: that of the only map that has changed it, or else that of both.
+func (p parted) takes(part uint32) (a, b bool) {
+	a, b = edited(lineageOf(p.a), lineageOf(p.b), part), edited(lineageOf(p.b), lineageOf(p.a), part)
+	return a || !b, b || !a
+}
+
+// join takes the two maps apart. Where both have changed a part, it keeps what protects data.
+func join(a, b *site.Map) *site.Map {
+	p, la, lb := parted{a, b}, lineageOf(a), lineageOf(b)
+	m := p.shape()
+	m.Lineage = &site.Lineage{
+		Inherited: max(la.Inherited, lb.Inherited), Forgotten: max(la.Forgotten, lb.Forgotten),
+		Made: unite(la.Made, lb.Made...), Voided: unite(la.Voided, lb.Voided...), Edits: unite(la.Edits, lb.Edits...),
+	}
+	if lists := p.holds(); len(lists) > 0 {
+		m.SealedHolds, m.RivalHolds = lists[0], lists[1:]
+	}
+	m.Policies, m.Quotas, m.Credentials = p.policies(), p.quotas(), uniteCredentials(a.Credentials, b.Credentials)
+	return m
+}
+
+// shapeOf returns a map with only the fields of its shapePart, which it shares.
+func shapeOf(m *site.Map) *site.Map {
+	return &site.Map{ClusterId: m.ClusterId, Sites: m.Sites, Cells: m.Cells, Nodes: m.Nodes, Settings: m.Settings, LastNode: m.LastNode}
+}
+
+// shape cannot unite the nodes of both, since an ID may stand for two. It takes those of the map that has gone further.
+func (p parted) shape() *site.Map {
+	lastEdit := func(m *site.Map) uint64 {
+		return latest(slices.DeleteFunc(slices.Clone(lineageOf(m).Edits), func(e *site.Step) bool { return e.GetPart() != shapePart })).GetVersion()
+	}
+	replaced := func(m *site.Map) uint32 { return m.Sites[0].Incarnation + m.Sites[1].Incarnation }
+	kept, other := p.a, p.b
+	if a, b := p.takes(shapePart); !a || b && cmp.Or(
+		cmp.Compare(replaced(p.a), replaced(p.b)), cmp.Compare(len(p.a.Cells), len(p.b.Cells)),
+		cmp.Compare(p.a.NextNode(), p.b.NextNode()), cmp.Compare(lastEdit(p.a), lastEdit(p.b)),
+	) < 0 {
+		kept, other = other, kept
+	}
+	m := shapeOf(kept)
+	m.Settings.MaxSkew = max(m.Settings.MaxSkew, other.Settings.MaxSkew)
+	for id, cell := range other.Cells[:min(len(m.Cells), len(other.Cells))] {
+		if own := m.Cells[id]; own.Joining && (!cell.Joining || cell.HoldsPacks) { // it may have data
+			m.Cells[id] = cell
+		}
+	}
+	return m
+}
+
+func holdLists(m *site.Map) [][]byte {
+	return slices.DeleteFunc(append([][]byte{m.SealedHolds}, m.RivalHolds...), func(list []byte) bool { return len(list) == 0 })
+}
+
+func sameHolds(a, b *site.Map) bool { return slices.EqualFunc(holdLists(a), holdLists(b), bytes.Equal) }
+
+func (p parted) holds() (lists [][]byte) {
+	a, b := p.takes(holdsPart)
+	if a {
+		lists = holdLists(p.a)
+	}
+	if b {
+		lists = append(lists, holdLists(p.b)...)
+	}
+	slices.SortFunc(lists, bytes.Compare)
+	return slices.CompactFunc(lists, bytes.Equal)
+}
+
+// pair is what two maps have under one name. Either may be nil.
+type pair[T any] struct {
+	name string
+	a, b *T
+}
+
+// pairs returns them in order of name.
+func pairs[T any](a, b []*T, nameOf func(*T) string) (all []pair[T]) {
+	at := map[string]int{}
+	for _, item := range a {
+		at[nameOf(item)], all = len(all), append(all, pair[T]{name: nameOf(item), a: item})
+	}
+	for _, item := range b {
+		if i, found := at[nameOf(item)]; found {
+			all[i].b = item
+		} else {
+			all = append(all, pair[T]{name: nameOf(item), b: item})
+		}
+	}
+	slices.SortFunc(all, func(x, y pair[T]) int { return strings.Compare(x.name, y.name) })
+	return all
+}
+
+// kept returns the items of a pair that are to stay.
+func (x pair[T]) kept(a, b bool) (items []*T) {
+	if a && x.a != nil {
+		items = append(items, x.a)
+	}
+	if b && x.b != nil {
+		items = append(items, x.b)
+	}
+	return items
+}
+
+func policyName(p *policy.Policy) string { return p.GetName() }
+
+// policies keeps both of two that have one name, since a backup stays while any policy keeps it (R17).
+func (p parted) policies() *policy.Set {
+	if p.a.Policies == nil && p.b.Policies == nil {
+		return nil
+	}
+	set := new(policy.Set)
+	var rivals []*policy.Policy
+	for _, both := range pairs(p.a.Policies.GetPolicies(), p.b.Policies.GetPolicies(), policyName) {
+		kept := both.kept(p.takes(partOf(firstPolicyPart, both.name)))
+		if len(kept) > 1 && !proto.Equal(kept[0], kept[1]) {
+			rivals = append(rivals, kept[1])
+		}
+		set.Policies = append(set.Policies, kept[:min(len(kept), 1)]...)
+	}
+	for _, rival := range rivals {
+		raw, _ := rival.MarshalVT() // no field can fail
+		suffix := fmt.Sprintf("-%08x", crc32.ChecksumIEEE(raw))
+		rival.Name = strings.ToValidUTF8(rival.Name[:min(len(rival.Name), catalog.MaxNameBytes-len(suffix))], "") + suffix
+		if set.Named(rival.Name) == nil {
+			set.Policies = append(set.Policies, rival)
+		}
+	}
+	return set
+}
+
+// quotas takes the larger of two for one pattern, which refuses no backup that either would take.
+func (p parted) quotas() (all []*site.Quota) {
+	for _, both := range pairs(p.a.Quotas, p.b.Quotas, (*site.Quota).GetSources) {
+		if kept := both.kept(p.takes(partOf(firstQuotaPart, both.name))); len(kept) > 0 {
+			all = append(all, slices.MaxFunc(kept, func(a, b *site.Quota) int { return cmp.Compare(a.Bytes, b.Bytes) }))
+		}
+	}
+	return all
+}
+
+func uniteCredentials(a, b *site.Credentials) *site.Credentials {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	all := &site.Credentials{Date: max(a.Date, b.Date)}
+	for _, both := range pairs(a.Revoked, b.Revoked, (*site.Revocation).GetSerial) {
+		r := cmp.Or(both.a, both.b)
+		if other := cmp.Or(both.b, both.a); r.Until == 0 || other.Until == 0 {
+			r.Before, r.Until = max(r.Before, other.Before), 0
+		} else {
+			r.Before, r.Until = max(r.Before, other.Before), max(r.Until, other.Until)
+		}
+		all.Revoked = append(all.Revoked, r)
+	}
+	return all
+}

@@ -1,0 +1,147 @@
+package settings
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+func foundingMap() *site.Map {
+	return &site.Map{
+		Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}, Cells: []*site.Cell{{}}, Settings: site.DefaultSettings(),
+		Nodes: []*site.Node{{Id: 1, Address: "a:1"}}, Policies: new(policy.Set), Credentials: new(site.Credentials),
+	}
+}
+
+func changed(base *site.Map, life uint64, change func(*site.Map)) *site.Map {
+	next := base.CloneVT()
+	change(next)
+	follow(base, next, &site.Step{Life: life, Version: base.Version + 1}, nil)
+	next.Change = site.Rendezvous(life, next.Version)
+	return next
+}
+
+// holdsOf takes each byte of a sealed list for a hold.
+func holdsOf(m *site.Map) []byte {
+	all := slices.Concat(holdLists(m)...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func hold(name byte) func(*site.Map) {
+	return func(m *site.Map) {
+		m.SealedHolds, m.RivalHolds, m.HoldsRevision = append(holdsOf(m), name), nil, m.HoldsRevision+1
+	}
+}
+
+func keep(name string, days int64) func(*site.Map) {
+	return func(m *site.Map) {
+		m.Policies.Policies = slices.DeleteFunc(m.Policies.Policies, func(p *policy.Policy) bool { return p.Name == name })
+		if m.Policies.Revision++; days > 0 {
+			m.Policies.Policies = append(m.Policies.Policies, &policy.Policy{Name: name, Rules: &policy.Rules{Within: days}})
+		}
+	}
+}
+
+// Several logs add holds and revocations, go back, and meet in any order.
+func TestR16_MapsThatMeetInAnyOrderEndAsOneWithEveryHoldAndRevocation(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		maps, lives, past := slices.Repeat([]*site.Map{foundingMap()}, 4), []uint64{1, 2, 3, 4}, []*site.Map{foundingMap()}
+		meet := func(i int, other *site.Map) {
+			m := merge(maps[i], other)
+			require.True(t, proto.Equal(m, merge(other, maps[i])), "seed %d: the order matters", seed)
+			for _, old := range []*site.Map{maps[i], other} {
+				require.Subset(t, holdsOf(m), holdsOf(old), "seed %d", seed)
+				require.True(t, proto.Equal(m, old) || m.Version > old.Version && passesRevisions(m, old), "seed %d", seed)
+				require.Same(t, m, merge(m, old), "seed %d", seed)
+			}
+			maps[i] = m
+		}
+		var holds, revoked int
+		for range 30 {
+			switch i := random.IntN(len(maps)); random.IntN(6) {
+			case 0:
+				holds++
+				maps[i] = changed(maps[i], lives[i], hold(byte(holds)))
+			case 1:
+				revoked++
+				maps[i] = changed(maps[i], lives[i], func(m *site.Map) {
+					m.Credentials.Revoked = append(m.Credentials.Revoked, &site.Revocation{Serial: fmt.Sprintf("%02d", revoked)})
+				})
+			case 2:
+				maps[i] = changed(maps[i], lives[i], keep(fmt.Sprint(random.IntN(2)), random.Int64N(3)))
+			case 3:
+				maps[i], lives[i] = past[random.IntN(len(past))], random.Uint64()
+			default:
+				meet(i, maps[random.IntN(len(maps))])
+			}
+			past = append(past, maps...)
+		}
+		for _, old := range past {
+			meet(random.IntN(len(maps)), old)
+		}
+		for meetings := 0; slices.ContainsFunc(maps, func(m *site.Map) bool { return !proto.Equal(m, maps[0]) }); meetings++ {
+			require.Less(t, meetings, 200, "seed %d: they never agree", seed)
+			meet(random.IntN(len(maps)), maps[random.IntN(len(maps))])
+		}
+		require.Len(t, holdsOf(maps[0]), holds, "seed %d", seed)
+		require.Len(t, maps[0].Credentials.Revoked, revoked, "seed %d", seed)
+	}
+}
+
+func TestR17_OfTwoChangesToOnePolicyBothStay(t *testing.T) {
+	base := changed(changed(changed(foundingMap(), 1, keep("both", 1)), 1, keep("removed", 1)), 1, keep("lengthened", 1))
+	a := changed(changed(base, 1, keep("both", 30)), 1, keep("removed", 0))
+	b := changed(changed(base, 2, keep("both", 7)), 2, keep("lengthened", 90))
+	var days []int64
+	for _, rules := range merge(a, b).Policies.InForce() {
+		days = append(days, rules.Within)
+	}
+	require.ElementsMatch(t, []int64{30, 7, 90}, days)
+}
+
+func TestR16_AMergeKeepsWhatOnlyOneHistoryChanged(t *testing.T) {
+	base := changed(foundingMap(), 1, hold('h'))
+	released := changed(base, 1, func(m *site.Map) { m.SealedHolds, m.HoldsRevision = nil, 2 })
+	grown := changed(base, 2, func(m *site.Map) { m.Nodes = append(m.Nodes, &site.Node{Id: 2, Address: "b:1"}) })
+	m := merge(released, changed(grown, 2, func(m *site.Map) { m.Quotas = []*site.Quota{{Sources: "*", Bytes: 1}} }))
+	require.Empty(t, holdsOf(m))
+	require.Len(t, m.Nodes, 2)
+	require.Len(t, m.Quotas, 1)
+}
+
+func TestR16_AMapOfAnEarlierReleaseIsMergedUnlessItIsKnownToBeOlder(t *testing.T) {
+	older := foundingMap()
+	older.Version, older.SealedHolds, older.HoldsRevision = 5, []byte("a"), 1
+	released := changed(older, 1, func(m *site.Map) { m.SealedHolds, m.HoldsRevision = nil, 2 })
+	require.Same(t, released, merge(older, released))
+	newer := older.CloneVT()
+	newer.Version, newer.SealedHolds = 6, []byte("b")
+	require.Equal(t, []byte("ab"), holdsOf(merge(newer, changed(older, 1, hold('a')))))
+}
+
+func TestALineageIsBoundedAndStillCoversItsAncestors(t *testing.T) {
+	first := changed(foundingMap(), 1, hold('h'))
+	m := changed(first, 2, func(m *site.Map) { m.SealedHolds, m.HoldsRevision = nil, 2 })
+	for life := range uint64(maxLives + 10) {
+		m = changed(m, life+3, keep("p", int64(life)))
+	}
+	require.Len(t, m.Lineage.Made, maxLives)
+	require.Len(t, m.Lineage.Edits, 1)
+	require.Same(t, m, merge(first, m))
+}
+
+// A field that merge does not know would be dropped when histories meet.
+func TestMergeKnowsEveryFieldOfTheMap(t *testing.T) {
+	for count, m := range map[int]proto.Message{15: new(site.Map), 2: new(site.Credentials), 3: new(site.Revocation)} {
+		require.Equal(t, count, m.ProtoReflect().Descriptor().Fields().Len(), "give the new field of %T a rule in merge.go", m)
+	}
+}
