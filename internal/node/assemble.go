@@ -282,10 +282,11 @@ func (n *node) openGateway() error {
 		return err
 	}
 	n.gateway.Store(door)
-	cases.Register(cases.Config{
+	logHolds := cases.Register(cases.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
 	})
+	n.rebuild.UseHolds(logHolds)
 	details.Register(details.Config{
 		Server: twinChecked{n}, Log: n.cell, Keys: n.keys, Lister: n.twin.Lister, MapVersion: func() uint64 { return n.peers.Map().Version },
 	})

@@ -77,6 +77,9 @@ func (st *starter) readAlone(ctx context.Context) error {
 	if len(states) > 0 {
 		st.heardUpTo.Store(states[0].applied)
 	}
+	if err := st.logMapsHolds(ctx); err != nil {
+		return err
+	}
 	if err := st.checkMarks(ctx); err != nil || st.Stage() == Stage_READING {
 		return err
 	}
@@ -103,7 +106,7 @@ func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
 	if err := from.begin(ctx); err != nil {
 		return errors.Join(err, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
 	}
-	return errors.Join(st.refreshMap(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from))
+	return errors.Join(st.refreshMap(ctx, from), st.copyHolds(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from))
 }
 
 // givesUpOn counts a failure against a node of the twin, unless this cell or the link may be to blame.

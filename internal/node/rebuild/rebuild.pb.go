@@ -271,7 +271,8 @@ type Outline struct {
 	TrailLengths []uint64 `protobuf:"varint,4,rep,packed,name=trail_lengths,json=trailLengths,proto3" json:"trail_lengths,omitempty"`
 	TrailHashes  [][]byte `protobuf:"bytes,5,rep,name=trail_hashes,json=trailHashes,proto3" json:"trail_hashes,omitempty"`
 	// The asking site's last seal on this copy of its trail.
-	TrailSeal     *audit.Seal `protobuf:"bytes,170,opt,name=trail_seal,json=trailSeal,proto3" json:"trail_seal,omitempty"`
+	TrailSeal     *audit.Seal          `protobuf:"bytes,170,opt,name=trail_seal,json=trailSeal,proto3" json:"trail_seal,omitempty"`
+	Holds         *catalog.SourceHolds `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +345,13 @@ func (x *Outline) GetTrailHashes() [][]byte {
 func (x *Outline) GetTrailSeal() *audit.Seal {
 	if x != nil {
 		return x.TrailSeal
+	}
+	return nil
+}
+
+func (x *Outline) GetHolds() *catalog.SourceHolds {
+	if x != nil {
+		return x.Holds
 	}
 	return nil
 }
@@ -857,7 +865,7 @@ var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\x1a#internal/stores/escrow/escrow.proto\"\t\n" +
+	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\x1a#internal/stores/escrow/escrow.proto\"\t\n" +
 	"\aNothing\"k\n" +
 	"\x0fStandingRequest\x125\n" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
@@ -869,7 +877,7 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
-	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\xe6\x01\n" +
+	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\x9d\x02\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +
@@ -877,7 +885,8 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\rtrail_lengths\x18\x04 \x03(\x04R\ftrailLengths\x12!\n" +
 	"\ftrail_hashes\x18\x05 \x03(\fR\vtrailHashes\x125\n" +
 	"\n" +
-	"trail_seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\ttrailSeal\"\x1c\n" +
+	"trail_seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\ttrailSeal\x125\n" +
+	"\x05holds\x18\xb4\x01 \x01(\v2\x1e.lockvault.catalog.SourceHoldsR\x05holds\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
 	"\vCopyRequest\x12\x10\n" +
@@ -928,36 +937,38 @@ func file_internal_node_rebuild_rebuild_proto_rawDescGZIP() []byte {
 var file_internal_node_rebuild_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
-	(Stage)(0),              // 0: lockvault.rebuild.Stage
-	(*Nothing)(nil),         // 1: lockvault.rebuild.Nothing
-	(*StandingRequest)(nil), // 2: lockvault.rebuild.StandingRequest
-	(*Standing)(nil),        // 3: lockvault.rebuild.Standing
-	(*Outline)(nil),         // 4: lockvault.rebuild.Outline
-	(*Page)(nil),            // 5: lockvault.rebuild.Page
-	(*CopyRequest)(nil),     // 6: lockvault.rebuild.CopyRequest
-	(*CopyReply)(nil),       // 7: lockvault.rebuild.CopyReply
-	(*TrailRequest)(nil),    // 8: lockvault.rebuild.TrailRequest
-	(*RegistryRequest)(nil), // 9: lockvault.rebuild.RegistryRequest
-	(*RegistryReply)(nil),   // 10: lockvault.rebuild.RegistryReply
-	(*Deposits)(nil),        // 11: lockvault.rebuild.Deposits
-	(*CycleRequest)(nil),    // 12: lockvault.rebuild.CycleRequest
-	(*CycleReply)(nil),      // 13: lockvault.rebuild.CycleReply
-	(*Progress)(nil),        // 14: lockvault.rebuild.Progress
-	(*audit.Seal)(nil),      // 15: lockvault.audit.Seal
-	(*catalog.Command)(nil), // 16: lockvault.catalog.Command
-	(*escrow.Deposit)(nil),  // 17: lockvault.escrow.Deposit
+	(Stage)(0),                  // 0: lockvault.rebuild.Stage
+	(*Nothing)(nil),             // 1: lockvault.rebuild.Nothing
+	(*StandingRequest)(nil),     // 2: lockvault.rebuild.StandingRequest
+	(*Standing)(nil),            // 3: lockvault.rebuild.Standing
+	(*Outline)(nil),             // 4: lockvault.rebuild.Outline
+	(*Page)(nil),                // 5: lockvault.rebuild.Page
+	(*CopyRequest)(nil),         // 6: lockvault.rebuild.CopyRequest
+	(*CopyReply)(nil),           // 7: lockvault.rebuild.CopyReply
+	(*TrailRequest)(nil),        // 8: lockvault.rebuild.TrailRequest
+	(*RegistryRequest)(nil),     // 9: lockvault.rebuild.RegistryRequest
+	(*RegistryReply)(nil),       // 10: lockvault.rebuild.RegistryReply
+	(*Deposits)(nil),            // 11: lockvault.rebuild.Deposits
+	(*CycleRequest)(nil),        // 12: lockvault.rebuild.CycleRequest
+	(*CycleReply)(nil),          // 13: lockvault.rebuild.CycleReply
+	(*Progress)(nil),            // 14: lockvault.rebuild.Progress
+	(*audit.Seal)(nil),          // 15: lockvault.audit.Seal
+	(*catalog.SourceHolds)(nil), // 16: lockvault.catalog.SourceHolds
+	(*catalog.Command)(nil),     // 17: lockvault.catalog.Command
+	(*escrow.Deposit)(nil),      // 18: lockvault.escrow.Deposit
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
 	15, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
-	16, // 3: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
-	17, // 4: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	16, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
+	17, // 4: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	18, // 5: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_rebuild_proto_init() }

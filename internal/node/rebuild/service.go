@@ -78,6 +78,8 @@ type Service struct {
 	Config
 	keys  Keys
 	packs Packs
+	// logHolds has the catalog take up the holds on sources that are in this node's map.
+	logHolds func(context.Context) error
 
 	stage     atomic.Int32
 	joined    atomic.Bool            // the node has caught up with its own cell

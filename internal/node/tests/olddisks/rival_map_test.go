@@ -1,6 +1,7 @@
 package olddisks_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -89,4 +90,28 @@ func TestR18_AReleaseThatWasLostWithItsDisksDoesNotReturnWithThem(t *testing.T) 
 		})
 		requireCourtsHold(s, id)
 	})
+}
+
+func TestR16_ASiteThatHasCaughtUpListsASourcesHoldFromItsFirstAnswer(t *testing.T) {
+	for _, empty := range []bool{false, true} {
+		nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+			id, east := c.Save("east", c.Source), c.Site(0)
+			disks := imagesOf(east)
+			if empty {
+				disks = emptyDisks(len(east))
+			}
+			_, err := c.Admin.HoldSources(t.Context(), c.Source, "court", "an order")
+			require.NoError(t, err)
+			c.PutBack(east, disks)
+			c.Boot(east)
+			at := c.Client("east")
+			c.Await("east lists the backup", func() bool {
+				brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+				defer cancel()
+				listing, err := at.Describe(brief, id)
+				require.True(t, err != nil || len(listing.Holds) == 1, "east lists the backup without its hold")
+				return err == nil
+			})
+		})
+	}
 }
