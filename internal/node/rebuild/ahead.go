@@ -70,13 +70,13 @@ func (s *Service) actOn(ctx context.Context, missed *missedRecords) error {
 		_, err := s.Log.Propose(ctx, rsm.Rebuild, []byte{endSeekCommand})
 		return err
 	case bytes.HasPrefix(sought, seek[:1+sha256.Size]) && !bytes.Equal(sought, seek):
-		s.unadopted.Store(new(fmt.Sprintf("Its cell has failed to take up %d of its twin's records, such as that of backup %s.", missed.count, missed.last)))
+		s.unadopted.Store(new(fmt.Sprintf("Its cell has failed to take up %d of its twin's records, such as %s.", missed.count, missed.last)))
 		return nil
 	}
 	if _, err := s.Log.Propose(ctx, rsm.Rebuild, seek); err != nil {
 		return err
 	}
-	s.Logger.Warn("the twin has a record that this cell lacks, so it starts again", "backup", missed.last.String(), "records", missed.count)
+	s.Logger.Warn("the twin has a record that this cell lacks, so it starts again", "record", missed.last, "records", missed.count)
 	s.Log.EndLife()
 	return nil
 }
@@ -96,12 +96,21 @@ func (s *Service) readSigns(ctx context.Context) (signs, error) {
 // missedRecords are those in which the twin is ahead, though no change to them is under way.
 type missedRecords struct {
 	count  int
-	last   vault.BackupID
+	last   string
 	digest [sha256.Size]byte // of their summaries
+}
+
+func (m *missedRecords) add(what string, summary []byte) {
+	m.count, m.last, m.digest = m.count+1, what, sha256.Sum256(slices.Concat(m.digest[:], summary))
 }
 
 func (s *Service) findMissed(ctx context.Context) (*missedRecords, error) {
 	missed := new(missedRecords)
+	if seal, err := s.missedSeal(ctx); err != nil {
+		return nil, err
+	} else if seal != nil {
+		missed.add(fmt.Sprintf("entry %d of its own audit trail", seal.Entries), seal.Hash)
+	}
 	for page, err := range summaryPages(ctx, summariesCall, s.twin()) {
 		if err == nil {
 			err = s.Log.Barrier(ctx) // so that this state is the later
@@ -112,8 +121,7 @@ func (s *Service) findMissed(ctx context.Context) (*missedRecords, error) {
 		state, release := s.Log.Snapshot()
 		for summary := range slices.Chunk(page, catalog.SummarySize) {
 			if catalog.Missed(state, s.Peers.Self().SiteID(), summary) {
-				missed.count, missed.last = missed.count+1, vault.BackupID(summary)
-				missed.digest = sha256.Sum256(slices.Concat(missed.digest[:], summary))
+				missed.add("that of backup "+vault.BackupID(summary).String(), summary)
 			}
 		}
 		release()

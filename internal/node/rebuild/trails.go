@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"iter"
@@ -11,7 +12,34 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
+
+var sealCall = wire.NewMethod[Nothing, audit.Seal]("rebuild.seal", vault.RoleNode, wire.Ordinary)
+
+func serveSeal(_ context.Context, state rsm.Reader, _ *Nothing) (*audit.Seal, error) {
+	return cmp.Or(catalog.TwinsSeal(state), new(audit.Seal)), nil
+}
+
+// missedSeal returns this site's last seal on the twin's copy of its trail, if that is on an entry which this cell lacks.
+// The twin can then copy none of its later entries.
+func (s *Service) missedSeal(ctx context.Context) (*audit.Seal, error) {
+	seal, err := call(ctx, sealCall, s.twin(), &Nothing{})
+	if err == nil {
+		err = s.Log.Barrier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	self := s.Peers.Self()
+	own := view(s, func(r rsm.Reader) [sha256.Size]byte {
+		return sha256.Sum256(catalog.TrailEntry(r, self.SiteID(), seal.Entries))
+	})
+	if seal.Entries == 0 || bytes.Equal(own[:], seal.Hash) || !receipt.SealedBy(s.Trust, self.SiteID(), self.CellID(), seal) {
+		seal = nil
+	}
+	return seal, nil
+}
 
 func (s *Service) serveTrail(_ context.Context, state rsm.Reader, request *TrailRequest) (*CopyReply, error) {
 	self := s.Peers.Self()

@@ -242,3 +242,29 @@ func TestR16_AnAcknowledgedChangeReturnsThoughItsDepositWasMadeVoid(t *testing.T
 		}
 	}
 }
+
+func TestR16_ARunningSiteTakesUpTheEntriesOfItsTrailThatReturnWithTheTwin(t *testing.T) {
+	for _, forked := range []bool{false, true} {
+		nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+			hold := func(name string) {
+				_, err := s.Client("").HoldSources(t.Context(), "*", name, "an order")
+				require.NoError(t, err)
+			}
+			holds := 2
+			partHistories(s, func() { hold("first") }, func() {
+				if forked {
+					holds++
+					hold("second")
+				}
+			})
+			hold("last")
+			for _, name := range nodetest.SiteNames {
+				require.Equal(t, holds, s.Recorded(name, "hold"), name)
+			}
+			ends, err := s.Client("").VerifyAudit(t.Context(), nil)
+			require.Equal(t, forked, err != nil, "%v", err)
+			_, err = s.Client("").VerifyAudit(t.Context(), ends)
+			require.NoError(t, err, "the fork is on record, and the copies agree")
+		})
+	}
+}
