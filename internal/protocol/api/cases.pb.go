@@ -58,7 +58,11 @@ type Case struct {
 	// When the servers took it. It is 0 in a case from a release up to 0.4.0.
 	Opened int64 `protobuf:"varint,171,opt,name=opened,proto3" json:"opened,omitempty"`
 	// Only in the request that opens it.
-	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Only in the log: the other openings of this reference, from histories that had parted.
+	Rivals []*Opening `protobuf:"bytes,180,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	// Only in the first site's log: the key of an opening or closing that the second is not known to have.
+	Tentative     uint64 `protobuf:"fixed64,181,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +244,73 @@ func (x *Case) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *Case) GetRivals() []*Opening {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
+func (x *Case) GetTentative() uint64 {
+	if x != nil {
+		return x.Tentative
+	}
+	return 0
+}
+
+// Opening has the fields of a Case that tell one opening from another.
+type Opening struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	SealedPaths   []byte                 `protobuf:"bytes,2,opt,name=sealed_paths,json=sealedPaths,proto3" json:"sealed_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opening) Reset() {
+	*x = Opening{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opening) ProtoMessage() {}
+
+func (x *Opening) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
+func (*Opening) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Opening) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Opening) GetSealedPaths() []byte {
+	if x != nil {
+		return x.SealedPaths
+	}
+	return nil
+}
+
 // Link is another name of a file. In another backup it counts only while its size and time are the same.
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -261,7 +332,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +344,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +357,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Link) GetPath() []byte {
@@ -343,7 +414,7 @@ type SealedNames struct {
 
 func (x *SealedNames) Reset() {
 	*x = SealedNames{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +426,7 @@ func (x *SealedNames) String() string {
 func (*SealedNames) ProtoMessage() {}
 
 func (x *SealedNames) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +439,7 @@ func (x *SealedNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedNames.ProtoReflect.Descriptor instead.
 func (*SealedNames) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SealedNames) GetId() []byte {
@@ -397,7 +468,7 @@ type ClosingsRequest struct {
 
 func (x *ClosingsRequest) Reset() {
 	*x = ClosingsRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +480,7 @@ func (x *ClosingsRequest) String() string {
 func (*ClosingsRequest) ProtoMessage() {}
 
 func (x *ClosingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +493,7 @@ func (x *ClosingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosingsRequest.ProtoReflect.Descriptor instead.
 func (*ClosingsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClosingsRequest) GetSource() string {
@@ -459,7 +530,7 @@ type CaseChange struct {
 
 func (x *CaseChange) Reset() {
 	*x = CaseChange{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +542,7 @@ func (x *CaseChange) String() string {
 func (*CaseChange) ProtoMessage() {}
 
 func (x *CaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +555,7 @@ func (x *CaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseChange.ProtoReflect.Descriptor instead.
 func (*CaseChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CaseChange) GetReference() string {
@@ -551,7 +622,7 @@ type CasesRequest struct {
 
 func (x *CasesRequest) Reset() {
 	*x = CasesRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +634,7 @@ func (x *CasesRequest) String() string {
 func (*CasesRequest) ProtoMessage() {}
 
 func (x *CasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +647,7 @@ func (x *CasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesRequest.ProtoReflect.Descriptor instead.
 func (*CasesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CasesRequest) GetReference() string {
@@ -623,7 +694,7 @@ type CasesReply struct {
 
 func (x *CasesReply) Reset() {
 	*x = CasesReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +706,7 @@ func (x *CasesReply) String() string {
 func (*CasesReply) ProtoMessage() {}
 
 func (x *CasesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +719,7 @@ func (x *CasesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesReply.ProtoReflect.Descriptor instead.
 func (*CasesReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CasesReply) GetCases() []*Case {
@@ -706,7 +777,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +789,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +802,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchRequest) GetPaths() [][]byte {
@@ -794,7 +865,7 @@ type SearchReply struct {
 
 func (x *SearchReply) Reset() {
 	*x = SearchReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +877,7 @@ func (x *SearchReply) String() string {
 func (*SearchReply) ProtoMessage() {}
 
 func (x *SearchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +890,7 @@ func (x *SearchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchReply.ProtoReflect.Descriptor instead.
 func (*SearchReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchReply) GetFindings() []*Finding {
@@ -857,7 +928,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +940,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +953,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Finding) GetBackup() *Backup {
@@ -950,7 +1021,7 @@ type RedactRequest struct {
 
 func (x *RedactRequest) Reset() {
 	*x = RedactRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1033,7 @@ func (x *RedactRequest) String() string {
 func (*RedactRequest) ProtoMessage() {}
 
 func (x *RedactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1046,7 @@ func (x *RedactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedactRequest.ProtoReflect.Descriptor instead.
 func (*RedactRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RedactRequest) GetBackup() []byte {
@@ -1025,7 +1096,7 @@ type CasesInRequest struct {
 
 func (x *CasesInRequest) Reset() {
 	*x = CasesInRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1108,7 @@ func (x *CasesInRequest) String() string {
 func (*CasesInRequest) ProtoMessage() {}
 
 func (x *CasesInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1121,7 @@ func (x *CasesInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesInRequest.ProtoReflect.Descriptor instead.
 func (*CasesInRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CasesInRequest) GetBackup() []byte {
@@ -1078,7 +1149,7 @@ type CasesInReply struct {
 
 func (x *CasesInReply) Reset() {
 	*x = CasesInReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1161,7 @@ func (x *CasesInReply) String() string {
 func (*CasesInReply) ProtoMessage() {}
 
 func (x *CasesInReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1174,7 @@ func (x *CasesInReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesInReply.ProtoReflect.Descriptor instead.
 func (*CasesInReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CasesInReply) GetReferences() []string {
@@ -1140,7 +1211,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1223,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1236,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindRequest) GetBackup() []byte {
@@ -1231,7 +1302,7 @@ type FindReply struct {
 
 func (x *FindReply) Reset() {
 	*x = FindReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1314,7 @@ func (x *FindReply) String() string {
 func (*FindReply) ProtoMessage() {}
 
 func (x *FindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1327,7 @@ func (x *FindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReply.ProtoReflect.Descriptor instead.
 func (*FindReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindReply) GetMatches() []*Match {
@@ -1311,7 +1382,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1394,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1407,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Match) GetPath() []byte {
@@ -1459,7 +1530,7 @@ type SourceHoldChange struct {
 
 func (x *SourceHoldChange) Reset() {
 	*x = SourceHoldChange{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1542,7 @@ func (x *SourceHoldChange) String() string {
 func (*SourceHoldChange) ProtoMessage() {}
 
 func (x *SourceHoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1555,7 @@ func (x *SourceHoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceHoldChange.ProtoReflect.Descriptor instead.
 func (*SourceHoldChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceHoldChange) GetSources() string {
@@ -1533,7 +1604,7 @@ type SourceHoldsReply struct {
 
 func (x *SourceHoldsReply) Reset() {
 	*x = SourceHoldsReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1616,7 @@ func (x *SourceHoldsReply) String() string {
 func (*SourceHoldsReply) ProtoMessage() {}
 
 func (x *SourceHoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1629,7 @@ func (x *SourceHoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceHoldsReply.ProtoReflect.Descriptor instead.
 func (*SourceHoldsReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceHoldsReply) GetHolds() []*Hold {
@@ -1586,7 +1657,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1669,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1682,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportRequest) GetReference() string {
@@ -1642,7 +1713,7 @@ type CaseExport struct {
 
 func (x *CaseExport) Reset() {
 	*x = CaseExport{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1725,7 @@ func (x *CaseExport) String() string {
 func (*CaseExport) ProtoMessage() {}
 
 func (x *CaseExport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1738,7 @@ func (x *CaseExport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseExport.ProtoReflect.Descriptor instead.
 func (*CaseExport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CaseExport) GetCase() *Case {
@@ -1702,7 +1773,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x98\x05\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xe8\x05\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1725,7 +1796,12 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\fsealed_names\x18\x82\x01 \x03(\v2\x1a.lockvault.api.SealedNamesR\vsealedNames\x12\x19\n" +
 	"\aclosing\x18\x83\x01 \x01(\x03R\aclosing\x12\x17\n" +
 	"\x06opened\x18\xab\x01 \x01(\x03R\x06opened\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"\x93\x01\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12/\n" +
+	"\x06rivals\x18\xb4\x01 \x03(\v2\x16.lockvault.api.OpeningR\x06rivals\x12\x1d\n" +
+	"\ttentative\x18\xb5\x01 \x01(\x06R\ttentative\"B\n" +
+	"\aOpening\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
+	"\fsealed_paths\x18\x02 \x01(\fR\vsealedPaths\"\x93\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -1862,57 +1938,59 @@ func file_internal_protocol_api_cases_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_cases_proto_rawDescData
 }
 
-var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*Case)(nil),             // 0: lockvault.api.Case
-	(*Link)(nil),             // 1: lockvault.api.Link
-	(*SealedNames)(nil),      // 2: lockvault.api.SealedNames
-	(*ClosingsRequest)(nil),  // 3: lockvault.api.ClosingsRequest
-	(*CaseChange)(nil),       // 4: lockvault.api.CaseChange
-	(*CasesRequest)(nil),     // 5: lockvault.api.CasesRequest
-	(*CasesReply)(nil),       // 6: lockvault.api.CasesReply
-	(*SearchRequest)(nil),    // 7: lockvault.api.SearchRequest
-	(*SearchReply)(nil),      // 8: lockvault.api.SearchReply
-	(*Finding)(nil),          // 9: lockvault.api.Finding
-	(*RedactRequest)(nil),    // 10: lockvault.api.RedactRequest
-	(*CasesInRequest)(nil),   // 11: lockvault.api.CasesInRequest
-	(*CasesInReply)(nil),     // 12: lockvault.api.CasesInReply
-	(*FindRequest)(nil),      // 13: lockvault.api.FindRequest
-	(*FindReply)(nil),        // 14: lockvault.api.FindReply
-	(*Match)(nil),            // 15: lockvault.api.Match
-	(*SourceHoldChange)(nil), // 16: lockvault.api.SourceHoldChange
-	(*SourceHoldsReply)(nil), // 17: lockvault.api.SourceHoldsReply
-	(*ExportRequest)(nil),    // 18: lockvault.api.ExportRequest
-	(*CaseExport)(nil),       // 19: lockvault.api.CaseExport
-	(*Ticket)(nil),           // 20: lockvault.api.Ticket
-	(*Backup)(nil),           // 21: lockvault.api.Backup
-	(*Caller)(nil),           // 22: lockvault.api.Caller
-	(*Hold)(nil),             // 23: lockvault.api.Hold
-	(*Signature)(nil),        // 24: lockvault.api.Signature
+	(*Opening)(nil),          // 1: lockvault.api.Opening
+	(*Link)(nil),             // 2: lockvault.api.Link
+	(*SealedNames)(nil),      // 3: lockvault.api.SealedNames
+	(*ClosingsRequest)(nil),  // 4: lockvault.api.ClosingsRequest
+	(*CaseChange)(nil),       // 5: lockvault.api.CaseChange
+	(*CasesRequest)(nil),     // 6: lockvault.api.CasesRequest
+	(*CasesReply)(nil),       // 7: lockvault.api.CasesReply
+	(*SearchRequest)(nil),    // 8: lockvault.api.SearchRequest
+	(*SearchReply)(nil),      // 9: lockvault.api.SearchReply
+	(*Finding)(nil),          // 10: lockvault.api.Finding
+	(*RedactRequest)(nil),    // 11: lockvault.api.RedactRequest
+	(*CasesInRequest)(nil),   // 12: lockvault.api.CasesInRequest
+	(*CasesInReply)(nil),     // 13: lockvault.api.CasesInReply
+	(*FindRequest)(nil),      // 14: lockvault.api.FindRequest
+	(*FindReply)(nil),        // 15: lockvault.api.FindReply
+	(*Match)(nil),            // 16: lockvault.api.Match
+	(*SourceHoldChange)(nil), // 17: lockvault.api.SourceHoldChange
+	(*SourceHoldsReply)(nil), // 18: lockvault.api.SourceHoldsReply
+	(*ExportRequest)(nil),    // 19: lockvault.api.ExportRequest
+	(*CaseExport)(nil),       // 20: lockvault.api.CaseExport
+	(*Ticket)(nil),           // 21: lockvault.api.Ticket
+	(*Backup)(nil),           // 22: lockvault.api.Backup
+	(*Caller)(nil),           // 23: lockvault.api.Caller
+	(*Hold)(nil),             // 24: lockvault.api.Hold
+	(*Signature)(nil),        // 25: lockvault.api.Signature
 }
 var file_internal_protocol_api_cases_proto_depIdxs = []int32{
-	1,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
-	2,  // 1: lockvault.api.Case.sealed_names:type_name -> lockvault.api.SealedNames
-	20, // 2: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
-	20, // 3: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
-	0,  // 4: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
-	1,  // 5: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
-	9,  // 6: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
-	21, // 7: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
-	1,  // 8: lockvault.api.Finding.links:type_name -> lockvault.api.Link
-	22, // 9: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
-	1,  // 10: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
-	20, // 11: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
-	15, // 12: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
-	20, // 13: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
-	23, // 14: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
-	0,  // 15: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
-	24, // 16: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
+	3,  // 1: lockvault.api.Case.sealed_names:type_name -> lockvault.api.SealedNames
+	21, // 2: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
+	1,  // 3: lockvault.api.Case.rivals:type_name -> lockvault.api.Opening
+	21, // 4: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
+	0,  // 5: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
+	2,  // 6: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
+	10, // 7: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
+	22, // 8: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
+	2,  // 9: lockvault.api.Finding.links:type_name -> lockvault.api.Link
+	23, // 10: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
+	2,  // 11: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
+	21, // 12: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
+	16, // 13: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
+	21, // 14: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
+	24, // 15: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	0,  // 16: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
+	25, // 17: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }
@@ -1930,7 +2008,7 @@ func file_internal_protocol_api_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_cases_proto_rawDesc), len(file_internal_protocol_api_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
