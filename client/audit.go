@@ -37,7 +37,11 @@ type AuditEvent struct {
 }
 
 // Concerns reports whether the event is about a source. A hold on a pattern is about each that it covers.
+// source may be a pattern too, as in ListOptions.
 func (e *AuditEvent) Concerns(source string) bool {
+	if e.Source != "" && api.IsSourcePattern(source) && api.CheckSourcePattern(source) == nil && api.MatchSource(source, e.Source) {
+		return true
+	}
 	return e.Source == source || e.Backup == nil && (e.Action == "hold" || e.Action == "release") && policy.Matches([]string{e.Source}, source)
 }
 
@@ -62,6 +66,7 @@ type trailReader struct {
 	end    *api.TrailReply // the first page: later entries are left out
 	event  *audit.Event
 	fork   *audit.Event // the last record of a rewrite that verify has met
+	moves  []move
 
 	at         vault.Site // that gave the first page
 	uncompared bool       // some page came from a cell that had yet to compare itself with its twin
@@ -225,15 +230,15 @@ func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail) (ends []
 			// The copy is read first, since it is never the longer.
 			other := *t
 			other.route, t.route = t.route.At(t.origin.Other()), t.route.At(t.origin)
-			if copied, err = other.verify(ctx, nil); err == nil {
+			if copied, err = other.verify(ctx, nil, nil); err == nil {
 				err = c.compareNodes(ctx, &other, t.origin.Other())
 			}
 			if err != nil {
 				return nil, fmt.Errorf("the other site's copy: %w", err)
 			}
-			known, t.uncompared = append(known, *copied), other.uncompared
+			t.uncompared = other.uncompared
 		}
-		end, err := t.verify(ctx, known)
+		end, err := t.verify(ctx, known, copied)
 		if err == nil && t.route.Reaches(t.origin) {
 			err = c.compareNodes(ctx, t, t.origin)
 		} else if err == nil {
@@ -275,16 +280,28 @@ func (c *Client) compareNodes(ctx context.Context, t *trailReader, at vault.Site
 
 func (t *trailReader) is(known AuditTrail) bool { return known.Site == t.site && known.Cell == t.cell }
 
-// verify reads the whole trail, which must pass through each known point.
-func (t *trailReader) verify(ctx context.Context, known []AuditTrail) (*AuditTrail, error) {
+// verify reads the whole trail, which must pass through each known point, or have moved it, and through the end of the other site's copy, if that is given.
+func (t *trailReader) verify(ctx context.Context, known []AuditTrail, copied *AuditTrail) (*AuditTrail, error) {
 	for more := true; more; more = t.event != nil {
-		known = slices.DeleteFunc(known, func(k AuditTrail) bool { return k.Entries == t.Length && k.Hash == hex.EncodeToString(t.Hash) })
+		known = slices.DeleteFunc(known, func(k AuditTrail) bool { return k.isAt(t.Chain) })
+		if copied != nil && copied.isAt(t.Chain) {
+			copied = nil
+		}
 		if err := t.advance(ctx); err != nil {
 			return nil, err
 		}
 		if action := t.event.GetAction(); action == audit.Forked || action == audit.Unsigned {
 			t.fork = t.event
+		} else if action == audit.Moved {
+			t.noteMove()
 		}
+	}
+	known, err := t.withoutMoved(ctx, known)
+	if err != nil {
+		return nil, err
+	}
+	if copied != nil {
+		known = append(known, *copied)
 	}
 	for _, k := range known {
 		if t.at == t.origin || t.Length >= k.Entries || t.Length+k.Uncopied < k.Entries {

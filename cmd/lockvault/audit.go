@@ -53,7 +53,7 @@ func (a *app) auditListCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&backup, "backup", "", "list only the events of the backup with this `ID`")
-	command.Flags().StringVar(&source, "source", "", "list only the events of the source with this `NAME`")
+	command.Flags().StringVar(&source, "source", "", "list only the events of the source with this `NAME`, which may be a pattern")
 	command.Flags().StringVar(&by, "by", "", "list only what the credentials with this `NAME` did")
 	return command
 }

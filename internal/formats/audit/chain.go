@@ -28,6 +28,14 @@ func (c *Chain) Follow(entry []byte) (*Event, error) {
 	return event, nil
 }
 
+// Append makes an event the chain's next, as its site does when it records one.
+func (c *Chain) Append(event *Event) {
+	event.Number, event.Previous = c.Length+1, c.Hash
+	entry, _ := event.MarshalVT() // no field can fail
+	hash := sha256.Sum256(entry)
+	c.Length, c.Hash = event.Number, hash[:]
+}
+
 // The actions of the entries with which a site says what became of its trail when it took the other's copy.
 const (
 	// Moved is for entries that a site recorded on old disks.
@@ -37,6 +45,9 @@ const (
 	// Unsigned is for entries that only the other site's copy had, and that their own site had not signed.
 	Unsigned = "trail-unsigned"
 )
+
+// MovedFormat starts the detail of a Moved or a Forked entry. It takes how many were moved, and the number that the first had.
+const MovedFormat = "the %d entries before this one stood from number %d on"
 
 // MaxTextBytes bounds each text of an event, so that any entry fits in the command that copies it.
 const MaxTextBytes = 64 << 10

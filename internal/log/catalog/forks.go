@@ -82,7 +82,7 @@ func (m *machine) noteMoved(moved [][]byte) {
 	} else if last.Action == audit.Moved || last.Action == audit.Forked || last.Action == audit.Unsigned {
 		return // the twin's copy comes in pages, and each moves them again
 	}
-	event.Detail = fmt.Sprintf("the %d entries before this one stood from number %d on, where the other site's copy has others. The first had the hash %x, and that copy's has %x",
+	event.Detail = fmt.Sprintf(audit.MovedFormat+", where the other site's copy has others. The first had the hash %x, and that copy's has %x",
 		len(moved), first.Number, sha256.Sum256(moved[0]), sha256.Sum256(TrailEntry(m, m.at.Site, first.Number)))
 	m.record(event)
 }

@@ -194,3 +194,29 @@ func TestATrailOfSeveralPagesPassesAfterEachSiteHasBeenCopiedFromTheOther(t *tes
 		require.NoError(t, err)
 	})
 }
+
+func TestACheckOfASiteAloneOnOldDisksStillHoldsOnceItsEntriesAreMoved(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, id := t.Context(), s.Save("east", "web")
+		require.NoError(t, s.ReadAt("east", id))
+		rollBack := s.Snapshot(s.Site(0))
+		require.NoError(t, s.ReadAt("east", id))
+		s.Halt(s.Site(1))
+		rollBack()
+		s.BootAndSettle(s.Site(0))
+		require.NoError(t, s.ReadAt("east", id))
+		require.NoError(t, s.ReadAt("east", id))
+		earlier, err := s.Client("east").VerifyAudit(ctx, nil)
+		require.NoError(t, err)
+		require.NoError(t, s.ReadAt("east", id))
+
+		s.Boot(s.Site(1))
+		s.Healthy()
+		require.Equal(t, 1, s.Recorded("east", "trail-moved"))
+		_, err = s.Client("").VerifyAudit(ctx, earlier)
+		require.NoError(t, err)
+		earlier[0].Hash = strings.Repeat("0", len(earlier[0].Hash))
+		_, err = s.Client("").VerifyAudit(ctx, earlier)
+		require.ErrorIs(t, err, client.Damaged, "a move excuses no other entries")
+	})
+}

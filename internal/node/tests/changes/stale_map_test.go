@@ -61,13 +61,13 @@ func TestR20_AHoldThatHasNotReachedACellStopsItsRemovalsAndARepeatFinishesIt(t *
 		_, err = c.Admin.Erase(ctx, id)
 		require.ErrorIs(t, err, client.Locked)
 		requireRestorable(c.Steered, id, brief.ID)
-		holds := 0
+		var refused []bool
 		for event, err := range c.Admin.Audit(ctx) {
 			if require.NoError(t, err); event.Action == "hold" {
-				holds++
+				refused = append(refused, event.Refused != "")
 			}
 		}
-		require.Equal(t, 1, holds)
+		require.ElementsMatch(t, []bool{false, true}, refused, "the hold once, and the refusal of its last repeat")
 	})
 }
 
