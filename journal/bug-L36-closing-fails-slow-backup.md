@@ -1,11 +1,18 @@
 # L36: Closing a case fails a slow small backup of its sources
 
-Open. It is the cost of [L6](bug-L6-case-closes-over-small-backup.md)'s fix, which stays, since a case that closes over its file is worse.
+Partly fixed. A closing now waits for a slow small backup, unless that cannot open an upload within the closing's 2 seconds.
 
-**How it shows.** In the recorded check (seed 6005), a slow node held a small backup up for 4 s while a case on its source closed. The backup exited 5.
+**How it showed.** In the recorded check (seed 6005), a slow node held a small backup up for 4 s while a case on its source closed. The backup exited 5.
 
-**Cause.** The case's paths are gone once it has closed, so a backup that outlasts the closing cannot be searched for them, and gives up.
+**Cause.** It is the cost of [L6](bug-L6-case-closes-over-small-backup.md)'s fix. The case's paths are gone once it has closed, so a backup that outlasts the closing cannot be searched for them, and gives up.
 
-**Left to try.** No fix has been tried. A client whose small try is slow could open an upload, for which a closing waits. That adds log entries when the cluster is busiest.
+**Fix.** A small try that has lasted a second opens a stand-in upload at another node (`backup/standin.go`). The closing waits for it. If the try is turned away and may not start afresh, the backup goes on with that upload, and is searched. Otherwise the upload is ended unused.
 
-**Test.** `TestKnownBug_L36_AClosingFailsASlowSmallBackupWithoutItsFiles` in `changes`, where the source is what is slow.
+**Tests.** `standin_test.go` in `changes`. L6's two tests held a backup up until the closing had ended, which would now wait for ever. They also cut its client off meanwhile, and demand what they did before.
+
+**Cost.** One field in `BeginRequest`. A slow small backup takes one more connection, and an upload's opening and end. A node opens 10 stand-ins a second, and 50 at once, so a flood does not feed itself.
+A small backup whose source hangs now holds a closing up, as a large one does, and one that is killed does so until its upload times out.
+
+**Still open.** A client that is frozen or cut off, or is refused a stand-in in a flood, still exits 5: `TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile`. Nothing can tell the closing of such a backup.
+
+**Rejected.** Keeping the paths, or hashes of them, for a while after the closing, to search the late backup. Its success or failure would let any machine of those sources test a guess at the paths.

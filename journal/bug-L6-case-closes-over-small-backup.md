@@ -15,7 +15,7 @@ No log knows of a small try, so a closing cannot wait for it. Starting again was
 A closing first records its date in the case at both sites, and lets 2 seconds pass, in which most small backups end and are searched. A client that starts again after 2 seconds or more, and finds
 another cut-off or another home, asks cell 0 whether a case on its source was being closed since it began. If so it gives up. This also covers a large backup between two tries.
 
-The case's paths are gone by then, so the backup cannot be searched for them. Opening an upload for every slow small try would let the closing wait, but adds log entries just when the cluster is overloaded.
+The case's paths are gone by then, so the backup cannot be searched for them. A slow small try opens an upload, so that the closing waits: see [L36](bug-L36-closing-fails-slow-backup.md).
 
 ## Tests
 
@@ -26,6 +26,6 @@ The 2 seconds made `TestClosingACaseEndsTheSparingInItsSources` fail, which show
 
 ## Cost
 
-`case close` takes 2 seconds more. A small backup of a covered source that outlasts them fails, even if the case stays open, and even if only a slow node held it up: the recorded check met one that took 4 seconds (seed 6005). Clients up to 0.4.0 do not ask.
+`case close` takes 2 seconds more. A small backup of a covered source that outlasts them and can open no upload fails, even if the case stays open. Clients up to 0.4.0 do not ask.
 
 **Attacked.** By reading, each way for a backup to start again was followed against a closing: small then large, large twice, and at the other home. Nothing was found. A closing under fast clocks leaves its date ahead, which can only fail more backups that start again.

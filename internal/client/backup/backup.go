@@ -78,6 +78,7 @@ type Result struct {
 // error is of kind vault.Unknown.
 func Run(ctx context.Context, job *Job) (*Result, error) {
 	noted, start := map[Note]bool{}, &outset{began: time.Now()}
+	defer start.dropStandIn()
 	small := job.Tree != nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted, outset: start})
 	// A small try may need an upload, and cleanup may take what an upload inherits from a parent that is erased meanwhile.
@@ -103,6 +104,8 @@ type tactics struct {
 	noParent bool
 	// small tries to do without an upload. If that ends as vault.Stale, an attempt with one follows.
 	small bool
+	// standIn is for begin alone.
+	standIn bool
 	// noted holds the first notes of all attempts, so that none is told twice.
 	noted  map[Note]bool
 	outset *outset
@@ -150,22 +153,18 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	}
 	r := &run{Job: job, tactics: how, began: time.Now()}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
-	defer r.fail(nil)
+	defer func() { r.fail(nil) }()
 	average := int(job.Cluster.Map().GetSettings().GetChunkSize())
 	if r.cutter, err = job.Codec.NewCutter(average); err != nil {
 		return nil, false, err
 	}
 	r.blockBytes = blockSize(average, job.BytesPerSecond)
 
-	var begun *api.BeginReply
-	if r.upload, begun, err = begin(r.ctx, job, how, r.fail); err != nil {
+	begun, err := r.open(ctx)
+	if err != nil {
 		return nil, false, err
 	}
 	defer r.upload.end()
-	if err := how.outset.check(r.ctx, job, r.upload.id, begun); err != nil {
-		r.upload.abort(ctx)
-		return nil, false, err
-	}
 	if how.small {
 		r.draft = &draft{request: api.SaveRequest{Begin: r.upload.unopened, CutOff: begun.CutOff, Parent: begun.Parent}}
 		defer func() { r.release(r.draft.buffer) }()

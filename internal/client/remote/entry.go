@@ -24,8 +24,18 @@ func (r Route) Gathered() Route {
 	return r
 }
 
+// Aside returns a route that starts at another node than this one does, and not at an entry node if this one does.
+func (r Route) Aside() Route {
+	r.aside = true
+	return r
+}
+
 // start returns where in a cell's list of nodes the route begins.
 func (r Route) start(nodes []*site.Node) int {
+	if r.aside {
+		r.aside = false
+		return (r.start(nodes) + entryNodes) % len(nodes)
+	}
 	if r.lane > 0 || !r.entry || len(nodes) == 1 {
 		return (r.cluster.spread + r.lane) % len(nodes)
 	}

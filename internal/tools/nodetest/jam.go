@@ -65,6 +65,17 @@ func (j *Jam) Clear() {
 	}
 }
 
+// Drop closes the jammed connections, and delivers nothing.
+func (j *Jam) Drop() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, c := range j.conns {
+		if c.held != nil {
+			_ = c.Conn.Close()
+		}
+	}
+}
+
 func (c *jammedConn) holds(do func()) bool {
 	c.of.mu.Lock()
 	defer c.of.mu.Unlock()

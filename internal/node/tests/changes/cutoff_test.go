@@ -32,11 +32,13 @@ func TestASmallBackupThatOutlastsACaseFailsWhateverItsHomeForgets(t *testing.T) 
 				images := c.TakeImages()
 				lengthenLog(10)
 				open, source, saved := o.Opened("DSR", "chart"), &nodetest.Ward{Files: []string{"chart", "rota"}, Resume: make(chan struct{})}, make(chan error)
+				own, line := cuttable(o)
 				go func() {
-					_, err := c.Client("east").Backup(o.Ctx, client.FromFS(source), client.BackupOptions{Source: "ward"})
+					_, err := own.Backup(o.Ctx, client.FromFS(source), client.BackupOptions{Source: "ward"})
 					saved <- err
 				}()
 				synctest.Wait()
+				line.cut()
 				require.NoError(o, o.CloseCase(o.Ctx, open))
 				c.Restart(c.Site(0), func() {
 					for _, m := range c.Site(0) {
@@ -44,6 +46,7 @@ func TestASmallBackupThatOutlastsACaseFailsWhateverItsHomeForgets(t *testing.T) 
 					}
 				})
 				lengthenLog(30)
+				line.mend()
 				close(source.Resume)
 				require.ErrorIs(o, <-saved, client.Unavailable)
 				require.Empty(o, found(o, "[cr]*", "ward"))

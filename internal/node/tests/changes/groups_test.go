@@ -140,11 +140,14 @@ func TestASmallBackupThatReadBeforeACaseClosedIsNotMade(t *testing.T) {
 				open, calls := o.Opened("DSR", chart), 0
 				_, err := o.Erase(o.Ctx, earlier)
 				require.NoError(o, err)
-				_, err = o.Cluster.Client(nodetest.SiteNames[0]).Backup(o.Ctx, client.Paths(top), client.BackupOptions{Source: "records", Progress: func(read uint64) {
+				own, line := cuttable(o)
+				_, err = own.Backup(o.Ctx, client.Paths(top), client.BackupOptions{Source: "records", Progress: func(read uint64) {
 					if read > 0 && calls == 0 {
 						calls++
 						require.NoError(o, os.Remove(chart))
+						line.cut()
 						c.meanwhile(o, open)
+						line.mend()
 					}
 				}})
 				if c.want == nil {

@@ -51,17 +51,3 @@ func TestKnownBug_T13_StatusAtOneSiteGivesACutOffNodesView(t *testing.T) {
 	})
 	knowntest.Expect(t, writable, "status does not say that backups are refused while they work")
 }
-
-func TestKnownBug_L36_AClosingFailsASlowSmallBackupWithoutItsFiles(t *testing.T) {
-	nodetest.InOffice(t, func(o nodetest.Office) {
-		open, source, saved := o.Opened("DSR", "letter"), &nodetest.Ward{Files: []string{"chart", "rota"}, Resume: make(chan struct{})}, make(chan error, 1)
-		go func() {
-			_, err := o.Backup(o.Ctx, client.FromFS(source), client.BackupOptions{Source: "ward"})
-			saved <- err
-		}()
-		time.Sleep(time.Second)
-		require.NoError(o, o.CloseCase(o.Ctx, open))
-		close(source.Resume)
-		knowntest.Expect(o.T, <-saved == nil, "a backup does not fail because it is slow")
-	})
-}

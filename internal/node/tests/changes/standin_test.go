@@ -1,0 +1,113 @@
+package changes_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// line is a client's network. While it is cut, as while the client is frozen, no node hears from it.
+type line struct {
+	nodetest.NarrowNetwork
+	jam nodetest.Jam
+}
+
+func cuttable(o nodetest.Office) (*client.Client, *line) {
+	l := &line{jam: nodetest.Jam{Network: &o.Cluster.Network}}
+	l.Network = &l.jam
+	return o.Cluster.ClientOn(nodetest.SiteNames[0], l), l
+}
+
+func (l *line) cut() {
+	l.Only.Store(new(""))
+	l.jam.Begin()
+}
+
+// mend drops what was held.
+func (l *line) mend() {
+	l.jam.Drop()
+	l.Only.Store(nil)
+}
+
+// slowWard starts a small backup, which waits for its source until resume is called.
+func slowWard(o nodetest.Office, from *client.Client) (resume func(), saved <-chan error) {
+	source, done := &nodetest.Ward{Files: []string{"chart", "rota"}, Resume: make(chan struct{})}, make(chan error, 1)
+	go func() {
+		_, err := from.Backup(o.Ctx, client.FromFS(source), client.BackupOptions{Source: "ward"})
+		done <- err
+	}()
+	synctest.Wait()
+	return func() { close(source.Resume) }, done
+}
+
+func requireNoUploads(o nodetest.Office) {
+	time.Sleep(time.Second)
+	status, err := o.Status(o.Ctx)
+	require.NoError(o, err)
+	require.Zero(o, status.Sites[0].OpenUploads+status.Sites[1].OpenUploads)
+}
+
+func TestAClosingWaitsForASmallBackupWhoseSourceIsSlow(t *testing.T) {
+	for path, want := range map[string]error{"letter": nil, "rota": client.Failed} {
+		for _, lead := range []time.Duration{0, time.Second, time.Minute} {
+			nodetest.InOffice(t, func(o nodetest.Office) {
+				open := o.Opened("DSR", path)
+				resume, saved := slowWard(o, o.Client)
+				time.Sleep(lead)
+				time.AfterFunc(30*time.Second, resume)
+				require.ErrorIs(o, o.CloseCase(o.Ctx, open), want)
+				require.NoError(o, <-saved)
+				require.Equal(o, []string{"rota"}, found(o, "rota", "ward"))
+				requireNoUploads(o)
+			})
+		}
+	}
+}
+
+func TestAClosingWaitsForASmallBackupWhoseNodeIsSlow(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		open := o.Opened("DSR", "rota")
+		own, line := cuttable(o)
+		resume, saved := slowWard(o, own)
+		line.jam.Begin()
+		resume()
+		require.ErrorIs(o, o.CloseCase(o.Ctx, open), client.Failed)
+		require.NoError(o, <-saved)
+		line.mend()
+		requireNoUploads(o)
+	})
+}
+
+func TestASlowSmallBackupLeavesNoUpload(t *testing.T) {
+	for _, took := range []time.Duration{time.Second, time.Second + time.Millisecond, time.Minute} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			resume, saved := slowWard(o, o.Client)
+			time.Sleep(took)
+			resume()
+			require.NoError(o, <-saved)
+			requireNoUploads(o)
+		})
+	}
+}
+
+// Nothing can tell the closing of it, and afterwards the case's paths are gone.
+func TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile(t *testing.T) {
+	var err error
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		open := o.Opened("DSR", "letter")
+		own, line := cuttable(o)
+		resume, saved := slowWard(o, own)
+		line.cut()
+		require.NoError(o, o.CloseCase(o.Ctx, open))
+		line.mend()
+		resume()
+		err = <-saved
+	})
+	knowntest.Expect(t, err == nil, "a backup does not fail because it is slow")
+}
