@@ -136,7 +136,7 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 	if _, known := journal.Get(t.step.PlaceKey(t.Source)); !known { // so that another recovery tells this one if it brings the source back
 		journal.Note(t.step.PlaceKey(t.Source), recovery.Record{Stage: recovery.Dropped})
 	}
-	record, known := journal.Get(t.key)
+	record, known := journal.Own(t.key)
 	if t.earlier = record.Stage; !known {
 		if t.Backup, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: t.step.At}); err == nil {
 			journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})

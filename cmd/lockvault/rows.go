@@ -38,8 +38,9 @@ func (r *rows) add(row fmt.Stringer) error {
 // that no program takes a part for the whole.
 func (r *rows) end(err error) error {
 	switch {
-	case r.json && err != nil:
-		return err
+	case err != nil && r.started:
+		_ = r.out.WriteByte('\n') // Flush repeats a failure
+	case err != nil:
 	case r.json && r.started:
 		_, err = r.out.WriteString("\n]\n")
 	case r.json:

@@ -143,3 +143,22 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		require.Equal(t, "today saved", string(must(os.ReadFile(root+"/etc/fstab")))+" "+string(must(os.ReadFile(root+"/home/ana/notes"))))
 	})
 }
+
+func TestANewPlanDoesNotTakeAnotherPlansChoice(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	live, out, plans := t.TempDir(), t.TempDir(), t.TempDir()
+	for name, sources := range map[string]string{"drill": "db, retired", "outage": "db", "second": "db"} {
+		e2e.WriteFile(t, plans+"/"+name, fmt.Appendf(nil, "restore: [{sources: [%s], to: '%s/{source}'}]", sources, out))
+	}
+	e2e.WriteFile(t, live+"/rows", []byte("monday"))
+	c.Backup(live, "db")
+	c.Fails(4, "recover", plans+"/drill")
+	e2e.WriteFile(t, live+"/rows", []byte("wednesday"))
+	c.Backup(live, "db")
+	require.Contains(t, c.Fails(1, "recover", plans+"/second"), "may be in use")
+	require.Equal(t, "monday", string(must(os.ReadFile(out+"/db/rows"))))
+	require.NoError(t, os.RemoveAll(out+"/db"))
+	c.OK("recover", plans+"/outage")
+	require.Equal(t, "wednesday", string(must(os.ReadFile(out+"/db/rows"))))
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,6 +45,7 @@ type Journal struct {
 	mu      sync.Mutex
 	file    *os.File
 	records map[string]Record            // as they were at the start
+	learnt  map[string]Record            // from the others
 	others  map[string]map[string]Record // likewise, by path
 	err     error
 }
@@ -110,8 +110,7 @@ func readJournal(path string) (map[string]Record, error) {
 // Share links it with the journals of other recoveries that are unfinished, such as other parts of the plan.
 // They hear of each of their sources that comes back. If it is to learn, it also takes over those that they know to be back.
 func (j *Journal) Share(paths []string, learn bool) {
-	j.others = map[string]map[string]Record{}
-	own := maps.Clone(j.records)
+	j.others, j.learnt = map[string]map[string]Record{}, map[string]Record{}
 	for _, path := range paths {
 		if j.file != nil && path == j.file.Name() || isStale(path) {
 			continue
@@ -121,15 +120,24 @@ func (j *Journal) Share(paths []string, learn bool) {
 			j.others[path], j.err = records, cmp.Or(j.err, err)
 		}
 		for key, r := range records {
-			if _, known := own[key]; learn && !known && r.Stage == Done {
-				j.records[key] = r
+			if learn && r.Stage == Done {
+				j.learnt[key] = r
 			}
 		}
 	}
 }
 
-// Get returns what earlier tries noted.
+// Get returns what earlier tries noted, or else what another recovery has brought back.
 func (j *Journal) Get(key string) (Record, bool) {
+	if _, own := j.records[key]; own {
+		return j.Own(key)
+	}
+	r, found := j.learnt[key]
+	return r, found
+}
+
+// Own returns only what this recovery noted or was told. Another's choice of a backup may be days old, and does not bind it.
+func (j *Journal) Own(key string) (Record, bool) {
 	r, found := j.records[key]
 	return r, found && r.Stage != Dropped
 }

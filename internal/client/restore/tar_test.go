@@ -5,12 +5,16 @@ package restore_test
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -58,4 +62,48 @@ func TestAnArchiveOfSomePathsHasTheFoldersThatLeadToThem(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"ana", "ana/a", "ana/c"}, names)
+}
+
+// A killed process leaves what it had written, and a full pipe has taken a part of a long write.
+func TestAnArchiveOfAKilledRestoreNeverReadsAsWhole(t *testing.T) {
+	g := newGateways(t)
+	var entries []tree.Entry
+	for i := range 400 {
+		e := g.file(fmt.Sprint(1000+i), random(1, []int{0, 1, 511, 512, 1024, 9000}[i/7%6]))
+		if i%3 > 0 {
+			e.ModTime = e.ModTime.Truncate(time.Second) // which needs no record
+		}
+		entries = append(entries, e)
+	}
+	id := g.save(entries...)
+	// A socket of packets shows where each write ends.
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET, 0)
+	require.NoError(t, err)
+	in, out := os.NewFile(uintptr(pair[0]), "in"), os.NewFile(uintptr(pair[1]), "out")
+	defer func() { _ = in.Close() }()
+	c, written := g.client(""), make(chan error, 1)
+	go func() { written <- errors.Join(c.WriteTar(t.Context(), out, id, client.ReadOptions{}, nil), out.Close()) }()
+	var whole []byte
+	var cuts []int
+	for packet := make([]byte, 1<<20); ; {
+		n, err := in.Read(packet)
+		if err != nil {
+			break
+		}
+		for part := 0; part < n; part += 4096 {
+			cuts = append(cuts, len(whole)+part)
+		}
+		whole = append(whole, packet[:n]...)
+	}
+	require.NoError(t, <-written)
+	require.Greater(t, len(cuts), 100)
+	for _, cut := range append(cuts[1:], len(whole)) {
+		// Tar ignores a part of a block.
+		archive, count := tar.NewReader(bytes.NewReader(whole[:cut-cut%512])), 0
+		for _, err = archive.Next(); err == nil; _, err = archive.Next() {
+			count++
+		}
+		require.True(t, !errors.Is(err, io.EOF) || count > len(entries), "cut at %d", cut)
+		require.Equal(t, cut == len(whole), errors.Is(err, io.EOF))
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"slices"
 	"strings"
 
@@ -15,6 +16,9 @@ import (
 
 const (
 	tarBufferBytes = 64 << 10
+	tarBlockBytes  = 512
+	// atomicBytes go into a pipe whole or not at all, under Linux.
+	atomicBytes = 4096
 	// maxRecordBytes is what package tar writes for one entry, less room for its own records but the names.
 	maxRecordBytes = 1<<20 - 4<<10
 	recordOverhead = len("1048576 =\n")
@@ -43,6 +47,9 @@ var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archiv
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
 	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress}
+	if file, ok := out.(*os.File); ok {
+		w.piped = waitsForReader(file)
+	}
 	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
 	err := s.Stream(s.withHardLinks(s.Entries(selection, true)), func(e *tree.Entry, content io.Reader) error {
@@ -62,7 +69,10 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 	if err == nil {
 		err = w.flush()
 	}
-	if err != nil && w.sent > 0 && !w.inContent() {
+	if err == nil {
+		err = w.send(w.pending.Len())
+	}
+	if err != nil && w.sent > 0 && !w.cutShows() {
 		_, _ = out.Write(tarFailure) // err says more
 	}
 	if err == nil && w.trimmed > 0 {
@@ -71,14 +81,16 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 	return err
 }
 
-// tarWriter passes an archive on, and knows where a failure has cut it.
+// tarWriter passes an archive on. Tar takes one that ends between two entries, or in a header, for whole. A process
+// that is killed cannot say otherwise, so each write ends where tar expects more: in a file's bytes, or in an entry's records.
 type tarWriter struct {
 	archive *tar.Writer // writes to pending
 	pending bytes.Buffer
 	out     io.Writer
+	piped   bool // a long write may rest anywhere
 	sent    int64
-	// contents holds where those files' bytes start and end in the archive that are not all sent.
-	contents [][2]int64
+	// bodies holds where those start and end in the archive that are not all sent.
+	bodies [][2]int64
 
 	trimmed      int // entries that lack attributes
 	firstTrimmed string
@@ -95,13 +107,21 @@ func (w *tarWriter) begin(e *tree.Entry) error {
 	if trim(header, e.Xattrs) {
 		w.trimmed, w.firstTrimmed = w.trimmed+1, cmp.Or(w.firstTrimmed, strings.Clone(cmp.Or(e.Path, ".")))
 	}
+	headerStart := w.written()
 	if err := w.archive.WriteHeader(header); err != nil {
 		return fmt.Errorf("archive %q: %w", e.Path, err)
 	}
-	start := w.sent + int64(w.pending.Len())
-	w.contents = append(w.contents, [2]int64{start, start + e.Size})
+	// Records lie between a block that announces them and the header itself. Their last block may be mostly padding.
+	start := w.written()
+	for _, body := range [][2]int64{{headerStart + tarBlockBytes, start - 2*tarBlockBytes + 1}, {start, start + e.Size}} {
+		if body[0] < body[1] {
+			w.bodies = append(w.bodies, body)
+		}
+	}
 	return nil
 }
+
+func (w *tarWriter) written() int64 { return w.sent + int64(w.pending.Len()) }
 
 // Write adds to the content of the entry that was begun.
 func (w *tarWriter) Write(data []byte) (int, error) {
@@ -121,15 +141,40 @@ func (w *tarWriter) passOn() error {
 	return w.flush()
 }
 
+// flush sends what is pending, as far as the last body.
 func (w *tarWriter) flush() error {
-	n, err := w.pending.WriteTo(w.out)
-	w.sent += n
-	w.contents = slices.DeleteFunc(w.contents, func(content [2]int64) bool { return content[1] <= w.sent })
+	for {
+		end := w.sent
+		for _, body := range w.bodies {
+			last := min(body[1]-1, w.written())
+			if w.piped && body[0] > w.sent {
+				last = min(last, w.sent+atomicBytes)
+			}
+			if last < body[0] {
+				break
+			}
+			end = last
+		}
+		if end == w.sent {
+			return nil
+		}
+		if err := w.send(int(end - w.sent)); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *tarWriter) send(count int) error {
+	n, err := w.out.Write(w.pending.Bytes()[:count])
+	w.pending.Next(n)
+	for w.sent += int64(n); len(w.bodies) > 0 && w.bodies[0][1] <= w.sent; {
+		w.bodies = w.bodies[1:]
+	}
 	return err
 }
 
-// inContent reports whether the next byte would be a file's. Tar then fails at the end of its input.
-func (w *tarWriter) inContent() bool { return len(w.contents) > 0 && w.contents[0][0] <= w.sent }
+// cutShows reports whether the next byte would be a body's. Tar then fails at the end of its input.
+func (w *tarWriter) cutShows() bool { return len(w.bodies) > 0 && w.bodies[0][0] <= w.sent }
 
 func (s *Snapshot) withHardLinks(entries iter.Seq2[*tree.Entry, error]) iter.Seq2[*tree.Entry, error] {
 	return func(yield func(*tree.Entry, error) bool) {
@@ -167,6 +212,9 @@ func tarHeader(e *tree.Entry) *tar.Header {
 		Format: tar.FormatPAX, Typeflag: tarTypes[e.Kind], Name: tarName(e), Linkname: e.Target, Size: e.Size,
 		Mode: int64(e.Mode), Uid: int(e.UID), Gid: int(e.GID), Uname: e.User, Gname: e.Group, ModTime: e.ModTime,
 		Devmajor: int64(e.Major), Devminor: int64(e.Minor), PAXRecords: map[string]string{},
+	}
+	if e.Size == 0 {
+		header.PAXRecords["comment"] = "-" // so that it has a body: see tarWriter
 	}
 	if e.Implied {
 		header.Mode = mountPointMode
