@@ -27,7 +27,6 @@ type fitting struct {
 	top   string      // without the first slash
 	// absolute holds those of Paths that are the source's own, likewise.
 	absolute []string
-	rooted   bool  // one of Paths is absolute, even if it is not the source's own
 	oneFile  bool  // the backup is of one named file
 	failure  error // of a look into the backup
 }
@@ -48,9 +47,7 @@ func (j *job) checkFit(dest string) error {
 	}
 	for _, name := range j.Paths {
 		if name, absolute := strings.CutPrefix(path.Clean(api.Slashed([]byte(name))), "/"); absolute {
-			if f.rooted = true; tree.Within(name, f.top) || tree.Within(f.top, name) {
-				f.absolute = append(f.absolute, name)
-			}
+			f.absolute = append(f.absolute, name)
 		}
 	}
 	meant := ""
@@ -80,7 +77,7 @@ func (f *fitting) look() (blank bool, err error) {
 
 // aboveTop returns the top's place under a destination that holds it, here or on a machine's mounted disk.
 func (f *fitting) aboveTop() string {
-	rollsBack := f.Delete || f.rooted
+	rollsBack := f.Delete || f.absolute != nil
 	if !rollsBack && (f.oneFile || !f.selection.Contains("")) { // a few files may be wanted anywhere
 		return ""
 	}
@@ -110,11 +107,29 @@ func (f *fitting) belowTop() string {
 			continue
 		}
 		chosen := slices.ContainsFunc(f.absolute, func(name string) bool { return tree.Within(name, dest) })
-		if (f.Delete || chosen) && f.holdsUnder(strings.TrimPrefix(dest[len(f.top):], "/")) {
+		if folder := strings.TrimPrefix(dest[len(f.top):], "/"); (f.Delete || chosen) && f.holdsUnder(folder) || f.Delete && f.wasLeftOut(folder) {
 			return localPath(f.top)
 		}
 	}
 	return ""
+}
+
+// wasLeftOut reports whether the destination, a folder under the top, holds what the backup left out there and is no earlier copy of the top.
+func (f *fitting) wasLeftOut(folder string) bool {
+	scope := f.reach.scope
+	if scope == nil || !slices.ContainsFunc(f.names, func(name string) bool { return scope.Spares(tree.Join(folder, name), true) }) {
+		return false
+	}
+	lacking := 0
+	for _, name := range f.names {
+		// What the top's own patterns leave out says nothing either way.
+		if f.lookup(name) != nil {
+			lacking--
+		} else if !scope.Spares(name, true) {
+			lacking++
+		}
+	}
+	return lacking > 0
 }
 
 // otherThanChosen covers an absolute path that stands for the whole backup. It promises that

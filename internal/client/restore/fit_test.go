@@ -48,7 +48,6 @@ func TestADestinationThatDoesNotFitTheTopIsRefused(t *testing.T) {
 		{root, home, remove, []string{home}},
 		{root, home, overwrite, []string{home}},
 		{root, home, overwrite, []string{home + "/ana"}},
-		{root, home, overwrite, []string{"/ana"}}, // it is not the source's own, and would be taken from the top
 		{root, home, remove, nil},
 		{root, home, overwrite, nil},
 		{mounted, mounted + "/home", remove, []string{home}},
@@ -71,4 +70,31 @@ func TestADestinationThatDoesNotFitTheTopIsRefused(t *testing.T) {
 		}
 	}
 	require.NoError(t, restore(root, overwrite, "ana/notes"))
+}
+
+func TestAFolderThatTheBackupLeftOutIsNotRolledBackToItsTop(t *testing.T) {
+	g, top := newGateways(t), t.TempDir()
+	g.madeOf(top).Exclude = raw("./db", "./spool/*", "./copy")
+	id := g.save(folder("spool", 0o755), folder("www", 0o755), g.file("www/page", []byte("saved")))
+	write(t, top, map[string]string{"db/rows": "only here", "spool/mail": "only here", "copy/www/page": "old", "copy/new": ""})
+	for name, refused := range map[string]bool{"db": true, "spool": true, "copy": false} {
+		before := contents(t, top)
+		_, err := g.client("").Restore(t.Context(), id, top+"/"+name, client.RestoreOptions{Delete: true})
+		if refused {
+			require.ErrorContains(t, err, "does not fit")
+			require.Equal(t, before, contents(t, top))
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestAnAbsolutePathIsNeverTakenForARelativeOne(t *testing.T) {
+	g := newGateways(t)
+	g.madeOf("/srv")
+	id := g.save(folder("etc", 0o755), g.file("etc/passwd", nil), folder("srv", 0o755), g.file("srv/x", nil))
+	for path, want := range map[string]error{"/etc/passwd": client.NotFound, "/srv/x": client.NotFound, "/srv/etc/passwd": nil, "/": nil} {
+		_, err := restoreTo(t, g.client(""), id, client.RestoreOptions{ReadOptions: client.ReadOptions{Paths: []string{path}}})
+		require.ErrorIs(t, err, want, path)
+	}
 }

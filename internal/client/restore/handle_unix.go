@@ -328,20 +328,27 @@ func (h handle) disinherit() error {
 	return h.removeXattrs(func(name string) bool { return name == tree.DefaultACL || name == tree.AccessACL })
 }
 
+func (h handle) xattrNames() ([]string, error) { return target{self: h}.xattrNames() }
+
 // xattrNames leaves out the labels that the system itself puts on everything.
-func (h handle) xattrNames() (names []string, err error) {
-	err = h.at(func(fd int) error {
-		size, err := unix.Flistxattr(fd, nil)
-		if size == 0 || errors.Is(err, unix.ENOTSUP) {
-			return nil
+func (t target) xattrNames() (names []string, err error) {
+	read := func(list []byte) (size int, err error) {
+		if t.self.isOpen {
+			err = t.self.at(func(fd int) (err error) { size, err = unix.Flistxattr(fd, list); return err })
+		} else {
+			err = t.in.at(func(fd int) (err error) { size, err = unix.Llistxattr(pathTo(fd, t.name), list); return err })
 		}
-		list := make([]byte, maxXattrListBytes)
-		if size, err = unix.Flistxattr(fd, list); err == nil {
-			names = strings.Split(string(list[:size]), "\x00")
-		}
-		return err
-	})
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" || name == "security.selinux" }), err
+		return size, err
+	}
+	if size, err := read(nil); size == 0 && err == nil || errors.Is(err, unix.ENOTSUP) {
+		return nil, nil
+	}
+	list := make([]byte, maxXattrListBytes)
+	size, err := read(list)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(strings.Split(string(list[:size]), "\x00"), func(name string) bool { return name == "" || name == "security.selinux" }), nil
 }
 
 func (h handle) removeXattrs(unwanted func(name string) bool) error {
@@ -354,9 +361,17 @@ func (h handle) removeXattrs(unwanted func(name string) bool) error {
 	return err
 }
 
-func (h handle) hasXattr(xattr tree.Xattr) bool {
+func (t target) hasXattr(xattr tree.Xattr) bool {
 	value, size := make([]byte, len(xattr.Value)+1), 0
-	err := h.at(func(fd int) (err error) { size, err = unix.Fgetxattr(fd, xattr.Name, value); return err })
+	var err error
+	if t.self.isOpen {
+		err = t.self.at(func(fd int) (err error) { size, err = unix.Fgetxattr(fd, xattr.Name, value); return err })
+	} else {
+		err = t.in.at(func(fd int) (err error) {
+			size, err = unix.Lgetxattr(pathTo(fd, t.name), xattr.Name, value)
+			return err
+		})
+	}
 	return err == nil && string(value[:size]) == xattr.Value
 }
 

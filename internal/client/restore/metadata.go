@@ -92,7 +92,7 @@ func (j *job) noteOwners(e *tree.Entry, accounts []local) {
 }
 
 // sameMetadata reports whether setMetadata would change nothing. Without self it leaves attributes aside.
-func (j *job) sameMetadata(e *tree.Entry, found status, self *handle) bool {
+func (j *job) sameMetadata(e *tree.Entry, found status, self *target) bool {
 	owner, group := j.owners.of(e)
 	if found.uid != owner.id || found.gid != group.id || !found.modified.Equal(e.ModTime) || found.mode != e.Mode && e.Kind != tree.Symlink {
 		return false

@@ -108,7 +108,7 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 	}
 	action := j.actionAt(e, t, opened)
 	if action == Adjusted && folder != nil {
-		if spared, err := j.sparesFolder(e, t.status, opened); spared || err != nil {
+		if spared, err := j.sparesFolder(e, t.status, targetOf(opened)); spared || err != nil {
 			return nil, err
 		}
 	}
@@ -152,9 +152,16 @@ func (l *linkedNames) fit(key tree.LinkKey, linked bool, found status) bool {
 	return !taken
 }
 
+func targetOf(folder *handle) *target {
+	if folder == nil {
+		return nil
+	}
+	return &target{self: *folder}
+}
+
 // actionAt takes the folder that stands there, if the entry is one.
 func (j *job) actionAt(e *tree.Entry, t twin, folder *handle) Action {
-	self := folder
+	self := targetOf(folder)
 	switch {
 	case t.err != nil || t.in.folder == nil:
 		return Added
@@ -165,14 +172,14 @@ func (j *job) actionAt(e *tree.Entry, t twin, folder *handle) Action {
 		return Replaced
 	case e.Implied || !j.selection.Contains(e.Path) || j.present.of(e.Path).kept != 0:
 		return ""
-	case e.Kind != tree.Dir:
+	case e.Kind == tree.File:
 		self = nil
-		if e.Kind == tree.File {
-			if file, err := t.in.folder.openPresent(t.name); err == nil {
-				defer func() { _ = file.close() }()
-				self = &file
-			}
+		if file, err := t.in.folder.openPresent(t.name); err == nil {
+			defer func() { _ = file.close() }()
+			self = &target{self: file}
 		}
+	case e.Kind != tree.Dir:
+		self = &target{in: *t.in.folder, name: t.name}
 	}
 	if j.sameMetadata(e, t.status, self) {
 		return ""

@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"encoding/binary"
 	"os"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 func TestADryRunListsNamesThatWouldBeJoinedOrParted(t *testing.T) {
@@ -64,4 +66,28 @@ func TestAFolderWithASocketDoesNotGiveWay(t *testing.T) {
 	require.NoError(t, unix.Mknod(dest+"/run/socket", unix.S_IFSOCK|0o600, 0))
 	_, err := g.client("").Restore(t.Context(), g.save(g.file("run", nil)), dest, client.RestoreOptions{Overwrite: true})
 	require.ErrorContains(t, err, "run/socket")
+}
+
+func TestADryRunSeesTheAttributesOfASpecialFile(t *testing.T) {
+	g := newGateways(t)
+	id := g.save(stamped(tree.Entry{Path: "pipe", Kind: tree.FIFO, Mode: 0o660}))
+	dest, err := restoreTo(t, g.client(""), id, client.RestoreOptions{})
+	require.NoError(t, err)
+	foretold := func() (actions []client.Action) {
+		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{
+			Overwrite: true, DryRun: true, Changed: func(action client.Action, _ string) { actions = append(actions, action) },
+		})
+		require.NoError(t, err)
+		return actions
+	}
+	require.Empty(t, foretold())
+	mode := statOf(t, dest+"/pipe").Mode
+	acl := []byte{2, 0, 0, 0}
+	for _, entry := range [][2]uint32{{0x01, mode >> 6}, {0x02, 4}, {0x04, 0}, {0x10, mode >> 3}, {0x20, mode}} { // one more user, and the same mode
+		acl = binary.LittleEndian.AppendUint32(append(acl, byte(entry[0]), 0, byte(entry[1]&7), 0), uint32(os.Getuid()))
+	}
+	if unix.Lsetxattr(dest+"/pipe", tree.AccessACL, acl, 0) != nil {
+		t.Skip("this file system has no ACLs")
+	}
+	require.Equal(t, []client.Action{client.Adjusted}, foretold())
 }

@@ -70,7 +70,7 @@ func (r *reach) spares(path string, isFolder bool) bool {
 
 // sparesFolder reports whether a folder that stands at an entry's path keeps its own metadata. A backup has an entry, without
 // attributes, for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
-func (j *job) sparesFolder(e *tree.Entry, found status, self *handle) (bool, error) {
+func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, error) {
 	if !j.Overwrite || !j.reach.spares(e.Path, true) {
 		return false, nil
 	}

@@ -82,7 +82,9 @@ func TestAnArchiveOfAKilledRestoreNeverReadsAsWhole(t *testing.T) {
 	in, out := os.NewFile(uintptr(pair[0]), "in"), os.NewFile(uintptr(pair[1]), "out")
 	defer func() { _ = in.Close() }()
 	c, written := g.client(""), make(chan error, 1)
-	go func() { written <- errors.Join(c.WriteTar(t.Context(), out, id, client.ReadOptions{}, nil), out.Close()) }()
+	go func() {
+		written <- errors.Join(c.WriteTar(t.Context(), out, id, client.ReadOptions{}, nil), out.Close())
+	}()
 	var whole []byte
 	var cuts []int
 	for packet := make([]byte, 1<<20); ; {

@@ -60,3 +60,19 @@ func TestASymlinkThroughThousandsOfFoldersTakesFewLookups(t *testing.T) {
 		}), most, link)
 	}
 }
+
+func TestAChoiceInAPatternMayStartWithASlash(t *testing.T) {
+	for text, want := range map[string]string{
+		"{/srv/a,/srv/c}": "a c", "{./a,/b}": "a b", "{srv/a,/srv/b}": "b", "{{/srv/a,x},./[,c]}": "a c", "{/srv,/x}/{a,b}": "a b",
+	} {
+		pattern, err := api.ParsePattern(text, false)
+		require.NoError(t, err)
+		page, reader := new(api.FindReply), treeOf(t, tree.Entry{Path: "a", Kind: tree.File}, tree.Entry{Path: "b", Kind: tree.File}, tree.Entry{Path: "c", Kind: tree.File})
+		require.NoError(t, match(t.Context(), reader, pattern.In(api.Origin{Named: []string{"srv"}, Top: "srv"}), "", page))
+		var paths []string
+		for _, m := range page.Matches {
+			paths = append(paths, string(m.Path))
+		}
+		require.Equal(t, want, strings.Join(paths, " "), text)
+	}
+}

@@ -22,8 +22,9 @@ const (
 
 // Pattern is a glob that matches an entry's name or, if it has a slash, its whole path.
 type Pattern struct {
-	glob                        string
-	whole, absolute, ignoreCase bool
+	// fromRoot has those of glob's choices that start with a slash, if any do.
+	glob, fromRoot    string
+	whole, ignoreCase bool
 }
 
 // ParsePattern accepts *, ?, [...], {a,b} and **.
@@ -34,9 +35,52 @@ func ParsePattern(text string, ignoreCase bool) (Pattern, error) {
 	if choicesIn(text) > maxChoices || strings.Count(text, "**") > maxDoubleStars {
 		return Pattern{}, vault.Errorf(vault.Invalid, "a pattern may have %d of **, and its {a,b} may stand for %d patterns", maxDoubleStars, maxChoices)
 	}
-	p := Pattern{whole: strings.Contains(text, "/"), absolute: text[0] == '/', ignoreCase: ignoreCase}
-	p.glob = p.fold(strings.Trim(strings.TrimPrefix(text, "./"), "/"))
+	p := Pattern{whole: strings.Contains(text, "/"), ignoreCase: ignoreCase}
+	p.glob, p.fromRoot, _ = unroot(p.fold(strings.TrimRight(text, "/")))
 	return p, nil
+}
+
+// unroot takes the first "/" or "./" off a glob, also within a first {a,b}. rooted has only the choices that had a "/".
+func unroot(glob string) (all, rooted string, some bool) {
+	choices, rest := firstChoices(glob)
+	if choices == nil {
+		if all = strings.TrimLeft(strings.TrimPrefix(glob, "./"), "/"); strings.HasPrefix(glob, "/") {
+			return all, all, true
+		}
+		return all, "", false
+	}
+	var fromRoot []string
+	for i, choice := range choices {
+		if choices[i], rooted, some = unroot(choice); some {
+			fromRoot = append(fromRoot, rooted)
+		}
+	}
+	if all = "{" + strings.Join(choices, ",") + "}" + rest; fromRoot == nil {
+		return all, "", false
+	}
+	return all, "{" + strings.Join(fromRoot, ",") + "}" + rest, true
+}
+
+// firstChoices splits the {a,b} with which a valid glob starts, if it does.
+func firstChoices(glob string) (choices []string, rest string) {
+	depth, start, inClass := 0, 1, false
+	for i := 0; i < len(glob) && glob[0] == '{'; i++ {
+		switch letter := glob[i]; {
+		case letter == '\\':
+			i++
+		case inClass || letter == '[':
+			inClass = letter != ']'
+		case letter == '{':
+			depth++
+		case letter == '}' && depth > 1:
+			depth--
+		case letter == '}':
+			return append(choices, glob[start:i]), glob[i+1:]
+		case letter == ',' && depth == 1:
+			choices, start = append(choices, glob[start:i]), i+1
+		}
+	}
+	return nil, glob
 }
 
 func (p Pattern) fold(text string) string {
@@ -65,7 +109,7 @@ func (p Pattern) In(o Origin) PlacedPattern {
 		}
 	}
 	paths := []string{literal}
-	if p.absolute {
+	if p.fromRoot != "" {
 		placed.top, paths = o.Top, append(paths, "/"+literal)
 	}
 	placed.Bases = slices.CompactFunc(o.Places(paths), func(a, b string) bool { return tree.Within(a, b) || tree.Within(b, a) })
@@ -93,17 +137,17 @@ func (p PlacedPattern) Matches(path string) bool {
 		_, path = tree.Split(path)
 	}
 	return path != "" && (tree.MatchGlob(p.glob, p.fold(path)) ||
-		p.top != "" && tree.MatchGlob(p.glob, p.fold(tree.Join(p.top, path))))
+		p.top != "" && tree.MatchGlob(p.fromRoot, p.fold(tree.Join(p.top, path))))
 }
 
 // MatchesTop reports whether the pattern names the backup's top or a folder above it, which the tree does not list.
 // One that would match any name does not.
 func (p Pattern) MatchesTop(o Origin) bool {
-	if p.whole && !p.absolute || strings.Trim(p.glob, "*/") == "" {
+	if p.whole && p.fromRoot == "" || strings.Trim(p.glob, "*/") == "" {
 		return false
 	}
 	for folder := o.Top; folder != ""; folder, _ = tree.Split(folder) {
-		if _, name := tree.Split(folder); p.whole && tree.MatchGlob(p.glob, p.fold(folder)) || !p.whole && tree.MatchGlob(p.glob, p.fold(name)) {
+		if _, name := tree.Split(folder); p.whole && tree.MatchGlob(p.fromRoot, p.fold(folder)) || !p.whole && tree.MatchGlob(p.glob, p.fold(name)) {
 			return true
 		}
 	}

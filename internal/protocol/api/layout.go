@@ -72,17 +72,17 @@ func CleanPath(name string) string {
 	return name
 }
 
-// Select is CleanPath, but takes an absolute path as the source's own if the backup holds that.
+// Select is CleanPath, but takes an absolute path as the source's own if the backup knows where its files lay.
 func (l Layout) Select(name string) (string, error) {
 	onSource := Slashed([]byte(name))
-	place, possible := l.Place(path.Clean(onSource))
-	if !path.IsAbs(onSource) || !possible {
+	if !path.IsAbs(onSource) || l.Named == nil {
 		return CleanPath(name), nil
 	}
-	if entry, err := l.Entry(place); entry != nil || err != nil {
-		return place, err
+	place, possible := l.Place(path.Clean(onSource))
+	if !possible {
+		return "", vault.Errorf(vault.NotFound, "no such path in the backup: %q lies outside its top, %q; a path below that has no first slash", name, "/"+l.Top)
 	}
-	return CleanPath(name), nil
+	return place, nil
 }
 
 // Way is where a path led on the source, as far as a backup shows.
