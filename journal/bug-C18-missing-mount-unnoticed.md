@@ -1,6 +1,6 @@
 # C18: A missing mount went unnoticed
 
-Partly fixed. Any number of mounts is noticed, but only some 2,048 are carried through streams and backups of other paths: see [C43](bug-C43-mounts-forgotten-after-stream.md).
+Fixed. Any number of mounts is noticed, also after streams and backups of other paths: see [C43](bug-C43-mounts-forgotten-after-stream.md).
 
 **How it showed.** One of 300 home volumes was missing, or a share after one stream of the same source, and the backup exited 0.
 

@@ -153,8 +153,7 @@ func (r *run) wasEmptied(n *source.Node) bool {
 func (r *run) finishReview(manifest *api.Manifest) {
 	if last := r.parent.coverage; r.review == nil {
 		// The next backup of paths learns of the source's mounts only from this one.
-		carried := &api.Coverage{Partial: true, Mounts: last.GetMounts(), MoreMounts: last.GetMoreMounts()}
-		if len(carried.Mounts)+len(carried.MoreMounts) > 0 && manifest.SizeVT()+carried.SizeVT() <= coverageBytes {
+		if carried := last.OfMounts(); manifest.SizeVT()+carried.SizeVT() <= coverageBytes {
 			manifest.Coverage = carried
 		}
 		return

@@ -17,7 +17,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // during runs a script in dir just before the folder "m" is listed.
@@ -312,25 +311,56 @@ func TestLongFilesAreJoinedOnlyIfTheirChangeTimeMovedDuringTheBackup(t *testing.
 	}
 }
 
-func TestKnownBug_C43_OneOfThousandsOfMountsIsMissingAfterAStream(t *testing.T) {
-	const count = 20
+func TestR17_AMountForWhichNoDigestHadRoomIsMissedAfterOtherBackups(t *testing.T) {
+	const count = 120
 	if !mayMount(t) {
 		return
 	}
-	g, dir := newGateway(t, 1024), t.TempDir()
-	home := func(i int) string { return fmt.Sprintf("%s/%04d", dir, i) }
-	var unmountLast func()
-	for i := range count {
-		unmountLast = mountMemory(t, home(i))
+	g, dir, other := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	home := func(i int) string { return fmt.Sprintf("%s/homes/%0200d", dir, i) }
+	unmounts := map[int]func(){}
+	add := func(i int) {
+		unmounts[i] = mountMemory(t, home(i))
 		writeFiles(t, home(i), map[string]string{"f": "1"})
 	}
-	require.Empty(t, g.paths(source.Filter{}, nil, dir))
-	record := g.backups[0].manifest.Coverage // as if it had room only for 10 paths and a digest
-	record.Mounts, record.MoreMounts = record.Mounts[:10], []uint64{1}
-	_, err := g.stream(t.Context(), strings.NewReader("a dump"))
-	require.NoError(t, err)
-	unmountLast()
-	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, dir)) == 1, "a missing mount is named")
+	for i := range count {
+		add(i)
+	}
+	writeFiles(t, other, map[string]string{"f": "1"})
+	afterOthers := func(adjust func(*Job, *source.Disk)) []string {
+		defer func() {
+			g.backups[len(g.backups)-1].manifest.Coverage.MoreMounts = nil // as if thousands of others had taken their room
+			_, err := g.stream(t.Context(), strings.NewReader("a dump"))
+			require.NoError(t, err)
+			require.Empty(t, g.paths(source.Filter{}, nil, other))
+			g.backups[len(g.backups)-1].manifest.Coverage.MoreMounts = nil
+		}()
+		return g.paths(source.Filter{}, adjust, dir)
+	}
+	require.Empty(t, afterOthers(nil))
+	add(count)
+	require.Empty(t, afterOthers(nil))
+
+	unmounts[100]()
+	unmounts[101]()
+	add(count + 1)
+	for range 2 {
+		require.ElementsMatch(t, []string{"unreadable " + home(100), "unreadable " + home(101)}, afterOthers(nil))
+	}
+	add(100)
+	add(101)
+	require.Empty(t, afterOthers(nil))
+
+	unmounts[110]()
+	require.NoError(t, os.Remove(home(110))) // as ZFS does, so nothing shows its name
+	for range 2 {
+		require.Equal(t, []string{"unreadable " + dir + "/homes"}, afterOthers(nil))
+	}
+	add(110)
+	require.Empty(t, afterOthers(nil))
+	unmounts[110]()
+	require.Empty(t, afterOthers(accept))
+	require.Empty(t, afterOthers(nil))
 }
 
 func TestAStreamHasItsOwnersNames(t *testing.T) {

@@ -75,7 +75,7 @@ type Disk struct {
 	mounts       mounts          // when the backup began
 	mountParents map[string]bool // the real paths of the folders that have mount points in them
 	expected     []*api.Mount    // kept for a further attempt, which may have no parent
-	digests      []uint64        // likewise
+	further      *api.Coverage   // likewise
 	volumes      sync.Map        // by device
 }
 

@@ -1,8 +1,10 @@
 package source
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -11,7 +13,7 @@ import (
 
 // A mount for whose path a record has no room is kept as a digest: 48 bits of a hash of the path, then 16 of
 // its identity. The next walk finds the path again, among its folders or those that lead to its named paths.
-// Those for which even a digest has no room are known by their marks in the tree.
+// Those for which even a digest has no room are known by their marks in the tree, and by their sums.
 
 const (
 	maxDigests, digestBytes = 2048, 8
@@ -23,14 +25,12 @@ func pointDigest(point string) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) &^ identityBits
 }
 
-// Expect takes the digests of the last backup's further mounts, before the walk.
-func (r *Review) Expect(digests []uint64) {
+// Expect takes the last backup's record for its further mounts, before the walk.
+func (r *Review) Expect(last *api.Coverage) {
 	d := r.disk
-	if digests == nil {
-		digests = d.digests
-	}
-	d.digests, r.sought = digests, map[uint64]uint64{}
-	for _, digest := range digests {
+	d.further, r.sought = cmp.Or(last.OfMounts(), d.further), map[uint64]uint64{}
+	r.summed = solveSums(d.further.GetMountSums(), slices.Collect(maps.Keys(d.mounts)))
+	for _, digest := range d.further.GetMoreMounts() {
 		r.sought[digest&^identityBits] = digest
 	}
 	for _, p := range d.places {
@@ -72,16 +72,21 @@ func (r *Review) WithMountsAt(expected []*api.Mount, top string, paths []string)
 		known[string(m.Point)] = true
 	}
 	for _, path := range paths {
-		m := &api.Mount{Point: []byte(d.realPath(path))}
-		if now := d.mounts[string(m.Point)]; now != nil {
-			m.Identity = mountIdentity(now)
-		}
-		if !known[string(m.Point)] {
-			all = append(all, m)
+		if point := d.realPath(path); !known[point] {
+			all = append(all, d.mountAt(point))
 		}
 	}
-	r.recognized = nil
+	r.recognized, r.readMarks = nil, true
 	return all
+}
+
+// mountAt is for a mount whose identity was not recorded.
+func (d *Disk) mountAt(point string) *api.Mount {
+	m := &api.Mount{Point: []byte(point)}
+	if now := d.mounts[point]; now != nil {
+		m.Identity = mountIdentity(now)
+	}
+	return m
 }
 
 // isElsewhere reports whether a mount lies neither above nor under any named path.

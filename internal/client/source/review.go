@@ -42,6 +42,8 @@ type Review struct {
 	// See Expect.
 	sought                 map[uint64]uint64
 	recognized, aboveNamed []*api.Mount
+	summed                 summed
+	readMarks              bool // see WithMountsAt
 }
 
 type mountTally struct {
@@ -84,6 +86,9 @@ func (r *Review) Add(n *Node) {
 	d := r.disk
 	if len(r.sought) > 0 && n.Kind == tree.Dir {
 		r.recognize(d.realPath(n.Path))
+	}
+	if len(r.summed.unsolved) > 0 && n.Kind == tree.Dir && n.empty && n.mount == 0 {
+		r.summed.noteEmpty(d.realPath(n.Path))
 	}
 	if p := d.places[n.Path]; p != nil && n.Kind == tree.File && (n.Device != p.node.Device || n.Inode != p.node.Inode) {
 		d.symlinks.retrace(filepath.ToSlash(p.osPath))
@@ -131,7 +136,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 			keep[point] = keptMount{tally.identity, tally.files}
 		}
 	}
-	for _, m := range slices.Concat(expected, r.recognized) {
+	for _, m := range r.withSummed(slices.Concat(expected, r.recognized)) {
 		point := string(m.Point)
 		paths, now := d.under(point), r.mounts[point]
 		switch {
@@ -145,6 +150,12 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 			missed(point, ErrMountGone)
 		}
 		keep[point] = keptMount{identity: m.Identity}
+	}
+	for _, sums := range r.summed.carried() {
+		if paths := d.under(string(sums.Folder)); len(paths) > 0 && len(d.mounts) > 0 {
+			late = append(late, paths...)
+			missed(cmp.Or(string(sums.Folder), "/"), errSomeMountGone)
+		}
 	}
 	r.leftOut.set(append(r.leftOut.paths, late...))
 	return r.coverage(keep, room)
@@ -191,15 +202,23 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	points := slices.SortedFunc(maps.Keys(mounts), func(a, b string) int {
 		return cmp.Or(rank[mounts[a].inTree]-rank[mounts[b].inTree], len(a)-len(b), strings.Compare(a, b))
 	})
-	left := min(room-c.SizeVT(), maxMountBytes)
-	for _, point := range points {
-		if left -= len(point) + mountOverhead; left >= 0 {
-			c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(point), Identity: mounts[point].identity})
-		} else {
-			c.MoreMounts = append(c.MoreMounts, pointDigest(point)|uint64(mounts[point].identity&identityBits))
+	left := min((room-c.SizeVT())/2, maxMountBytes)
+	for len(points) > 0 && len(points[0])+mountOverhead <= left {
+		c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(points[0]), Identity: mounts[points[0]].identity})
+		left, points = left-len(points[0])-mountOverhead, points[1:]
+	}
+	for _, sums := range r.summed.carried() {
+		if sums.SizeVT() <= (room-c.SizeVT())*3/4 {
+			c.MountSums = append(c.MountSums, sums)
 		}
 	}
+	if len(points) > 0 {
+		c.MountSums = append(c.MountSums, sumUp(points, slices.Collect(maps.Keys(r.disk.mounts)), (room-c.SizeVT())/2)...)
+	}
 	most := max(0, min(maxDigests, (room-c.SizeVT())/digestBytes/2))
+	for _, point := range points {
+		c.MoreMounts = append(c.MoreMounts, pointDigest(point)|uint64(mounts[point].identity&identityBits))
+	}
 	c.MoreMounts = append(c.MoreMounts, slices.Sorted(maps.Values(r.sought))...) // those of other paths
 	c.MoreMounts = c.MoreMounts[:min(len(c.MoreMounts), most)]
 	before := c.SizeVT()

@@ -32,6 +32,13 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 		kept.Exclude = append(kept.Exclude, []byte(strings.Join(parts, "/")))
 	}
 	kept.AclAccounts = slices.DeleteFunc(slices.Clone(c.AclAccounts), func(a *api.Account) bool { return tells(string(a.Name)) })
+	for _, sums := range c.MountSums {
+		parts := strings.Split(string(sums.Folder), "/")
+		if at := slices.IndexFunc(parts, tells); at >= 0 {
+			parts = parts[:at]
+		}
+		kept.MountSums = append(kept.MountSums, &api.MountSums{Folder: []byte(strings.Join(parts, "/")), Groups: sums.Groups})
+	}
 	kept.StopsAtNamed = c.StopsAtNamed
 	for _, path := range c.LeftOut {
 		parts := strings.Split(string(path), "/")

@@ -23,7 +23,7 @@ func (g *Gateway) withMounts(open opener) opener {
 		if g.Log.View(func(state rsm.Reader) { last = catalog.Newest(state, request.Source) }); last != nil {
 			// A key that is lost must not stop the source's backups.
 			if manifest, err := g.Manifest(ctx, last); err == nil {
-				reply.ParentManifest = &api.Manifest{Coverage: &api.Coverage{Mounts: manifest.Coverage.GetMounts(), MoreMounts: manifest.Coverage.GetMoreMounts()}}
+				reply.ParentManifest = &api.Manifest{Coverage: manifest.Coverage.OfMounts()}
 			}
 		}
 		return reply, nil

@@ -496,7 +496,9 @@ type Coverage struct {
 	// The names of the users and groups in its entries' ACLs, which hold only numbers.
 	AclAccounts []*Account `protobuf:"bytes,192,rep,name=acl_accounts,json=aclAccounts,proto3" json:"acl_accounts,omitempty"`
 	// Present even if there are none, except from clients up to 0.4.0.
-	Symlinks      *Symlinks `protobuf:"bytes,193,opt,name=symlinks,proto3" json:"symlinks,omitempty"`
+	Symlinks *Symlinks `protobuf:"bytes,193,opt,name=symlinks,proto3" json:"symlinks,omitempty"`
+	// All those for which mounts has no room.
+	MountSums     []*MountSums `protobuf:"bytes,195,rep,name=mount_sums,json=mountSums,proto3" json:"mount_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +610,66 @@ func (x *Coverage) GetSymlinks() *Symlinks {
 	return nil
 }
 
+func (x *Coverage) GetMountSums() []*MountSums {
+	if x != nil {
+		return x.MountSums
+	}
+	return nil
+}
+
+// MountSums stands for any number of mounts in a folder: see docs/formats/tree.md.
+type MountSums struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        []byte                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Groups        []byte                 `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MountSums) Reset() {
+	*x = MountSums{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MountSums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MountSums) ProtoMessage() {}
+
+func (x *MountSums) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MountSums.ProtoReflect.Descriptor instead.
+func (*MountSums) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MountSums) GetFolder() []byte {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+func (x *MountSums) GetGroups() []byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Symlinks are those that led to a backup's named paths. Paths are absolute, with "/" between names and none at the end.
 type Symlinks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -621,7 +683,7 @@ type Symlinks struct {
 
 func (x *Symlinks) Reset() {
 	*x = Symlinks{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +695,7 @@ func (x *Symlinks) String() string {
 func (*Symlinks) ProtoMessage() {}
 
 func (x *Symlinks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +708,7 @@ func (x *Symlinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlinks.ProtoReflect.Descriptor instead.
 func (*Symlinks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Symlinks) GetLinks() []*Symlink {
@@ -683,7 +745,7 @@ type Symlink struct {
 
 func (x *Symlink) Reset() {
 	*x = Symlink{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +757,7 @@ func (x *Symlink) String() string {
 func (*Symlink) ProtoMessage() {}
 
 func (x *Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +770,7 @@ func (x *Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlink.ProtoReflect.Descriptor instead.
 func (*Symlink) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Symlink) GetPath() []byte {
@@ -743,7 +805,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +817,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +830,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Account) GetGroup() bool {
@@ -804,7 +866,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +878,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +891,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mount) GetPoint() []byte {
@@ -898,7 +960,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x03\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -911,7 +973,12 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x05rules\x18\xbe\x01 \x01(\rR\x05rules\x12&\n" +
 	"\x0eignored_inodes\x18\xbf\x01 \x01(\bR\rignoredInodes\x12:\n" +
 	"\facl_accounts\x18\xc0\x01 \x03(\v2\x16.lockvault.api.AccountR\vaclAccounts\x124\n" +
-	"\bsymlinks\x18\xc1\x01 \x01(\v2\x17.lockvault.api.SymlinksR\bsymlinks\"k\n" +
+	"\bsymlinks\x18\xc1\x01 \x01(\v2\x17.lockvault.api.SymlinksR\bsymlinks\x128\n" +
+	"\n" +
+	"mount_sums\x18\xc3\x01 \x03(\v2\x18.lockvault.api.MountSumsR\tmountSums\";\n" +
+	"\tMountSums\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\fR\x06folder\x12\x16\n" +
+	"\x06groups\x18\x02 \x01(\fR\x06groups\"k\n" +
 	"\bSymlinks\x12,\n" +
 	"\x05links\x18\x01 \x03(\v2\x16.lockvault.api.SymlinkR\x05links\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1d\n" +
@@ -941,34 +1008,36 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
-	(*Span)(nil),     // 0: lockvault.api.Span
-	(*Backup)(nil),   // 1: lockvault.api.Backup
-	(*Timing)(nil),   // 2: lockvault.api.Timing
-	(*Hold)(nil),     // 3: lockvault.api.Hold
-	(*Manifest)(nil), // 4: lockvault.api.Manifest
-	(*Coverage)(nil), // 5: lockvault.api.Coverage
-	(*Symlinks)(nil), // 6: lockvault.api.Symlinks
-	(*Symlink)(nil),  // 7: lockvault.api.Symlink
-	(*Account)(nil),  // 8: lockvault.api.Account
-	(*Mount)(nil),    // 9: lockvault.api.Mount
-	nil,              // 10: lockvault.api.Manifest.LabelsEntry
+	(*Span)(nil),      // 0: lockvault.api.Span
+	(*Backup)(nil),    // 1: lockvault.api.Backup
+	(*Timing)(nil),    // 2: lockvault.api.Timing
+	(*Hold)(nil),      // 3: lockvault.api.Hold
+	(*Manifest)(nil),  // 4: lockvault.api.Manifest
+	(*Coverage)(nil),  // 5: lockvault.api.Coverage
+	(*MountSums)(nil), // 6: lockvault.api.MountSums
+	(*Symlinks)(nil),  // 7: lockvault.api.Symlinks
+	(*Symlink)(nil),   // 8: lockvault.api.Symlink
+	(*Account)(nil),   // 9: lockvault.api.Account
+	(*Mount)(nil),     // 10: lockvault.api.Mount
+	nil,               // 11: lockvault.api.Manifest.LabelsEntry
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
 	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
-	10, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	11, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
 	5,  // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	9,  // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	8,  // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	6,  // 6: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
-	7,  // 7: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	9,  // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	7,  // 6: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	6,  // 7: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
+	8,  // 8: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -982,7 +1051,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,3 +6,11 @@ import "bytes"
 func (m *Manifest) IsStream() bool {
 	return len(m.GetPaths()) == 1 && !bytes.ContainsAny(m.Paths[0], `/\`)
 }
+
+// OfMounts returns what a backup hands on to the next even if it is no parent, or nil if that is nothing.
+func (c *Coverage) OfMounts() *Coverage {
+	if len(c.GetMounts())+len(c.GetMoreMounts())+len(c.GetMountSums()) == 0 {
+		return nil
+	}
+	return &Coverage{Partial: true, Mounts: c.Mounts, MoreMounts: c.MoreMounts, MountSums: c.MountSums}
+}
