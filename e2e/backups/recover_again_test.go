@@ -153,10 +153,10 @@ func TestANewPlanDoesNotTakeAnotherPlansChoice(t *testing.T) {
 	}
 	e2e.WriteFile(t, live+"/rows", []byte("monday"))
 	c.Backup(live, "db")
-	c.Fails(4, "recover", plans+"/drill")
+	require.Contains(t, c.Run("recover", plans+"/drill").Stdout, "1 of 2 sources came back")
 	e2e.WriteFile(t, live+"/rows", []byte("wednesday"))
 	c.Backup(live, "db")
-	require.Contains(t, c.Fails(1, "recover", plans+"/second"), "may be in use")
+	require.Contains(t, c.Run("recover", plans+"/second").Stdout, "may be in use")
 	require.Equal(t, "monday", string(must(os.ReadFile(out+"/db/rows"))))
 	require.NoError(t, os.RemoveAll(out+"/db"))
 	c.OK("recover", plans+"/outage")

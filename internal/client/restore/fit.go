@@ -27,6 +27,7 @@ type fitting struct {
 	top   string      // without the first slash
 	// absolute holds those of Paths that are the source's own, likewise.
 	absolute []string
+	rooted   bool  // one of Paths is absolute, even if it is not the source's own
 	oneFile  bool  // the backup is of one named file
 	failure  error // of a look into the backup
 }
@@ -47,7 +48,9 @@ func (j *job) checkFit(dest string) error {
 	}
 	for _, name := range j.Paths {
 		if name, absolute := strings.CutPrefix(path.Clean(api.Slashed([]byte(name))), "/"); absolute {
-			f.absolute = append(f.absolute, name)
+			if f.rooted = true; tree.Within(name, f.top) || tree.Within(f.top, name) {
+				f.absolute = append(f.absolute, name)
+			}
 		}
 	}
 	meant := ""
@@ -77,7 +80,7 @@ func (f *fitting) look() (blank bool, err error) {
 
 // aboveTop returns the top's place under a destination that holds it, here or on a machine's mounted disk.
 func (f *fitting) aboveTop() string {
-	rollsBack := f.Delete || f.absolute != nil
+	rollsBack := f.Delete || f.rooted
 	if !rollsBack && (f.oneFile || !f.selection.Contains("")) { // a few files may be wanted anywhere
 		return ""
 	}

@@ -48,6 +48,7 @@ func TestADestinationThatDoesNotFitTheTopIsRefused(t *testing.T) {
 		{root, home, remove, []string{home}},
 		{root, home, overwrite, []string{home}},
 		{root, home, overwrite, []string{home + "/ana"}},
+		{root, home, overwrite, []string{"/ana"}}, // it is not the source's own, and would be taken from the top
 		{root, home, remove, nil},
 		{root, home, overwrite, nil},
 		{mounted, mounted + "/home", remove, []string{home}},
@@ -89,11 +90,11 @@ func TestAFolderThatTheBackupLeftOutIsNotRolledBackToItsTop(t *testing.T) {
 	}
 }
 
-func TestAnAbsolutePathIsNeverTakenForARelativeOne(t *testing.T) {
+func TestAnAbsolutePathInTheTopIsNeverTakenForARelativeOne(t *testing.T) {
 	g := newGateways(t)
 	g.madeOf("/srv")
 	id := g.save(folder("etc", 0o755), g.file("etc/passwd", nil), folder("srv", 0o755), g.file("srv/x", nil))
-	for path, want := range map[string]error{"/etc/passwd": client.NotFound, "/srv/x": client.NotFound, "/srv/etc/passwd": nil, "/": nil} {
+	for path, want := range map[string]error{"/etc/passwd": nil, "/srv/x": client.NotFound, "/srv/etc/passwd": nil, "/": nil} {
 		_, err := restoreTo(t, g.client(""), id, client.RestoreOptions{ReadOptions: client.ReadOptions{Paths: []string{path}}})
 		require.ErrorIs(t, err, want, path)
 	}

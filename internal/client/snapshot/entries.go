@@ -28,7 +28,7 @@ func (s *Snapshot) locate(reader *tree.Reader, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return l.Select(name)
+	return l.Select(name), nil
 }
 
 // Select checks that the paths are in the backup. No paths means all of it.

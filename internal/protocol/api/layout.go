@@ -72,17 +72,13 @@ func CleanPath(name string) string {
 	return name
 }
 
-// Select is CleanPath, but takes an absolute path as the source's own if the backup knows where its files lay.
-func (l Layout) Select(name string) (string, error) {
+// Select is CleanPath, but takes an absolute path as the source's own if it lies in the top or above it.
+func (l Layout) Select(name string) string {
 	onSource := Slashed([]byte(name))
-	if !path.IsAbs(onSource) || l.Named == nil {
-		return CleanPath(name), nil
+	if place, possible := l.Place(path.Clean(onSource)); path.IsAbs(onSource) && possible {
+		return place
 	}
-	place, possible := l.Place(path.Clean(onSource))
-	if !possible {
-		return "", vault.Errorf(vault.NotFound, "no such path in the backup: %q lies outside its top, %q; a path below that has no first slash", name, "/"+l.Top)
-	}
-	return place, nil
+	return CleanPath(name)
 }
 
 // Way is where a path led on the source, as far as a backup shows.

@@ -253,7 +253,7 @@ func TestFindAndRestoresPlaceAPathAsACaseDoes(t *testing.T) {
 		require.Equal(o, []string{"chart"}, found(o, "*", "folder"))
 
 		o.Opened("DSR", c.at("patients/4471/chart"))
-		references, err := o.OpenCasesIn(o.Ctx, folder, c.at("patients/4471/chart"))
+		references, err := o.OpenCasesIn(o.Ctx, folder, "/chart")
 		require.NoError(o, err)
 		require.Equal(o, []string{"DSR"}, references)
 	})
