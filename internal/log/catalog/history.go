@@ -261,5 +261,5 @@ func (t *Tombstone) shared() *Tombstone {
 	if t == nil {
 		return nil
 	}
-	return &Tombstone{Shred: t.Shred, Erasure: t.Erasure, Committed: t.Committed, LockJudged: t.LockJudged}
+	return &Tombstone{Shred: t.Shred, Erasure: t.Erasure, Committed: t.Committed, LockJudged: t.LockJudged, Lapse: t.Lapse}
 }

@@ -40,8 +40,10 @@ type ListRequest struct {
 	// Only backups whose source's name matches this glob.
 	SourcePattern string `protobuf:"bytes,20,opt,name=source_pattern,json=sourcePattern,proto3" json:"source_pattern,omitempty"`
 	// Only backups made from and up to these dates, in Unix milliseconds; 0 is no bound.
-	Since         int64 `protobuf:"varint,21,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64 `protobuf:"varint,22,opt,name=until,proto3" json:"until,omitempty"`
+	Since int64 `protobuf:"varint,21,opt,name=since,proto3" json:"since,omitempty"`
+	Until int64 `protobuf:"varint,22,opt,name=until,proto3" json:"until,omitempty"`
+	// In place of backups, only the source and the date of each that expired as its source's last. Positions are then names.
+	Lapsed        bool `protobuf:"varint,170,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *ListRequest) GetUntil() int64 {
 		return x.Until
 	}
 	return 0
+}
+
+func (x *ListRequest) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
 }
 
 type ListReply struct {
@@ -679,7 +688,7 @@ var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xf1\x01\n" +
+	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\x8a\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -689,7 +698,8 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x06erased\x18\x06 \x01(\bR\x06erased\x12%\n" +
 	"\x0esource_pattern\x18\x14 \x01(\tR\rsourcePattern\x12\x14\n" +
 	"\x05since\x18\x15 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x16 \x01(\x03R\x05until\"\xa5\x01\n" +
+	"\x05until\x18\x16 \x01(\x03R\x05until\x12\x17\n" +
+	"\x06lapsed\x18\xaa\x01 \x01(\bR\x06lapsed\"\xa5\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +

@@ -189,3 +189,7 @@ func TestDaysOfSpaceAreRecordedAndDrawn(t *testing.T) {
 	b.holds(fmt.Sprintf(`[...document.querySelectorAll('polyline')].map(l => l.points.length).join() == '%d,%[1]d'`, days*6+1))
 	require.Contains(t, b.text("main"), "29 Apr")
 }
+
+func (*clinic) LapsedSources(context.Context) (map[string]time.Time, error) {
+	return map[string]time.Time{}, nil
+}

@@ -127,3 +127,7 @@ func open(t testing.TB, h *hospital) *Dashboard {
 	require.NoError(t, d.report.get(t.Context()).Failure)
 	return d
 }
+
+func (*hospital) LapsedSources(context.Context) (map[string]time.Time, error) {
+	return map[string]time.Time{}, nil
+}

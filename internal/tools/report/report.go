@@ -29,6 +29,7 @@ type Cluster interface {
 	Credentials(ctx context.Context, match string) ([]client.Credential, error)
 	Cases(context.Context) iter.Seq2[*client.Case, error]
 	List(ctx context.Context, source string) iter.Seq2[*client.Listing, error]
+	LapsedSources(context.Context) (map[string]time.Time, error)
 	LocksLeft(context.Context, []client.BackupID) (map[client.BackupID]time.Duration, error)
 }
 
@@ -169,6 +170,11 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	if err := EachBackup(ctx, cluster, "", t.Made, t.add); err != nil {
 		return nil, fmt.Errorf("list the backups: %w", err)
 	}
+	lapsed, err := cluster.LapsedSources(ctx) // after the backups, so that one which expires meanwhile is in either
+	if err != nil {
+		return nil, fmt.Errorf("list the sources whose backups have expired: %w", err)
+	}
+	t.expectLapsed(lapsed)
 	r := t.finish()
 	r.Space.compare(status)
 	if r.Erasures, err = erasures(ctx, cluster); err != nil {

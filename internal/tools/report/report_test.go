@@ -212,3 +212,7 @@ func TestSumsOfHugeSparseBackupsDoNotWrap(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, min(r.Space.LogicalBytes, r.Window.LogicalBytes), uint64(1<<62))
 }
+
+func (*fake) LapsedSources(context.Context) (map[string]time.Time, error) {
+	return map[string]time.Time{}, nil
+}

@@ -73,6 +73,15 @@ func (t *tally) expect(credentials []client.Credential) {
 	}
 }
 
+// expectLapsed notes the sources whose backups have all expired, unless the last was made since the window began.
+func (t *tally) expectLapsed(lapsed map[string]time.Time) {
+	for name, last := range lapsed {
+		if last.Before(t.Window.From) {
+			t.source(name).saw(last)
+		}
+	}
+}
+
 func (h *history) saw(date time.Time) {
 	if h.since.IsZero() || date.Before(h.since) {
 		h.since = date.Add(time.Nanosecond) // not zero, even for a date that is not known
