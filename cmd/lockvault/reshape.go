@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -164,7 +165,7 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 			return err
 		}
 	}
-	m, err := c.Reshape(ctx, change)
+	m, err := r.reshapeNoted(ctx, c, change)
 	if err != nil {
 		if r.hardware != nil {
 			_ = os.Remove(filepath.Join(r.out, install.HostsDir)) // so that the command can be run again
@@ -191,6 +192,24 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 			human.Printf(w, "The change has begun. lockvault status shows its progress, and is healthy once it is done.\n")
 		}
 	})
+}
+
+// reshapeNoted has the new nodes' folders in the secrets before the cluster has the nodes, so that no repeat can give them to others.
+func (r *reshaper) reshapeNoted(ctx context.Context, c *client.Client, change *client.Reshaping) (*site.Map, error) {
+	if r.hardware == nil {
+		return c.Reshape(ctx, change)
+	}
+	before := maps.Clone(r.secrets.Installed)
+	r.hardware.Note(r.secrets, change.Add)
+	if err := r.secrets.Save(r.secretsPath); err != nil {
+		return nil, fmt.Errorf("nothing has changed, since the new nodes cannot be noted in the secrets: %w", err)
+	}
+	m, err := c.Reshape(ctx, change)
+	if err != nil && vault.KindOf(err) != vault.Unknown && ctx.Err() == nil {
+		r.secrets.Installed = before
+		_ = r.secrets.Save(r.secretsPath) // the next change would overwrite those notes
+	}
+	return m, err
 }
 
 func printNodes(w io.Writer, nodes []install.Node) {

@@ -213,7 +213,20 @@ func TestAnInstalledClusterReplacesASiteAndGrows(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, loaded.Map.Sites[0].Incarnation)
 
+	// Secrets that cannot be written, since no temporary name fits beside them, and the other safe's older copy.
+	with := func(copied string, raw []byte, args []string) []string {
+		e2e.WriteFile(t, copied, raw)
+		require.NoError(t, os.Chmod(copied, 0o600))
+		args[slices.Index(args, secrets)] = copied
+		return args
+	}
+	older, err := os.ReadFile(secrets)
+	require.NoError(t, err)
+	require.Contains(t, admin.Fails(1, with(filepath.Join(work, strings.Repeat("s", 255)), older, grow("third", 1, "node", "add", "north", "0"))...), "nothing has changed")
 	admin.JSON(&result, grow("third", 1, "node", "replace", result.Added[0].Name)...)
+	again := with(filepath.Join(work, "older.json"), older, grow("third", 1, "node", "add", "north", "0"))
+	again[slices.Index(again, "--out")+1] += "-again"
+	require.Contains(t, admin.Fails(2, again...), "may be in use")
 	require.NoError(t, os.RemoveAll(filepath.Join(work, "third")))
 	admin.OK("node", "config", result.Added[0].Name, "--disk", result.Added[0].DataDir, "--secrets", secrets, "--out", filepath.Join(work, "third"))
 	e2e.RunNodes(t, filepath.Join(work, "third"), result.Added, "north")

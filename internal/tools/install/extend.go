@@ -56,6 +56,9 @@ func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string
 			for _, n := range staying {
 				if used := inUse[n]; d.overlaps(used) {
 					return nil, vault.Errorf(vault.Invalid, "line %d: %s on %s overlaps %s, the folder of %s: list only new disks", d.line, d.dir, d.host, used.dir, n.Name)
+				} else if used.dir == "" && used.host == d.host {
+					return nil, vault.Errorf(vault.Invalid, "line %d: these secrets do not say which folder %s has on %s, so %s may be in use: give the copy that the last change was made with, "+
+						"or note that folder with lockvault node config %[2]s --disk FOLDER --metrics-port PORT", d.line, n.Name, d.host, d.dir)
 				}
 			}
 			if d.metricsPort == 0 && metricsOffset != 0 {
@@ -104,12 +107,19 @@ func diskOf(n *site.Node, as config.Installation) (disk, error) {
 	return d, err
 }
 
+// Note notes in the cluster the folders of nodes that Nodes returned.
+func (h *Hardware) Note(cluster *config.Cluster, nodes []*site.Node) {
+	for _, n := range nodes {
+		cluster.Note(n.Name, h.disks[n.Address].installation())
+	}
+}
+
 // Write puts the configs of nodes that Nodes returned into a folder that Claim has made, and
 // notes them in the cluster, whose map must list them.
 func (h *Hardware) Write(dir string, cluster *config.Cluster, nodes []*site.Node) (written []Node, err error) {
+	h.Note(cluster, nodes)
 	for _, n := range nodes {
 		d := h.disks[n.Address]
-		cluster.Note(n.Name, d.installation())
 		if err := writeNode(cluster, n, d, filepath.Join(dir, nodeFile(n, d))); err != nil {
 			return nil, err
 		}
