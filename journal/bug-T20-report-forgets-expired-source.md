@@ -7,6 +7,7 @@ Fixed. A cell remembers a source whose last backup has expired, and the report g
 **Cause.** The report knew sources only from their own credentials and from backups that exist. A tombstone did not name its source.
 
 **Fix.** The tombstone of such an expiry has the source's name and the backup's date, so a cell that copies its twin learns them too. A table lists them for the report. An erasure leaves no name.
+A first try named the source in every such tombstone, which broke the limit on what a backup leaves behind. Now only the newest does.
 
 **Test.** `TestASourceIsStillMissedOnceItsLastBackupHasExpired` in `access`.
 

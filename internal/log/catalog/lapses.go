@@ -3,6 +3,7 @@ package catalog
 import (
 	"iter"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -23,19 +24,32 @@ func Lapses(r rsm.Reader, after string) iter.Seq[*Lapse] {
 
 // noteExpiry follows the removal of a backup that has expired.
 func (m *machine) noteExpiry(b *Backup) {
-	if headOf(m, b.Source) != nil {
-		return
+	if headOf(m, b.Source) == nil {
+		m.fileLapse(b.ID(), &Lapse{Source: b.Source, Created: b.Created})
 	}
-	ended := storedBackup(m, b.ID()).CloneVT()
-	ended.Gone.Lapse = &Lapse{Source: b.Source, Created: b.Created}
-	m.putBackup(b.ID(), ended)
-	m.fileLapse(ended.Gone.Lapse)
 }
 
-// fileLapse takes nil too.
-func (m *machine) fileLapse(l *Lapse) {
-	if l != nil {
-		k := lapseTable.key().name(l.Source)
-		m.Set(k, number(uint64(max(l.Created, int64(numberIn(m.Get(k)))))))
+// fileLapse takes nil too. Only one tombstone of a source's names it, so that this does not grow with its backups.
+func (m *machine) fileLapse(id vault.BackupID, l *Lapse) {
+	if l == nil {
+		return
+	}
+	k := lapseTable.key().name(l.Source)
+	if earlier := m.Get(k); earlier != nil {
+		named, created := idAtEnd(earlier), int64(numberIn(earlier))
+		if created > l.Created {
+			m.setLapse(id, nil)
+			return
+		}
+		m.setLapse(named, nil)
+	}
+	m.setLapse(id, l)
+	m.Set(k, append(number(uint64(l.Created)), id[:]...))
+}
+
+func (m *machine) setLapse(id vault.BackupID, l *Lapse) {
+	if ended := storedBackup(m, id).CloneVT(); ended.GetGone() != nil {
+		ended.Gone.Lapse = l
+		m.putBackup(id, ended)
 	}
 }
