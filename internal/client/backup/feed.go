@@ -16,6 +16,9 @@ func (p *pipeline) visit(n *source.Node) error {
 	if p.markUncovered(n); p.wasEmptied(n) {
 		return turnedEmpty(p.Tree.Locate(n.Path), "is a disk not mounted?")
 	}
+	if p.review != nil {
+		p.review.Place(n, old)
+	}
 	switch {
 	case n.Kind != tree.File || !p.sizes.admit(n, 0):
 		p.yield(n.ListingBytes)

@@ -288,6 +288,7 @@ func (d *Disk) reopen(n *Node) (handle, error) {
 		h.Close()
 		return h, err
 	}
+	now.adrift = n.adrift || now.Device != n.Device || now.Inode != n.Inode && d.places[n.Path] != nil
 	*n = now
 	d.owners.name(n, nil)
 	return h, nil

@@ -31,6 +31,7 @@ type Review struct {
 	disk     *Disk
 	leftOut  pathList
 	walked   walkLog
+	grounds  grounds
 	vanished []string
 	accounts []*api.Account // see noteACLs
 	inACLs   map[account]bool
@@ -239,6 +240,9 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 		if left -= a.SizeVT() + pathOverhead; left >= 0 {
 			c.AclAccounts = append(c.AclAccounts, a)
 		}
+	}
+	if c.Grounds = r.grounds.found; c.SizeVT() > room { // the next backup then reads every file
+		c.Grounds = nil
 	}
 	return c
 }

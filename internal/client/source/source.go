@@ -47,7 +47,10 @@ type Node struct {
 	empty, crossing bool
 	mount           uint32 // the identity of the mount that starts at this folder, if any
 	anyInode        bool   // its inode number says nothing
-	listed          int64  // when a folder's names had been read, in Unix nanoseconds
+	mounted         bool   // something was mounted on it when the backup began
+	// displaced marks a file that may be a twin of the last backup's; adrift, one of which the next could not tell that. See grounds.
+	displaced, adrift bool
+	listed            int64 // when a folder's names had been read, in Unix nanoseconds
 }
 
 // Tree is a folder and all that is under it. It is safe for concurrent use.

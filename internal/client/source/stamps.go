@@ -56,5 +56,5 @@ func (d *Disk) volumeOf(device uint64, on handle) volume {
 
 // Unchanged reports whether a listed file's stamps show it to be as it was in an earlier backup.
 func (n *Node) Unchanged(old *tree.Entry) bool {
-	return old.Stamped() && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
+	return !n.displaced && old.Stamped() && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
 }

@@ -1,6 +1,10 @@
 package source
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
 
 func (h handle) volume() volume {
 	var fs unix.Statfs_t
@@ -14,6 +18,12 @@ func (h handle) volume() volume {
 		return volume{changeTime: notKept}
 	}
 	return volume{}
+}
+
+func (h handle) volumeName() []byte {
+	var fs unix.Statfs_t
+	_ = unix.Fstatfs(int(h), &fs) // it may be left blank
+	return fmt.Append(nil, fs.Fsid.Val)
 }
 
 func (handle) cleanPages(volume) bool { return true }

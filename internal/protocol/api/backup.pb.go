@@ -489,7 +489,7 @@ type Coverage struct {
 	// Those for which mounts has no room: 48 bits of the SHA-256 of the point, then the last 16 of the identity.
 	MoreMounts []uint64 `protobuf:"fixed64,181,rep,packed,name=more_mounts,json=moreMounts,proto3" json:"more_mounts,omitempty"`
 	// From 1 on, a file's stamps are saved only where they prove it unchanged. And a pattern takes no byte
-	// that is not UTF-8 for another, nor a file for the folder before a last "/**".
+	// that is not UTF-8 for another, nor a file for the folder before a last "/**". From 2 on, no class matches a "/".
 	Rules uint32 `protobuf:"varint,190,opt,name=rules,proto3" json:"rules,omitempty"`
 	// It was made with --ignore-inode, which asks for less proof.
 	IgnoredInodes bool `protobuf:"varint,191,opt,name=ignored_inodes,json=ignoredInodes,proto3" json:"ignored_inodes,omitempty"`
@@ -497,6 +497,9 @@ type Coverage struct {
 	AclAccounts []*Account `protobuf:"bytes,192,rep,name=acl_accounts,json=aclAccounts,proto3" json:"acl_accounts,omitempty"`
 	// Present even if there are none, except from clients up to 0.4.0.
 	Symlinks *Symlinks `protobuf:"bytes,193,opt,name=symlinks,proto3" json:"symlinks,omitempty"`
+	// The volume at the top, and at each path where another begins: the CRC-32 of the path in the tree, then 32 bits that
+	// identify the volume. The next backup takes a file as unchanged only on the same one.
+	Grounds []uint64 `protobuf:"fixed64,194,rep,packed,name=grounds,proto3" json:"grounds,omitempty"`
 	// All those for which mounts has no room.
 	MountSums     []*MountSums `protobuf:"bytes,195,rep,name=mount_sums,json=mountSums,proto3" json:"mount_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -606,6 +609,13 @@ func (x *Coverage) GetAclAccounts() []*Account {
 func (x *Coverage) GetSymlinks() *Symlinks {
 	if x != nil {
 		return x.Symlinks
+	}
+	return nil
+}
+
+func (x *Coverage) GetGrounds() []uint64 {
+	if x != nil {
+		return x.Grounds
 	}
 	return nil
 }
@@ -960,7 +970,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf3\x03\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -973,7 +983,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x05rules\x18\xbe\x01 \x01(\rR\x05rules\x12&\n" +
 	"\x0eignored_inodes\x18\xbf\x01 \x01(\bR\rignoredInodes\x12:\n" +
 	"\facl_accounts\x18\xc0\x01 \x03(\v2\x16.lockvault.api.AccountR\vaclAccounts\x124\n" +
-	"\bsymlinks\x18\xc1\x01 \x01(\v2\x17.lockvault.api.SymlinksR\bsymlinks\x128\n" +
+	"\bsymlinks\x18\xc1\x01 \x01(\v2\x17.lockvault.api.SymlinksR\bsymlinks\x12\x19\n" +
+	"\agrounds\x18\xc2\x01 \x03(\x06R\agrounds\x128\n" +
 	"\n" +
 	"mount_sums\x18\xc3\x01 \x03(\v2\x18.lockvault.api.MountSumsR\tmountSums\";\n" +
 	"\tMountSums\x12\x16\n" +

@@ -208,6 +208,11 @@ func (m *Coverage) CloneVT() *Coverage {
 		}
 		r.AclAccounts = tmpContainer
 	}
+	if rhs := m.Grounds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Grounds = tmpContainer
+	}
 	if rhs := m.MountSums; rhs != nil {
 		tmpContainer := make([]*MountSums, len(rhs))
 		for k, v := range rhs {
@@ -797,6 +802,17 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x9a
 		}
+	}
+	if len(m.Grounds) > 0 {
+		for iNdEx := len(m.Grounds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Grounds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Grounds)*8))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Symlinks != nil {
 		size, err := m.Symlinks.MarshalToSizedBufferVT(dAtA[:i])
@@ -1395,6 +1411,9 @@ func (m *Coverage) SizeVT() (n int) {
 	if m.Symlinks != nil {
 		l = m.Symlinks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Grounds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Grounds)*8)) + len(m.Grounds)*8
 	}
 	if len(m.MountSums) > 0 {
 		for _, e := range m.MountSums {
@@ -2965,6 +2984,58 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 194:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Grounds = append(m.Grounds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Grounds) == 0 {
+					m.Grounds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Grounds = append(m.Grounds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grounds", wireType)
+			}
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MountSums", wireType)
@@ -5116,6 +5187,58 @@ func (m *Coverage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 194:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Grounds = append(m.Grounds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Grounds) == 0 {
+					m.Grounds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Grounds = append(m.Grounds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grounds", wireType)
+			}
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MountSums", wireType)

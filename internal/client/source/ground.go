@@ -1,0 +1,160 @@
+package source
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A file's stamps tell it only from the others on its volume, and stay as they are when a rename, a symlink or a mount
+// above it puts a twin at its path. So they count only on the ground on which the last backup found them: on the same
+// volume and, where inode numbers prove nothing, under folders that cannot have been exchanged since.
+
+// maxGrounds bounds api.Coverage.Grounds. Files on further ones are read each time.
+const maxGrounds = 2048
+
+// grounds follows a walk. A ground is recorded for the top, and wherever it differs from that of the folder above.
+type grounds struct {
+	earlier map[uint32]uint32 // identities by the checksum of their paths
+	since   time.Time         // when the earlier backup began
+	found   []uint64
+	open    []footing // the top's, and then those of the folders that the walk is in
+}
+
+// footing is what a folder passes on to all that is in it.
+type footing struct {
+	path        string
+	device      uint64
+	volume      volume
+	now, before uint32 // identities; 0 if unknown
+	unrecorded  bool
+	exchanged   bool // it, or a folder above it, may have been
+	stirred     bool // its change time has moved since the earlier backup
+}
+
+// Follow takes the record of the backup that files may be inherited from, before the walk.
+func (r *Review) Follow(earlier *api.Coverage, began time.Time) {
+	r.grounds.earlier, r.grounds.since = map[uint32]uint32{}, began
+	for _, digest := range earlier.GetGrounds() {
+		r.grounds.earlier[uint32(digest>>32)] = uint32(digest)
+	}
+}
+
+// Place takes the walk's nodes in order, before Unchanged is asked of them. old is the earlier backup's entry, if any.
+func (r *Review) Place(n *Node, old *tree.Entry) {
+	if n.Kind != tree.File && n.Kind != tree.Dir || n.waypoint || n.Err != nil {
+		return
+	}
+	g, d := &r.grounds, r.disk
+	for len(g.open) > 1 && !tree.Within(n.Path, g.open[len(g.open)-1].path) {
+		g.open = g.open[:len(g.open)-1]
+	}
+	var f footing
+	if len(g.open) > 0 {
+		f = g.open[len(g.open)-1]
+	}
+	p := d.places[n.Path]
+	starts := p != nil && p.named || n.mounted || n.Kind == tree.Dir && n.Device != f.device
+	if starts {
+		f = g.start(d, n, f)
+	} else {
+		f.before = g.before(n.Path, f)
+	}
+	if starts || n.Kind == tree.Dir {
+		stirred := g.stirred(n)
+		switch doubted := d.IgnoreInode || f.volume.changeTime != kept; {
+		case !doubted:
+		case f.volume.local:
+			f.exchanged = f.exchanged || old == nil || old.Inode != n.Inode
+		case starts:
+			f.exchanged = g.mayHaveMoved(d, d.realPath(n.Path))
+		default: // a rename moves the change times of the folder and of the one that it enters
+			f.exchanged = f.exchanged || stirred && f.stirred
+		}
+		f.path, f.device, f.stirred = n.Path, n.Device, stirred
+	}
+	if n.Kind == tree.Dir {
+		g.open = append(g.open, f)
+		return
+	}
+	n.adrift = f.unrecorded || f.now == 0
+	n.displaced = n.adrift || f.exchanged || f.now != f.before
+}
+
+// start returns the footing at a named path, a mount or a subvolume.
+func (g *grounds) start(d *Disk, n *Node, above footing) (f footing) {
+	f.volume, f.now = d.groundOf(n)
+	if len(g.open) == 0 {
+		above = footing{now: f.now, before: g.earlier[pathSum("")]}
+		g.found, g.open = append(g.found, groundDigest("", f.now)), append(g.open, above)
+	}
+	f.before, f.unrecorded = g.before(n.Path, above), above.unrecorded
+	if f.now != above.now {
+		if f.unrecorded = len(g.found) == maxGrounds; !f.unrecorded {
+			g.found = append(g.found, groundDigest(n.Path, f.now))
+		}
+	}
+	return f
+}
+
+// before returns the identity of the ground that the earlier backup had at a path.
+func (g *grounds) before(path string, above footing) uint32 {
+	if len(g.earlier) > 1 {
+		if identity, recorded := g.earlier[pathSum(path)]; recorded {
+			return identity
+		}
+	}
+	return above.before
+}
+
+// stirred allows for a file server whose clock is behind.
+func (g *grounds) stirred(n *Node) bool { return n.ChangeTime.Add(longestWrite).After(g.since) }
+
+// mayHaveMoved reports whether a rename may have brought another folder to a real path, or above it.
+// The folder that holds the top of a share cannot be seen, so it counts as changed.
+func (g *grounds) mayHaveMoved(d *Disk, path string) bool {
+	for top, below := d.mounts.holding(path), false; ; path, _ = tree.Split(path) {
+		var n Node
+		stirred := statNamed(cmp.Or(path, "/"), &n) != nil || g.stirred(&n)
+		if stirred && below || path == top {
+			return stirred
+		}
+		below = stirred
+	}
+}
+
+// groundOf tells the volume that holds a node from others, across restarts: device numbers do not last.
+func (d *Disk) groundOf(n *Node) (v volume, identity uint32) {
+	h, err := d.open(n, false)
+	if err != nil {
+		return v, 0
+	}
+	defer h.Close()
+	if now := *n; h.Stat(&now) != nil || now.Device != n.Device {
+		return v, 0
+	}
+	v, realPath := d.volumeOf(n.Device, h), d.realPath(n.Path)
+	text, mount := h.volumeName(), n.mount // a cloned disk has its original's name, but another mount
+	if m := d.mounts[d.mounts.holding(realPath)]; m != nil && v.mapping == overlaid {
+		text, mount = append(text, m.VFSOptions...), 0
+	} else if m != nil {
+		mount = cmp.Or(mount, mountIdentity(m))
+	}
+	if text = binary.BigEndian.AppendUint32(text, mount); !v.local { // a share may have several volumes behind it
+		text = append(text, strings.TrimSuffix(realPath, "/"+n.Path)...)
+	}
+	sum := sha256.Sum256(text)
+	return v, max(binary.BigEndian.Uint32(sum[:]), 1)
+}
+
+func pathSum(path string) uint32 { return crc32.ChecksumIEEE([]byte(path)) }
+
+func groundDigest(path string, identity uint32) uint64 {
+	return uint64(pathSum(path))<<32 | uint64(identity)
+}
