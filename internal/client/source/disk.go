@@ -73,6 +73,7 @@ type Disk struct {
 	symlinks symlinks
 
 	mounts       mounts          // when the backup began
+	everyMount   mounts          // with those that are bound on themselves, which no rename crosses either
 	mountParents map[string]bool // the real paths of the folders that have mount points in them
 	expected     []*api.Mount    // kept for a further attempt, which may have no parent
 	further      *api.Coverage   // likewise
@@ -125,7 +126,8 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 		d.symlinks.trace(path, true)
 	}
 	d.patterns.watch(d.top, d.places[""].realPath)
-	d.mounts, d.mountParents = readMounts(), map[string]bool{} // after opening, which may have had something mounted
+	table := mountTable() // after opening, which may have had something mounted
+	d.mounts, d.everyMount, d.mountParents = visibleMounts(table), lastMounts(table), map[string]bool{}
 	for point := range d.mounts {
 		above, _ := tree.Split(point)
 		d.mountParents[above] = true

@@ -1,9 +1,11 @@
 package source
 
 import (
+	"encoding/binary"
 	"os"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,6 +47,33 @@ func (h handle) born(name string) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(st.Btime.Sec, int64(st.Btime.Nsec))
+}
+
+// The kernel's BTRFS_IOC_GET_SUBVOL_INFO, the size of its answer, and where that has the time of making.
+const subvolumeRequest, subvolumeBytes, subvolumeMadeAt = 0x81F8943C, 504, 392
+
+// subvolumeMade returns when the btrfs subvolume or snapshot at a name in h was made, or zero. A snapshot's files have their originals' births.
+func (h handle) subvolumeMade(name string) time.Time {
+	dir, err := h.openat(name, unix.O_DIRECTORY|unix.O_NOFOLLOW)
+	if err != nil {
+		return time.Time{}
+	}
+	defer dir.Close()
+	var info [subvolumeBytes]byte
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(dir), subvolumeRequest, uintptr(unsafe.Pointer(&info))); errno != 0 {
+		return time.Time{}
+	}
+	made := info[subvolumeMadeAt:]
+	return time.Unix(int64(binary.NativeEndian.Uint64(made)), int64(binary.NativeEndian.Uint32(made[8:])))
+}
+
+// The kernel's FS_ENCRYPT_FL and FS_PROJINHERIT_FL.
+const encryptedFlag, projectFlag = 0x800, 0x20000000
+
+// refusesRenames reports whether a folder has a key or a project quota, so that a move into it may have to copy.
+func (h handle) refusesRenames() bool {
+	flags, err := unix.IoctlGetUint32(int(h), unix.FS_IOC_GETFLAGS)
+	return err == nil && flags&(encryptedFlag|projectFlag) != 0
 }
 
 // WidenPipe lets a pipe's writer run further ahead of its reader, where the system allows it.

@@ -165,6 +165,7 @@ func (n *Node) fill(st *unix.Stat_t) {
 	n.Kind, n.Mode, n.UID, n.GID = kindsByType[uint32(st.Mode)&unix.S_IFMT], uint32(st.Mode)&0o7777, st.Uid, st.Gid
 	n.ModTime, n.ChangeTime = time.Unix(st.Mtim.Unix()), time.Unix(st.Ctim.Unix())
 	n.Inode, n.Device, n.Linked = uint64(st.Ino), uint64(st.Dev), st.Nlink > 1 && n.Kind != tree.Dir
+	n.links = uint64(st.Nlink)
 	switch n.Kind {
 	case tree.File:
 		n.Size, n.Sparse = st.Size, int64(st.Blocks)*blockBytes < st.Size

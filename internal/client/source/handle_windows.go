@@ -54,6 +54,9 @@ func (h handle) lstat(name string, n *Node) error {
 	return nil
 }
 
+func (handle) subvolumeMade(string) time.Time { return time.Time{} }
+func (handle) refusesRenames() bool           { return false }
+
 func (h handle) born(name string) time.Time {
 	info, err := os.Lstat(h.path(name))
 	if err != nil {

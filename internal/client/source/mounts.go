@@ -18,9 +18,30 @@ var errUnmounted = errors.New("its file system was unmounted during the backup")
 // own table, so a mount that hangs or refuses is known without touching it.
 type mounts map[string]*mountinfo.Info
 
-func readMounts() mounts {
+func readMounts() mounts { return visibleMounts(mountTable()) }
+
+func mountTable() []*mountinfo.Info {
 	all, _ := mountinfo.GetMounts(nil) // without a table, mounts are known only by their devices
-	return visibleMounts(all)
+	return all
+}
+
+// lastMounts is like visibleMounts, but leaves out only those under another at the same point.
+func lastMounts(all []*mountinfo.Info) mounts {
+	last := mounts{}
+	for _, m := range all {
+		last[strings.TrimSuffix(m.Mountpoint, "/")] = m
+	}
+	return last
+}
+
+// has reports whether a mount is among these, at whatever path.
+func (ms mounts) has(m *mountinfo.Info) bool {
+	for _, other := range ms {
+		if other.ID == m.ID && mountIdentity(other) == mountIdentity(m) {
+			return true
+		}
+	}
+	return false
 }
 
 func visibleMounts(all []*mountinfo.Info) mounts {

@@ -26,16 +26,21 @@ type walkLog struct {
 	seed     maphash.Seed
 	anyInode bool
 	met      []uint64 // the keys of every file and folder
-	// devices holds those of the folders. bound says that one is mounted in two places.
-	devices map[uint64]bool
-	bound   bool
-	// leftBy says, by the hash of each device on which folders have changed, until when a file may have left them unseen.
-	leftBy map[uint32]time.Time
+	// leftBy says, for each zone in which folders have changed, until when a file may have left them unseen.
+	leftBy  map[zone]time.Time
+	lacking bool   // something has vanished from one of those
+	mounts  mounts // after the walk
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
 	paths   []byte
 	last    string
 	folders []listedFolder
 	open    []openFolder // the last and those above it
+}
+
+// zone is a device, by its hash, under one mount. A move out of it makes a copy.
+type zone struct {
+	device uint32
+	mount  string
 }
 
 type listedFolder struct {
@@ -55,51 +60,69 @@ type openFolder struct {
 }
 
 func newWalkLog(anyInode bool) walkLog {
-	return walkLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode, devices: map[uint64]bool{}}
+	return walkLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode}
 }
 
-// keys returns what a node is known by: a folder only in its place, a file anywhere.
-// Without inode numbers, a file has its path, and its size and time in case it moves.
-func (l *walkLog) keys(n *Node) (key, other uint64) {
-	path := maphash.String(l.seed, n.Path)
-	switch numbered := !l.anyInode && n.Inode != 0; {
-	case n.Kind == tree.Dir && numbered:
-		key = maphash.Comparable(l.seed, [3]uint64{n.Device, n.Inode, path})
-	case n.Kind == tree.Dir:
-		key = path
-	case numbered:
-		key = maphash.Comparable(l.seed, [2]uint64{n.Device, n.Inode})
-	default:
-		return path, l.likeness(n)
+// trait is a way to know a file or folder again.
+type trait uint64
+
+const (
+	byPath        trait = iota
+	byInode             // of a folder, or of a file that has no other name
+	byPlace             // its inode, under its path
+	bySharedInode       // of a file with several names, once for each that was met
+	byLikeness          // its name, size and modification time, which its copy on another mount has too
+)
+
+// key hashes one of a node's traits. An inode number that may change counts only with the size and time, if at all.
+func (l *walkLog) key(by trait, n *Node) uint64 {
+	parts := [5]uint64{uint64(by)}
+	if by == byPath || by == byPlace {
+		parts[1] = maphash.String(l.seed, n.Path)
 	}
-	return key, key
+	switch _, name := tree.Split(n.Path); {
+	case by == byPath || by == byPlace && !l.numbered(n):
+	case by == byLikeness:
+		parts[1], parts[3], parts[4] = maphash.String(l.seed, name), uint64(n.Size), uint64(n.ModTime.UnixNano())
+	case l.numbered(n):
+		parts[2], parts[3] = n.Inode, n.Device
+	default:
+		parts[2], parts[3], parts[4] = n.Inode, uint64(n.Size), uint64(n.ModTime.UnixNano())
+	}
+	return maphash.Comparable(l.seed, parts)
 }
 
-// likeness is what a file shares with its copy on another mount.
-func (l *walkLog) likeness(n *Node) uint64 {
-	return maphash.Comparable(l.seed, [2]int64{n.Size, n.ModTime.UnixNano()})
+func (l *walkLog) numbered(n *Node) bool { return !l.anyInode && n.Inode != 0 }
+
+func (l *walkLog) meet(n *Node) {
+	l.met = append(l.met, l.key(byLikeness, n))
+	switch {
+	case n.Kind == tree.Dir:
+		l.met = append(l.met, l.key(byInode, n), l.key(byPlace, n), l.key(byPath, n))
+	case n.Linked:
+		l.met = append(l.met, l.key(bySharedInode, n), l.key(byPlace, n))
+	case l.numbered(n):
+		l.met = append(l.met, l.key(byInode, n))
+	default:
+		l.met = append(l.met, l.key(byInode, n), l.key(byPlace, n))
+	}
 }
 
 func (l *walkLog) deviceOf(n *Node) uint32 { return uint32(maphash.Comparable(l.seed, n.Device)) }
 
 func (l *walkLog) describe(n *Node) listedFolder {
-	key, _ := l.keys(n)
 	return listedFolder{
-		key:     key,
+		key:     l.key(byPlace, n),
 		changed: uint32(maphash.Comparable(l.seed, n.ChangeTime.UnixNano())),
 		device:  l.deviceOf(n),
 		listed:  uint32(min(max(0, n.listed-l.began.UnixNano())/int64(time.Millisecond), math.MaxUint32)),
-		recent:  Settled(&n.Entry).After(l.began),
+		recent:  !l.predates(n.ChangeTime),
 	}
 }
 
 func (l *walkLog) add(n *Node, vanished bool) {
 	if !vanished {
-		key, _ := l.keys(n)
-		if l.met = append(l.met, key); n.Kind != tree.Dir {
-			l.met = append(l.met, l.likeness(n))
-		}
-		if n.Kind != tree.Dir || n.waypoint || n.Err != nil || n.Skipped != "" {
+		if l.meet(n); n.Kind != tree.Dir || n.waypoint || n.Err != nil || n.Skipped != "" {
 			return
 		}
 	}
@@ -112,7 +135,6 @@ func (l *walkLog) add(n *Node, vanished bool) {
 		}
 		return
 	}
-	l.bound, l.devices[n.Device] = l.bound || n.crossing && l.devices[n.Device], true
 	dir, _ := tree.Split(n.Path)
 	shared := 0
 	if strings.HasPrefix(l.last, dir) {
@@ -126,38 +148,36 @@ func (l *walkLog) add(n *Node, vanished bool) {
 // recheck looks again at each folder, and searches those that have changed for what was missed.
 func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
 	var changed []string
-	l.leftBy = map[uint32]time.Time{}
+	l.leftBy = map[zone]time.Time{}
 	path, rest := "", string(l.paths)
 	for _, was := range l.folders {
+		if ctx.Err() != nil {
+			return
+		}
 		shared, length := binary.Uvarint([]byte(rest[:min(len(rest), binary.MaxVarintLen32)]))
 		var name string
 		name, rest, _ = strings.Cut(rest[length:], "\x00")
 		path = path[:shared] + name
 		n := Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}
-		if ctx.Err() != nil || d.restat(&n) != nil || n.Kind != tree.Dir {
-			continue
-		}
+		there := d.restat(&n) == nil && n.Kind == tree.Dir
 		switch now := l.describe(&n); {
-		case now.device != was.device && was.lacking:
+		case there && now.device != was.device && was.lacking:
 			missed(path, errCovered)
-		case now.key == was.key && (now.changed != was.changed || was.recent):
-			until := l.began.Add(time.Duration(was.listed)*time.Millisecond + fineTick)
-			if was.lacking || was.listed == math.MaxUint32 {
-				until = time.Now()
-			}
-			if changed = append(changed, path); until.After(l.leftBy[now.device]) {
-				l.leftBy[now.device] = until
-			}
+		case !there || now.key != was.key:
+			l.noteChange(d, path, was)
+		case now.changed != was.changed || was.recent:
+			changed = append(changed, path)
+			l.noteChange(d, path, was)
 		}
 	}
 	if len(changed) == 0 {
 		return
 	}
 	slices.Sort(l.met)
-	l.bound = l.bound && len(changed) > 1
+	l.mounts = readMounts()
 	for _, path := range changed {
 		d.anyChild(ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
-			if d.places[n.Path] == nil && l.wasMissed(ctx, d, in, n) {
+			if d.places[n.Path] == nil && l.wasMissed(ctx, d, in, n, time.Time{}) {
 				missed(n.Path, errMoved)
 			}
 			return false
@@ -165,35 +185,103 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 	}
 }
 
-func (l *walkLog) hasMet(key uint64) bool {
-	_, found := slices.BinarySearch(l.met, key)
-	return found
+// noteChange takes a folder that something may have left before the walk saw it.
+func (l *walkLog) noteChange(d *Disk, path string, was listedFolder) {
+	until := l.began.Add(time.Duration(was.listed)*time.Millisecond + fineTick)
+	if was.lacking || was.listed == math.MaxUint32 {
+		until, l.lacking = time.Now(), true
+	}
+	if in := d.zoneOf(path, was.device); until.After(l.leftBy[in]) {
+		l.leftBy[in] = until
+	}
 }
 
-// wasMissed reports whether a node of a folder is or holds a file that is older than the backup, and that the walk did not meet.
-func (l *walkLog) wasMissed(ctx context.Context, d *Disk, in handle, n *Node) bool {
-	key, other := l.keys(n)
-	// A file that is known only by its path has been replaced if it has other stamps, and yet was not written since.
-	if n.crossing || l.hasMet(other) || l.hasMet(key) && !Settled(&tree.Entry{ChangeTime: n.ModTime}).Before(l.began) {
+func (d *Disk) zoneOf(path string, device uint32) zone {
+	return zone{device, d.everyMount.holding(d.realPath(path))}
+}
+
+// timesMet counts the sightings of a node by one of its traits.
+func (l *walkLog) timesMet(by trait, n *Node) int {
+	key := l.key(by, n)
+	first, _ := slices.BinarySearch(l.met, key)
+	count, _ := slices.BinarySearchFunc(l.met[first:], key, func(other, key uint64) int { return cmp.Or(cmp.Compare(other, key), -1) })
+	return count
+}
+
+func (l *walkLog) hasMet(by trait, n *Node) bool { return l.timesMet(by, n) > 0 }
+
+// predates reports whether a stamp is from before the walk.
+func (l *walkLog) predates(stamp time.Time) bool {
+	return Settled(&tree.Entry{ChangeTime: stamp}).Before(l.began)
+}
+
+// wasMissed reports whether a node of a folder is or holds something that is older than the backup, and that the walk did not meet.
+// If the node is in a snapshot that was taken meanwhile, taken says when.
+func (l *walkLog) wasMissed(ctx context.Context, d *Disk, in handle, n *Node, taken time.Time) bool {
+	if n.Kind != tree.Dir {
+		return l.lacksFile(d, in, n, taken)
+	}
+	if n.waypoint || l.hasMet(byPlace, n) && (l.numbered(n) || l.hasMet(byInode, n) || !l.predates(n.ModTime)) {
 		return false
 	}
-	if n.Kind == tree.Dir {
-		return d.anyChild(ctx, n, func(in handle, child *Node) bool { return l.wasMissed(ctx, d, in, child) })
+	var made time.Time
+	if _, name := tree.Split(n.Path); n.crossing {
+		if m := l.mounts[d.realPath(n.Path)]; m != nil && !d.everyMount.has(m) {
+			return false
+		}
+		made = in.subvolumeMade(name)
 	}
-	// A move sets the change time. Where no birth is recorded, a copy that keeps its modification time looks moved too.
-	_, name := tree.Split(n.Path)
-	born := cmp.Or(in.born(name), slices.MinFunc([]time.Time{n.ModTime, n.ChangeTime}, time.Time.Compare))
-	if n.ModTime.Before(born) && !l.hasMet(l.likeness(n)) && l.mayHaveCrossed(n, born, in.volume().local) {
-		born = n.ModTime
+	switch {
+	case !l.predates(made):
+		taken = made
+	case l.hasMet(byPath, n):
+	case !l.numbered(n) && (!l.predates(n.ModTime) || l.hasMet(byLikeness, n)): // it cannot be told from those that were met
+	case l.wasThere(d, in, n, taken, l.hasMet(byInode, n)):
+		return true
 	}
-	return Settled(&tree.Entry{ChangeTime: born}).Before(l.began)
+	return d.anyChild(ctx, n, func(in handle, child *Node) bool { return l.wasMissed(ctx, d, in, child, taken) })
 }
 
-// mayHaveCrossed reports whether a new file may have been moved from another mount, which makes a copy with the old time.
+func (l *walkLog) lacksFile(d *Disk, in handle, n *Node, taken time.Time) bool {
+	switch names := l.timesMet(bySharedInode, n); {
+	case l.hasMet(byInode, n):
+		return !l.predates(n.ChangeTime) && l.wasThere(d, in, n, taken, true)
+	// A file that is known only by its path has been replaced if it has other stamps, and yet was not written since.
+	case l.hasMet(byPlace, n) && (names > 0 || !l.predates(n.ModTime)):
+		return false
+	case names == 0:
+		return (l.numbered(n) || !l.hasMet(byLikeness, n)) && l.wasThere(d, in, n, taken, false)
+	case uint64(names) >= n.links:
+		return l.wasThere(d, in, n, taken, true)
+	case l.predates(n.ChangeTime): // its folder was moved
+		return l.lacking
+	}
+	// Its bytes are saved under another name. This one is new, unless it can have left a folder unseen.
+	return l.wasThere(d, in, n, taken, false) && !n.ChangeTime.After(l.leftBy[d.zoneOf(n.Path, l.deviceOf(n))])
+}
+
+// wasThere reports whether a node was there, unmet, when the walk began: itself, or as the original that a move has copied.
+// Such a copy may have been given the inode of one that was met and deleted.
+func (l *walkLog) wasThere(d *Disk, in handle, n *Node, taken time.Time, inodeMet bool) bool {
+	// A move sets the change time. Where no birth is recorded, a copy that keeps its modification time looks moved too.
+	_, name := tree.Split(n.Path)
+	switch born := cmp.Or(in.born(name), slices.MinFunc([]time.Time{n.ModTime, n.ChangeTime}, time.Time.Compare)); {
+	case born.Before(taken):
+		return false
+	case l.predates(born):
+		return !inodeMet
+	default:
+		return l.predates(n.ModTime) && !l.hasMet(byLikeness, n) && l.mayHaveCrossed(d, in, n, born)
+	}
+}
+
+// mayHaveCrossed reports whether a new node may have come by a move that makes a copy with the old time.
 // It must have been born before the walk listed the folder that it left. Only a local birth is by this machine's clock.
-func (l *walkLog) mayHaveCrossed(n *Node, born time.Time, local bool) bool {
-	for device, until := range l.leftBy {
-		if (l.bound || device != l.deviceOf(n)) && (!local || !born.After(until)) {
+func (l *walkLog) mayHaveCrossed(d *Disk, in handle, n *Node, born time.Time) bool {
+	here, v := d.zoneOf(n.Path, l.deviceOf(n)), in.volume()
+	copies := v.local && (v.mapping == overlaid || in.refusesRenames())
+	for from, until := range l.leftBy {
+		if (copies || from != here) && (!v.local || !born.After(until)) {
 			return true
 		}
 	}

@@ -50,7 +50,8 @@ type Node struct {
 	mounted         bool   // something was mounted on it when the backup began
 	// displaced marks a file that may be a twin of the last backup's; adrift, one of which the next could not tell that. See grounds.
 	displaced, adrift bool
-	listed            int64 // when a folder's names had been read, in Unix nanoseconds
+	links             uint64 // how many names it has
+	listed            int64  // when a folder's names had been read, in Unix nanoseconds
 }
 
 // Tree is a folder and all that is under it. It is safe for concurrent use.

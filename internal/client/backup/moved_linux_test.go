@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/client/source"
+)
+
+// missedDuring returns what a backup names, if a script runs between its folders "a" and "z".
+func missedDuring(t *testing.T, dir, script string, paths ...string) string {
+	var st unix.Statx_t
+	if require.NoError(t, unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &st)); st.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("this file system records no births")
+	}
+	settle()
+	notes := newGateway(t, 1024).paths(source.Filter{}, during(t, dir, "sleep 0.03; "+script), paths...)
+	var missed []string
+	for _, note := range notes {
+		if path, ok := strings.CutPrefix(note, "unreadable "+dir+"/"); ok {
+			missed = append(missed, path)
+		}
+	}
+	return strings.Join(missed, " ")
+}
+
+func TestR17_MovedHardLinksAndEmptyFoldersAreSavedOrNamed(t *testing.T) {
+	for script, want := range map[string]string{
+		"mv z/today a":            "a/today",
+		"mv z/today/f a/g":        "a/g",
+		"mv z/box a":              "a/box",
+		"mv a/yesterday a/before": "a/before", // listed, but not read yet
+		"mv a/tray a/crate":       "",
+		"mv z/today z/tomorrow":   "",
+		"cp -al z/today z/box a":  "",
+		"ln z/today/f a/g":        "",
+		"mkdir a/new z/new":       "",
+	} {
+		dir := t.TempDir()
+		writeFiles(t, dir, map[string]string{"m/f": "1", "z/today/f": "22"})
+		require.NoError(t, exec.CommandContext(t.Context(), "/bin/sh", "-ec", "cd "+dir+"; mkdir -p a/tray z/box/new; cp -al z/today a/yesterday").Run())
+		require.Equal(t, want, missedDuring(t, dir, script, dir), script)
+	}
+}
+
+// A mount moves with the folder above it. So does a subvolume, which takes root to make.
+func TestR17_AVolumeThatIsMovedDuringTheBackupIsSavedOrNamed(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	dir := t.TempDir()
+	writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22"})
+	mountMemory(t, dir+"/z/disks/one")
+	writeFiles(t, dir, map[string]string{"z/disks/one/f": "333"})
+	t.Cleanup(func() { require.NoError(t, os.Rename(dir+"/a/new/disks", dir+"/z/disks")) })
+	require.Equal(t, "a/new", missedDuring(t, dir, "mkdir a/new; mv z/disks a/new", dir))
+}
+
+func TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for _, how := range []string{"named binds", "bound on itself", "overlay"} {
+		for script, want := range map[string]string{
+			"mv z/sub/scan a":              "a/scan",
+			"mv z/sub/scan a; rmdir z/sub": "a/scan",
+			"mv z/box a":                   "a/box",
+			"cp -a z/sub/scan a; touch z/new; chmod 600 a/f": "",
+		} {
+			dir := t.TempDir()
+			writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/sub/scan": "333", "z/sub2/twin": "333"})
+			require.NoError(t, os.Mkdir(dir+"/z/box", 0o755))
+			info, err := os.Stat(dir + "/z/sub/scan")
+			require.NoError(t, err)
+			require.NoError(t, os.Chtimes(dir+"/z/sub2/twin", info.ModTime(), info.ModTime()))
+			top := t.TempDir()
+			paths := []string{top}
+			switch how {
+			case "named binds":
+				paths = []string{top + "/a", top + "/m", top + "/z"}
+				for _, path := range paths {
+					mount(t, dir+strings.TrimPrefix(path, top), path, "", unix.MS_BIND, "")
+				}
+			case "bound on itself":
+				top, paths = dir, []string{dir}
+				mount(t, dir+"/z", dir+"/z", "", unix.MS_BIND, "")
+			case "overlay":
+				if unix.Mount("overlay", top, "overlay", 0, "userxattr,lowerdir="+dir+",upperdir="+t.TempDir()+",workdir="+t.TempDir()) != nil {
+					t.Skip("this user cannot mount an overlay")
+				}
+				t.Cleanup(func() { _ = unix.Unmount(top, unix.MNT_DETACH) })
+			}
+			require.Equal(t, want, missedDuring(t, top, script, paths...), "%s: %s", how, script)
+		}
+	}
+}
