@@ -141,6 +141,8 @@ type run struct {
 	firstLoss Note
 	review    *source.Review           // of a walk of the disk
 	links     map[[2]uint64]linkedFile // by device and inode
+	// changedLinks holds the latest change times of those that have changed lately. See outdated.
+	changedLinks map[[2]uint64]int64
 }
 
 func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {

@@ -99,3 +99,17 @@ func TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed(t *testing.T) {
 		}
 	}
 }
+
+// The name at the top is listed first, and comes last in the tree.
+func TestALinkThatWasListedBeforeAChangeIsReadAgain(t *testing.T) {
+	for _, script := range []string{"echo more >>z", "chmod 600 z"} {
+		g, dir := newGateway(t, 1024), stampedFolder(t, map[string]string{"m/g": "1", "z": "2"})
+		require.NoError(t, os.Link(dir+"/z", dir+"/m/f"))
+		settle()
+		g.paths(source.Filter{}, nil, dir)
+		require.Empty(t, g.paths(source.Filter{}, during(t, dir, script), dir))
+		first, last := g.entries()["m/f"], g.entries()["z"]
+		require.Equal(t, g.files()["m/f"], g.files()["z"])
+		require.Equal(t, []any{first.Mode, first.ChangeTime}, []any{last.Mode, last.ChangeTime})
+	}
+}

@@ -73,6 +73,25 @@ type linkedFile struct {
 	version uint64 // see tree.Entry.Version
 }
 
+// outdated reports whether an earlier name of a file has shown a later change than this one does.
+// A folder's names are listed together, so one may have older stamps than another that comes before it in the tree.
+func (r *run) outdated(n *source.Node) bool {
+	if n.Kind != tree.File || !n.Linked {
+		return false
+	}
+	key, changed := [2]uint64{n.Device, n.Inode}, n.ChangeTime.UnixNano()
+	if newest, seen := r.changedLinks[key]; seen && changed <= newest {
+		return changed < newest
+	}
+	if source.MayHaveChangedSince(&n.Entry, r.began) {
+		if r.changedLinks == nil {
+			r.changedLinks = map[[2]uint64]int64{}
+		}
+		r.changedLinks[key] = changed
+	}
+	return false
+}
+
 // joinLinks keeps a file's names together. A restore knows them by their change time too, which even a further link moves.
 // A name that shows other bytes than the first, because of a change during the backup, is torn.
 func (r *run) joinLinks(saved *tree.Entry, n *source.Node) (torn bool) {
@@ -90,7 +109,7 @@ func (r *run) joinLinks(saved *tree.Entry, n *source.Node) (torn bool) {
 	// A long file's version leaves out its bytes. If its change time differed from the start, it is another file.
 	case first.version == version && (n.Content.Level == 0 || first.own == n.ChangeTime.UnixNano() || source.Settled(&n.Entry).After(r.began)):
 		saved.ChangeTime = time.Unix(0, first.changed)
-	case n.ChangeTime.After(r.began):
+	case source.Settled(&n.Entry).After(r.began) || source.Settled(&tree.Entry{ChangeTime: time.Unix(0, first.own)}).After(r.began):
 		saved.Torn = true
 	}
 	return saved.Torn

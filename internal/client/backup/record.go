@@ -16,7 +16,10 @@ func (p *pipeline) recordBatch(b *batch) error {
 }
 
 func (p *pipeline) recordStep(s *step, pieces []piece) (err error) {
-	if s.file == nil {
+	if s.file == nil && p.outdated(s.node) {
+		inherited := s.node.Entry
+		return p.reread(s.node, &inherited)
+	} else if s.file == nil {
 		return p.recordInOrder(s.node)
 	}
 	if s.hole > 0 {
@@ -59,7 +62,7 @@ func (p *pipeline) again(n *source.Node, f *file) bool {
 }
 
 func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
-	if p.claimAttributes(n, f); p.again(n, f) {
+	if p.claimAttributes(n, f); p.again(n, f) || p.outdated(n) && p.readings == 0 {
 		p.content.Reset()
 		return p.reread(n, f.old)
 	}

@@ -67,7 +67,7 @@ func (r *Review) Place(n *Node, old *tree.Entry) {
 		f.before = g.before(n.Path, f)
 	}
 	if starts || n.Kind == tree.Dir {
-		stirred := g.stirred(n)
+		stirred := MayHaveChangedSince(&n.Entry, g.since)
 		switch doubted := d.IgnoreInode || f.volume.changeTime != kept; {
 		case !doubted:
 		case f.volume.local:
@@ -113,15 +113,12 @@ func (g *grounds) before(path string, above footing) uint32 {
 	return above.before
 }
 
-// stirred allows for a file server whose clock is behind.
-func (g *grounds) stirred(n *Node) bool { return n.ChangeTime.Add(longestWrite).After(g.since) }
-
 // mayHaveMoved reports whether a rename may have brought another folder to a real path, or above it.
 // The folder that holds the top of a share cannot be seen, so it counts as changed.
 func (g *grounds) mayHaveMoved(d *Disk, path string) bool {
 	for top, below := d.mounts.holding(path), false; ; path, _ = tree.Split(path) {
 		var n Node
-		stirred := statNamed(cmp.Or(path, "/"), &n) != nil || g.stirred(&n)
+		stirred := statNamed(cmp.Or(path, "/"), &n) != nil || MayHaveChangedSince(&n.Entry, g.since)
 		if stirred && below || path == top {
 			return stirred
 		}

@@ -45,6 +45,11 @@ func (d *Disk) stampsProve(h handle, n *Node) bool {
 	return time.Since(n.ChangeTime) > longestWrite || v.local && !h.mayHaveWriter()
 }
 
+// MayHaveChangedSince allows for a file server whose clock is behind.
+func MayHaveChangedSince(e *tree.Entry, t time.Time) bool {
+	return e.ChangeTime.Add(longestWrite).After(t)
+}
+
 // volumeOf asks each device once, through something that is open on it.
 func (d *Disk) volumeOf(device uint64, on handle) volume {
 	v, known := d.volumes.Load(device)
