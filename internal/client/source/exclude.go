@@ -52,7 +52,7 @@ type pattern struct {
 	text, glob                 string
 	fileGlob                   string // differs if glob ends in "/**", which is about a folder and what it holds
 	suffix                     string // that every match has
-	anyStrayByte               bool   // as releases up to 0.4.0 read it
+	match                      func(glob, path string) bool
 	subject                    subject
 	literal, foldersOnly, keep bool
 	slip                       *slip // if it is watched
@@ -74,7 +74,7 @@ func ParsePatterns(texts []string) (*Patterns, error) {
 
 // parsePattern reads a text in the same way on any machine, since a restore may run on another.
 func parsePattern(text string) (p pattern, ok bool) {
-	p.text = text
+	p.text, p.match = text, tree.MatchGlob
 	p.glob, p.keep = strings.CutPrefix(text, "!")
 	p.glob, p.foldersOnly = strings.CutSuffix(p.glob, "/")
 	switch onDrive := len(p.glob) > 2 && p.glob[1:3] == ":/"; {
@@ -96,9 +96,14 @@ func parsePattern(text string) (p pattern, ok bool) {
 
 var lastStars = regexp.MustCompile(`/\*\*($|[,}])`)
 
-// asBefore returns the pattern as releases up to 0.4.0 read it, which decides what their backups lack.
-func (p pattern) asBefore() pattern {
-	p.fileGlob, p.anyStrayByte = p.glob, true
+// under returns the pattern as it was read under earlier rules, which decides what their backups lack.
+func (p pattern) under(rules uint32) pattern {
+	switch rules {
+	case 0:
+		p.fileGlob, p.match = p.glob, doublestar.MatchUnvalidated
+	case 1:
+		p.match = func(glob, path string) bool { return doublestar.MatchUnvalidated(tree.Spell(glob), tree.Spell(path)) }
+	}
 	return p
 }
 
@@ -118,11 +123,8 @@ func (p *pattern) matchesFile(of *subjects) bool {
 }
 
 func (p *pattern) matchesGlob(glob string, of *subjects) bool {
-	s, match := of[p.subject], tree.MatchGlob
-	if p.anyStrayByte {
-		match = doublestar.MatchUnvalidated
-	}
-	return s == p.glob || !p.literal && strings.HasSuffix(s, p.suffix) && match(glob, s)
+	s := of[p.subject]
+	return s == p.glob || !p.literal && strings.HasSuffix(s, p.suffix) && p.match(glob, s)
 }
 
 // Match reports whether a path of the tree whose root is at top is excluded if it is a folder, and if it is not.

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,13 +23,16 @@ func TestAPatternLeavesOutOnlyWhatItNames(t *testing.T) {
 		{"{build/**,out/**}", "out", false, false, true},
 		{"build/**", "bin/build", true, true, true},
 		{"build/**", "bin/build/a.o", false, true, true},
+		{"./*[!0-9]*", "2026/scan", false, false, true},
+		{"./*[!0-9]*", "tmp", true, true, true},
+		{"./{a,b[+-9]c}", "b/c", false, false, true},
 	} {
 		patterns, err := ParsePatterns([]string{c.pattern})
 		require.NoError(t, err)
 		require.Equal(t, c.now, patterns.excludes("/top", c.path, c.folder), "%+v", c)
 
 		// A rollback spares what the backup's own program left out.
-		for rules, want := range map[uint32]bool{0: c.before, currentRules: c.now} {
+		for rules, want := range map[uint32]bool{0: c.before, 1: c.now || strings.HasPrefix(c.pattern, "./"), currentRules: c.now} {
 			coverage := &api.Coverage{TopBytes: 4, Exclude: [][]byte{[]byte(c.pattern)}, Rules: rules}
 			scope := ScopeOf(&api.Manifest{Paths: [][]byte{[]byte("/top")}, Coverage: coverage})
 			require.Equal(t, want, scope.Spares(c.path, c.folder), "%+v under rules %d", c, rules)
