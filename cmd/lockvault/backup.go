@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -115,18 +118,30 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 	return nil
 }
 
+// backupInput also prepares the process to outlive its terminal.
 func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
-	switch {
+	var fragile *os.File
+	if f.stdinName != "" {
+		fragile = a.fragileInput()
+	}
+	stream := a.stdin
+	if fragile != nil {
+		stream = watchForHangUp(fragile)
+	}
+	switch a.outliveOutput(); {
 	case f.stdinName == "":
 		return client.Paths(args...), nil
 	case len(args) > 0:
+		if fragile == nil { // or else it would outlive what feeds it, and take that for the end
+			signal.Ignore(syscall.SIGHUP) // the command inherits this, as from nohup
+		}
 		command := exec.Command(args[0], args[1:]...) //nolint:noctx // the backup stops it
 		command.Stdin, command.Stderr = a.stdin, a.stderr
 		return client.Command(f.stdinName, command), nil
 	case human.IsTerminal(a.stdin):
 		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: pipe the data in, or give a command after --")
 	}
-	return client.Stream(f.stdinName, a.stdin), nil
+	return client.Stream(f.stdinName, stream), nil
 }
 
 type noteJSON struct {
@@ -172,7 +187,6 @@ func (j *backupJSON) setCounts(c client.Counts) {
 
 func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	defer limitMemory()() // before the heap is large enough for a first collection
-	a.outliveOutput()
 	input, err := a.backupInput(f, args)
 	if err != nil {
 		return err

@@ -1,7 +1,7 @@
 package source
 
 import (
-	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,4 +27,4 @@ func (h handle) born(name string) time.Time {
 }
 
 // WidenPipe does nothing on this system.
-func WidenPipe(*os.File) {}
+func WidenPipe(syscall.Conn) {}

@@ -2,8 +2,8 @@ package source
 
 import (
 	"encoding/binary"
-	"os"
 	"strconv"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -77,7 +77,7 @@ func (h handle) refusesRenames() bool {
 }
 
 // WidenPipe lets a pipe's writer run further ahead of its reader, where the system allows it.
-func WidenPipe(pipe *os.File) {
+func WidenPipe(pipe syscall.Conn) {
 	if raw, err := pipe.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, pipeBytes) })
 	}

@@ -87,4 +87,4 @@ func (h handle) describe(_, osPath string, n *Node) (err error) {
 }
 
 // WidenPipe does nothing on this system.
-func WidenPipe(*os.File) {}
+func WidenPipe(syscall.Conn) {}

@@ -1,0 +1,6 @@
+package main
+
+// Windows has no hang-up.
+
+func jobOutlivesHangUp() bool { return true }
+func awaitSignals()           {}
