@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 	"io"
-	"os"
 	"os/exec"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -55,6 +55,9 @@ type Input struct {
 func Paths(paths ...string) Input { return Input{paths: paths} }
 
 // Stream is one file with the given name. An error from r fails the backup.
+//
+// A backup that fails waits up to 5 seconds for a Read that is under way, unless r is a pipe or a connection,
+// so r can be rewound for another try. If a Read takes longer, a try that it may have taken bytes from fails too.
 func Stream(name string, r io.Reader) Input { return Input{name: name, stream: r} }
 
 // Command is one file with the given name, which holds a command's standard
@@ -170,7 +173,7 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 		job.Tree = source.Virtual(in.files)
 		return func() {}, nil
 	case in.stream != nil:
-		if pipe, ok := in.stream.(*os.File); ok {
+		if pipe, ok := in.stream.(syscall.Conn); ok {
 			source.WidenPipe(pipe)
 		}
 		job.StreamName, job.Paths, job.Stream = in.name, []string{in.name}, func() (io.Reader, error) { return in.stream, nil }

@@ -100,6 +100,9 @@ func (p *pipeline) stream() error {
 	if err != nil {
 		return vault.Errorf(vault.Failed, "no backup was made: %v", err)
 	}
+	if err := p.checkStrays(reader); err != nil {
+		return err
+	}
 	root, now := source.ImpliedFolder(""), time.Now()
 	p.add(step{node: &root})
 	n := &source.Node{Entry: tree.Entry{Path: p.StreamName, Kind: tree.File, Mode: 0o600, ModTime: now, ChangeTime: now}}
@@ -119,7 +122,7 @@ func (p *pipeline) stream() error {
 		}
 		p.add(step{node: n, file: f, offset: offset, length: length, unfinished: !last, last: last, before: before.at(offset)})
 		if last {
-			return nil
+			return p.checkStrays(reader)
 		}
 	}
 }
@@ -129,30 +132,27 @@ const streamPause = 900 * time.Millisecond
 
 // readStream fills the open batch, or returns early with the stream's error or the run's.
 func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
-	type outcome struct {
-		length int
-		err    error
-	}
-	b, read := p.open, make(chan outcome, 1)
+	b, read := p.open, make(chan readOutcome, 1)
 	into := b.bytes()[b.start:][:p.blockBytes]
 	pause := time.NewTimer(streamPause)
 	defer pause.Stop()
 	go func() {
-		var o outcome
+		var o readOutcome
 		// Not io.ReadFull, which could not tell the reader's own "unexpected EOF" from the end.
 		for o.length < len(into) && o.err == nil && p.ctx.Err() == nil {
 			pause.Reset(streamPause)
 			n, err := reader.Read(into[o.length:])
-			o = outcome{o.length + n, err}
+			o = readOutcome{o.length + n, n, err}
 		}
 		read <- o
 	}()
-	var o outcome
+	var o readOutcome
 	for waiting := true; waiting; {
 		select {
 		case o = <-read:
 			waiting = false
 		case <-p.ctx.Done():
+			p.abandon(reader, read)
 			waiting = false
 		case <-pause.C:
 			p.flush()

@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"io"
+	"io/fs"
+	"net"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/source"
+)
+
+// Nothing can stop a Read. One that goes on after its backup has failed would take the first bytes of a stream that
+// the caller rewinds for another try. So a backup waits for it, and if it must give up, keeps that try from committing (R17).
+
+const (
+	// strayPatience is how long a failed backup waits for a Read.
+	strayPatience = 5 * time.Second
+	// maxStrays bounds those that are remembered.
+	maxStrays = 1024
+)
+
+// strayRead is a Read that has outlived its backup.
+type strayRead struct {
+	reader       io.Reader
+	source, name string
+	outcome      chan readOutcome
+}
+
+type readOutcome struct {
+	length int // in all
+	latest int // from the last Read
+	err    error
+}
+
+// strays belongs to the process, since the next try may use another Client.
+var strays struct {
+	sync.Mutex
+	reads []strayRead
+}
+
+// abandon ends a failed job's use of its stream, which is being read.
+func (j *Job) abandon(reader io.Reader, outcome chan readOutcome) {
+	if oneWay(reader) {
+		return
+	}
+	select {
+	case <-outcome:
+	case <-time.After(strayPatience):
+		strays.Lock()
+		defer strays.Unlock()
+		strays.reads = append(strays.reads[max(0, len(strays.reads)+1-maxStrays):], strayRead{reader, j.Source, j.StreamName, outcome})
+	}
+}
+
+// oneWay reports whether a reader is known to have no way back.
+func oneWay(reader io.Reader) bool {
+	switch r := reader.(type) {
+	case *io.PipeReader, net.Conn, *source.Command:
+		return true
+	case interface{ Stat() (fs.FileInfo, error) }:
+		info, err := r.Stat()
+		return err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
+	}
+	return false
+}
+
+// checkStrays comes before and after a stream. Another reader under the same names may wrap the same data.
+func (j *Job) checkStrays(reader io.Reader) (err error) {
+	strays.Lock()
+	defer strays.Unlock()
+	strays.reads = slices.DeleteFunc(strays.reads, func(s strayRead) (over bool) {
+		same := reflect.ValueOf(reader).Comparable() && s.reader == reader
+		if !same && (s.source != j.Source || s.name != j.StreamName || oneWay(reader)) {
+			return false
+		}
+		spoils := same
+		select {
+		case o := <-s.outcome:
+			over, spoils = true, o.latest > 0
+		default:
+		}
+		if spoils {
+			err = vault.Errorf(vault.Failed, "no backup was made: a Read of %s went on after an earlier backup had failed, "+
+				"and may have taken some of its bytes: open or rewind the stream, and try again", j.StreamName)
+		}
+		return over
+	})
+	return err
+}
