@@ -169,9 +169,9 @@ func (f *file) read(r *run, s *step, into []byte) int {
 	if length < len(into) {
 		f.note(cmp.Or(err, io.EOF))
 	}
-	if s.last && s.node.Size == 0 {
+	if s.last {
 		// Some files have contents that their size does not show.
-		if more, _ := f.handle.ReadAt(make([]byte, 1), 0); more > 0 {
+		if more, _ := f.handle.ReadAt(make([]byte, 1), s.node.Size); more > 0 {
 			f.note(io.EOF)
 		}
 	}
@@ -184,6 +184,9 @@ func (f *file) release(n *source.Node) bool {
 		return false
 	}
 	if f.handle != nil {
+		if !f.hopeless() && !f.handle.Held() {
+			f.note(io.EOF)
+		}
 		f.compare(n)
 		f.handle.Close()
 	}

@@ -109,7 +109,9 @@ func (r *run) joinLinks(saved *tree.Entry, n *source.Node) (torn bool) {
 	// A long file's version leaves out its bytes. If its change time differed from the start, it is another file.
 	case first.version == version && (n.Content.Level == 0 || first.own == n.ChangeTime.UnixNano() || source.Settled(&n.Entry).After(r.began)):
 		saved.ChangeTime = time.Unix(0, first.changed)
-	case source.Settled(&n.Entry).After(r.began) || source.Settled(&tree.Entry{ChangeTime: time.Unix(0, first.own)}).After(r.began):
+	case n.Mappable && first.own == n.ChangeTime.UnixNano(),
+		source.Settled(&n.Entry).After(r.began),
+		source.Settled(&tree.Entry{ChangeTime: time.Unix(0, first.own)}).After(r.began):
 		saved.Torn = true
 	}
 	return saved.Torn

@@ -116,3 +116,43 @@ func TestR17_AFileCountsAsDeletedOnlyOnceItsFolderLacksIt(t *testing.T) {
 		}
 	}
 }
+
+func TestR17_AFileThatIsLongerThanItsSizeIsNamed(t *testing.T) {
+	for _, size := range []int{100, 3 << 20} {
+		g, f := newGateway(t, 1024), newFolder(2, size)
+		f.infos[0].Size--
+		result, err := g.tryFolder(f)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.Torn)
+	}
+}
+
+// No write through a memory map moves the times of a file in memory, once its page is mapped.
+func TestR17_AFileThatIsWrittenThroughAMapWhileItIsReadIsReadAgainOrTorn(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	dir := t.TempDir()
+	mountMemory(t, dir)
+	writeFiles(t, dir, map[string]string{"db": "00"})
+	file, err := os.OpenFile(dir+"/db", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 2, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { _ = unix.Munmap(mapped) }()
+	mapped[0]++
+	settle()
+	for writes, torn := range map[int]uint64{0: 0, 1: 0, maxReadings: 1} {
+		g := newGateway(t, 1024)
+		result, err := g.disk(&meddler{afterRead: func(string) {
+			if writes--; writes >= 0 {
+				mapped[0]++
+			}
+		}}, dir)
+		require.NoError(t, err)
+		if require.Equal(t, torn, result.Torn); torn == 0 {
+			g.requireFiles(map[string]string{"db": string(mapped)})
+		}
+	}
+}

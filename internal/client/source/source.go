@@ -34,6 +34,8 @@ type Node struct {
 	Sparse bool
 	// Unstamped marks a file that may change while its times do not. Opening it sets this.
 	Unstamped bool
+	// Mappable marks one that may do so even while it is read, by a write through a memory map.
+	Mappable bool
 	// Deserted marks a folder that the caller named, and that holds nothing, or only an unfinished restore.
 	Deserted bool
 	// ListingBytes is about what a folder's names take in memory while it is walked.
@@ -88,6 +90,8 @@ type File interface {
 	Data(offset, size int64) (start, end int64, err error)
 	// Stat brings a node up to date, extended attributes included.
 	Stat(n *Node) error
+	// Held follows the last read. It reports false if the file has changed meanwhile in a way that Stat cannot show.
+	Held() bool
 	Close()
 }
 

@@ -38,7 +38,7 @@ const (
 // stampsProve reports whether any change to an open file from now on will show in its stamps.
 func (d *Disk) stampsProve(h handle, n *Node) bool {
 	v := d.volumeOf(n.Device, h)
-	if !h.cleanPages(v) || v.changeTime == notKept || v.changeTime == perhapsKept && !n.ChangeTime.After(n.ModTime) {
+	if n.Mappable || v.changeTime == notKept || v.changeTime == perhapsKept && !n.ChangeTime.After(n.ModTime) {
 		return false
 	}
 	// A write sets the times as it begins, and nothing marks its end.

@@ -23,7 +23,8 @@ type FS interface {
 
 // FileInfo describes one name in a folder of an FS. A file is read again unless its
 // Size, ModTime, ChangeTime and Inode are all as in the last backup, and its
-// ChangeTime is set, and was some seconds before that backup.
+// ChangeTime is set, and was some seconds before that backup. One that turns out
+// longer or shorter than its Size is torn.
 type FileInfo struct {
 	Name                string
 	Mode                fs.FileMode
@@ -103,6 +104,7 @@ func (l *virtualListing) Stat(from int, into []Node) {
 type virtualFile struct{ io.ReaderAt }
 
 func (virtualFile) Data(offset, size int64) (start, end int64, err error) { return offset, size, nil }
+func (virtualFile) Held() bool                                            { return true }
 func (virtualFile) Stat(*Node) error                                      { return nil }
 
 func (f virtualFile) Close() {
