@@ -132,27 +132,26 @@ const streamPause = 900 * time.Millisecond
 
 // readStream fills the open batch, or returns early with the stream's error or the run's.
 func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
-	b, read := p.open, make(chan readOutcome, 1)
+	b, o := p.open, &filling{done: make(chan struct{})}
 	into := b.bytes()[b.start:][:p.blockBytes]
 	pause := time.NewTimer(streamPause)
 	defer pause.Stop()
 	go func() {
-		var o readOutcome
+		defer close(o.done)
+		defer o.over.Store(true)
 		// Not io.ReadFull, which could not tell the reader's own "unexpected EOF" from the end.
 		for o.length < len(into) && o.err == nil && p.ctx.Err() == nil {
 			pause.Reset(streamPause)
-			n, err := reader.Read(into[o.length:])
-			o = readOutcome{o.length + n, n, err}
+			o.latest, o.err = reader.Read(into[o.length:])
+			o.length += o.latest
 		}
-		read <- o
 	}()
-	var o readOutcome
 	for waiting := true; waiting; {
 		select {
-		case o = <-read:
+		case <-o.done:
 			waiting = false
 		case <-p.ctx.Done():
-			p.abandon(reader, read)
+			p.abandon(reader, o)
 			waiting = false
 		case <-pause.C:
 			p.flush()

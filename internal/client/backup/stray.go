@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -27,13 +28,16 @@ const (
 type strayRead struct {
 	reader       io.Reader
 	source, name string
-	outcome      chan readOutcome
+	*filling
 }
 
-type readOutcome struct {
+// filling is a goroutine that reads a block of a stream. Its fields are its own until it is over.
+type filling struct {
 	length int // in all
 	latest int // from the last Read
 	err    error
+	over   atomic.Bool
+	done   chan struct{} // closed after that; only for its own backup
 }
 
 // strays belongs to the process, since the next try may use another Client.
@@ -43,16 +47,16 @@ var strays struct {
 }
 
 // abandon ends a failed job's use of its stream, which is being read.
-func (j *Job) abandon(reader io.Reader, outcome chan readOutcome) {
+func (j *Job) abandon(reader io.Reader, f *filling) {
 	if oneWay(reader) {
 		return
 	}
 	select {
-	case <-outcome:
+	case <-f.done:
 	case <-time.After(strayPatience):
 		strays.Lock()
 		defer strays.Unlock()
-		strays.reads = append(strays.reads[max(0, len(strays.reads)+1-maxStrays):], strayRead{reader, j.Source, j.StreamName, outcome})
+		strays.reads = append(strays.reads[max(0, len(strays.reads)+1-maxStrays):], strayRead{reader, j.Source, j.StreamName, f})
 	}
 }
 
@@ -77,13 +81,7 @@ func (j *Job) checkStrays(reader io.Reader) (err error) {
 		if !same && (s.source != j.Source || s.name != j.StreamName || oneWay(reader)) {
 			return false
 		}
-		spoils := same
-		select {
-		case o := <-s.outcome:
-			over, spoils = true, o.latest > 0
-		default:
-		}
-		if spoils {
+		if over = s.over.Load(); over && s.latest > 0 || !over && same {
 			err = vault.Errorf(vault.Failed, "no backup was made: a Read of %s went on after an earlier backup had failed, "+
 				"and may have taken some of its bytes: open or rewind the stream, and try again", j.StreamName)
 		}

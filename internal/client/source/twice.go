@@ -13,11 +13,12 @@ type readTwice struct {
 	seed maphash.Seed
 
 	mu    sync.Mutex
-	reads []reading
+	reads []stretch
 	holes []hole
 }
 
-type reading struct {
+// stretch is what one read has brought.
+type stretch struct {
 	offset int64
 	length int
 	sum    uint64
@@ -32,7 +33,7 @@ func (f *readTwice) ReadAt(into []byte, offset int64) (int, error) {
 		sum := maphash.Bytes(f.seed, into[:n])
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.reads = append(f.reads, reading{offset, n, sum})
+		f.reads = append(f.reads, stretch{offset, n, sum})
 	}
 	return n, err
 }
