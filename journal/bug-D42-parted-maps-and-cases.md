@@ -6,7 +6,7 @@ Fixed. Maps and cases whose histories have parted are merged wherever they meet,
 
 - A hold on a source was acknowledged meanwhile. West returned with a map of the same version, which had changed a quota. Neither site then listed the hold, and `erase` succeeded.
 - If the returning map had a higher version, only the site that kept running listed the hold.
-- A case that only the returning disks had stayed unknown at the running site until that started again.
+- A case or a credential that only the returning disks had stayed unknown at the running site until that started again.
 - So did the entries of its own audit trail that came back in the twin's copy. None of its later entries could then be copied.
 
 **Cause.** Maps were compared by version, and versions are used again after a log has gone back. One of two maps was then chosen, and [P18](bug-P18-stray-map-passed-for-current.md)'s fix forced it on every cell.
@@ -25,14 +25,14 @@ If neither has, `settings.merge` makes a third. It is a pure function, and every
 
 A `hold --source` that is told that its hold stands already counts as a change to the holds, or a returning release would lift it.
 A reference that was opened in both histories is one case with the paths and sources of both, and a closing ends only the openings that it has searched for.
-Whenever cell 0's leader reads its twin's summaries it also reads its cases, and logs those that would change its own.
+Whenever cell 0's leader reads its twin's summaries it also reads its cases and credentials, and logs those that would change its own.
 Every leader also asks for [its site's seal](bug-A17-rewritten-trail-adopted.md) on the twin's copy of its trail, and ends the cell's life if it lacks that entry. If both histories had written entries, the next life records `trail-forked`.
 
 **Tests.** In `olddisks`: `TestR16_AReturningMapLiftsNoAcknowledgedHold` and those after it, and the seeded `TestR16_PartedHistoriesMeetWithAllThatEitherAdded`, which varies the changes, the cells, the site, and which nodes return in what order.
 `settings/merge_test.go` lets four logs change, go back and meet, for 2,000 seeds.
 
 **Cost.** About 15 bytes of the map for each life that changes it, up to 1,024, and 20 for each policy and quota. Calls that compare maps carry the first. The commands about maps and cases have a new version.
-Cell 0's leader reads the twin's cases every two minutes. A repeated hold logs a map.
+Cell 0's leader reads the twin's cases and credentials every two minutes. A repeated hold logs a map.
 
 **Limits.** Two histories that both added nodes have given the same IDs to different ones, so only one's stay. A map from before this fix has no lineage, and is ordered by its version among its like.
 

@@ -19,4 +19,4 @@ No deposit names that one, and disks that return with it are merged.
 
 **Cost.** One call at each start of that cell. Each change that a client makes to the map is logged twice at each site, which takes two more crossings of the link. Both sites keep the entries of a void change for good.
 
-**Limit.** If both sites lose the change and its deposit, nothing can void it. It is then merged like any other.
+**Limit.** If both sites lose the change and its deposit, nothing can void it. It then returns with its disks, as an acknowledged change does that both sites have lost.

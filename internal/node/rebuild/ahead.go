@@ -53,7 +53,7 @@ func (s *Service) watchTwin(ctx context.Context, _ uint64) {
 		}
 		began := time.Now()
 		missed, err := s.findMissed(ctx)
-		if err == nil && errors.Join(s.takeUpCases(ctx), s.actOn(ctx, missed)) == nil {
+		if err == nil && errors.Join(s.takeUpRegistries(ctx), s.actOn(ctx, missed)) == nil {
 			searched, due = now, time.Now().Add(max(searchEvery, searchRest*time.Since(began)))
 		}
 	}

@@ -112,17 +112,21 @@ func TestR18_ALostReleaseIsVoidBeforeItsSiteServes(t *testing.T) {
 
 // partHistories has both sites go back to images of whole machines and serve. Then west gets its own disks again.
 func partHistories(s *nodetest.Steered, before, meanwhile func()) {
-	west, old := s.Site(1), s.CopyDisks(s.Machines)
+	partHistoriesAt(s, s.Site(1), before, meanwhile)
+}
+
+func partHistoriesAt(s *nodetest.Steered, returning []*nodetest.Machine, before, meanwhile func()) {
+	old := s.CopyDisks(s.Machines)
 	before()
 	time.Sleep(10 * time.Second)
-	own := s.CopyDisks(west)
+	own := s.CopyDisks(returning)
 	s.PutBack(s.Machines, old)
 	s.Boot(s.Machines)
 	s.Healthy()
 	meanwhile()
-	s.PutBack(west, own)
-	s.Boot(west)
-	time.Sleep(3 * time.Minute) // east's leader reads its twin's records every two
+	s.PutBack(returning, own)
+	s.Boot(returning)
+	time.Sleep(3 * time.Minute) // the other site's leader reads its twin's records every two
 	s.Healthy()
 }
 
@@ -267,4 +271,42 @@ func TestR16_ARunningSiteTakesUpTheEntriesOfItsTrailThatReturnWithTheTwin(t *tes
 			require.NoError(t, err, "the fork is on record, and the copies agree")
 		})
 	}
+}
+
+// East returns, so that nothing in west's own trail makes that start again.
+func TestR16_TheRunningSecondSiteLearnsOfAReturningCredentialAndCase(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		partHistoriesAt(s, s.Site(0), func() {
+			_, err := s.Client("").Issue(t.Context(), []client.Grant{{Name: "reader", Roles: client.RoleRestore}})
+			require.NoError(t, err)
+			_, err = openCase(s, s.Client(""), "chart")
+			require.NoError(t, err)
+		}, func() {})
+		require.Equal(t, []string{"case DSR has chart"}, shownAtBoth(s))
+		listed, err := s.Client("west").Credentials(t.Context(), "reader")
+		require.NoError(t, err)
+		require.Len(t, listed, 1)
+	})
+}
+
+func TestR17_APolicyThatWasLengthenedOutlivesAReturningShorterOne(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		partHistories(s, func() {
+			s.SetPolicy(time.Hour, 0)
+			s.SetPolicy(time.Minute, 0)
+		}, func() {
+			s.SetPolicy(1000*time.Hour, 0)
+		})
+		set, err := s.Client("").Policies(t.Context())
+		require.NoError(t, err)
+		var kept []time.Duration
+		for _, rules := range set.InForce() {
+			kept = append(kept, time.Duration(rules.Within))
+		}
+		require.ElementsMatch(t, []time.Duration{time.Minute, 1000 * time.Hour}, kept)
+		for _, p := range set.Policies {
+			set, err = s.Client("").SetPolicy(t.Context(), set, p.Name, nil)
+			require.NoError(t, err, "remove %s", p.Name)
+		}
+	})
 }

@@ -6,16 +6,20 @@ import (
 
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cases"
+	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
-// takeUpCases merges in what the twin has of cases, and of void changes, and this cell lacks. Unlike backups, they need no new life.
-func (s *Service) takeUpCases(ctx context.Context) error {
+// takeUpRegistries merges in the cases, credentials and void changes that only the twin has. Unlike backups, they need no new life.
+func (s *Service) takeUpRegistries(ctx context.Context) error {
 	if s.Peers.Self().Cell != 0 {
 		return nil
 	}
+	if err := s.RecallCredentials(ctx); err != nil {
+		return err
+	}
 	from := &twinReader{at: s.twin(), calls: &quorumCalls}
-	for machine, apply := range map[rsm.Machine]rsm.Apply{rsm.Escrow: escrow.Apply, rsm.Cases: cases.Apply} {
+	for machine, apply := range map[rsm.Machine]rsm.Apply{rsm.Escrow: escrow.Apply, rsm.Cases: cases.Apply, rsm.Enrol: enrol.Apply} {
 		if err := from.readRegistry(ctx, machine, func(commands [][]byte) error {
 			for _, command := range commands {
 				if !view(s, func(r rsm.Reader) bool { return s.wouldChange(r, apply, command) }) {
