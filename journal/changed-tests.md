@@ -60,7 +60,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | Checker | Change | Why it stands |
 | --- | --- | --- |
 | The simulation's `untidy` | After old disks, key shards may stay if neither site's log has heard of their upload. | Destroying such shards was [D5](bug-D5-old-data-destroys-keys.md). They open no backup. Any other leftover still fails, as does each in a run without old disks. |
-| The history check's model | A removal that is refused in the end may show at a twin that then loses its log. | The twin decides first, and no client had been told. It needs a loss during that very request, and no lock or hold. |
+| The history check's model | A removal that is refused in the end may show, as `unconfirmed`, at a twin that then loses its log. | The twin decides first, and no client had been told. It needs a loss during that very request, and no lock or hold. |
 | The simulation's `checkKept` | Old disks may lack a chunk that they had reclaimed, until their site is whole. | Cleanup did not take it after the return, and the site must have it back before it says that it is whole. |
 
 ## The last changes

@@ -43,13 +43,13 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 		}
 		return c, id, err
 	}
-	if newest.Copying && of.Stream == "" {
+	if (newest.Copying || newest.Unconfirmed) && of.Stream == "" {
 		a.ifUnavailable = func(ctx context.Context) { a.suggestEarlier(ctx, newest) }
 	}
 	return c, newest.ID, nil
 }
 
-// suggestEarlier follows a failure to read a backup that the site has yet to copy. "latest" never passes over one.
+// suggestEarlier follows a failure to read a backup that the site has yet to copy, or is removing. "latest" never passes over one.
 func (a *app) suggestEarlier(ctx context.Context, newest *client.Listing) {
 	var readable *client.Listing
 	for l, err := range a.client.List(ctx, newest.Source) {
@@ -60,8 +60,11 @@ func (a *app) suggestEarlier(ctx context.Context, newest *client.Listing) {
 			readable = l
 		}
 	}
-	if a.note("backup %s is saved at the other site, and this one has yet to copy it", newest.ID); readable != nil {
-		a.note("the newest that it has whole is %s, made %s", readable.ID, human.Time(readable.Created))
+	if newest.Copying {
+		a.note("backup %s is saved at the other site, and this one has yet to copy it", newest.ID)
+	}
+	if readable != nil {
+		a.note("the newest that this site has whole is %s, made %s", readable.ID, human.Time(readable.Created))
 	}
 }
 

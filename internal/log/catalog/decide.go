@@ -52,7 +52,7 @@ func (m *machine) decideChange(id vault.BackupID, c *Decide, decision *Decision)
 			return notHeld(id)
 		}
 		b.History = b.History.with(max(own.count, standingOf(theirs, false).count)+1, c.Name)
-		m.doubtChange(id, c.Intent, m.judge(b, c))
+		m.doubtChange(b, c.Intent, m.judge(b, c))
 	}
 	decision.History, decision.Refusal = b.History, b.LastRefusal
 	return nil

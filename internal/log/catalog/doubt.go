@@ -11,7 +11,7 @@ import (
 // the home withholds its undecided commit, the twin lists it as unconfirmed, the home lists it as committed, and tells the twin.
 // So all that is listed is in both logs, and what one site calls committed the other lists too.
 
-// What the twin has decided, and the home may not have heard.
+// What the twin has decided, and the home may not have heard. A removal's row follows its byte.
 var (
 	commitInDoubt  = []byte{'c'}
 	removalInDoubt = []byte{'r'}
@@ -67,17 +67,21 @@ func (m *machine) doubt(id vault.BackupID, kind []byte) {
 }
 
 func (m *machine) endDoubt(id vault.BackupID) {
-	if InDoubt(m, id) {
+	doubt := doubtOf(m, id)
+	if row := leavingRow(doubt); row != nil {
+		m.Delete(row.leavingKey())
+	}
+	if doubt != nil {
 		m.Delete(m.key(doubtTable).id(id))
 	}
 }
 
 // doubtChange follows the twin's decision on a change, which shows that the home has settled all before it.
-func (m *machine) doubtChange(id vault.BackupID, in *Intent, refusal *Refusal) {
-	if m.endDoubt(id); refusal != nil || !in.Action.removes() {
+func (m *machine) doubtChange(b *Backup, in *Intent, refusal *Refusal) {
+	if m.endDoubt(b.ID()); refusal != nil || !in.Action.removes() {
 		return
 	}
-	if m.doubt(id, removalInDoubt); in.Copy != nil {
+	if m.doubtRemoval(b, in); in.Copy != nil {
 		m.doubt(vault.BackupID(in.Replacement), commitInDoubt)
 	}
 }

@@ -22,6 +22,7 @@ const (
 	groupTable      table = 'f'
 	cutOffTable     table = 'z'
 	doubtTable      table = 'D'
+	leavingTable    table = 'R'
 	heldBackTable   table = 'H'
 	lossTable       table = 'g'
 	headTable       table = 'h'
@@ -58,6 +59,8 @@ const (
 	prefixSize = 2
 	idSize     = len(vault.BackupID{})
 	usualKey   = 64
+
+	positionSize = 8 + idSize
 )
 
 // present is the value of a key that needs none.

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"context"
 	"encoding/json"
 	"math/rand/v2"
 	"sync"
@@ -140,13 +141,47 @@ func TestR5_TheLeaderCancelsAnErasureThatTheTwinNeverSaw(t *testing.T) {
 	})
 }
 
+// laggingLog shows an old state until its first barrier.
+type laggingLog struct {
+	rsm.Log
+	old rsm.Reader
+}
+
+func (l *laggingLog) View(read func(rsm.Reader)) {
+	if l.old == nil {
+		l.Log.View(read)
+	} else {
+		read(l.old)
+	}
+}
+
+func (l *laggingLog) Barrier(ctx context.Context) error {
+	l.old = nil
+	return l.Log.Barrier(ctx)
+}
+
+func TestR6_ANodeThatLagsPassesOnNoRemovalThatIsInDoubt(t *testing.T) {
+	simulate(t, func(r *rig) {
+		id, log := r.backup(east, laptop()), r.at(west).config.Log
+		require.NoError(r, log.Barrier(r.Context()))
+		old, release := log.Snapshot()
+		defer release()
+		r.cutAfter(relayCall.Name)
+		require.Equal(r, vault.Unknown, r.send(east, catalog.Action_ERASE, newRequest(id, 0)))
+		_, byLeader := r.at(west).Lease(r.Context(), id, 1, false)
+		require.Equal(r, vault.NotFound, vault.KindOf(byLeader))
+		lagging := &Service{site: west, config: Config{Log: &laggingLog{log, old}}}
+		require.Equal(r, vault.Unavailable, vault.KindOf(lagging.UnlessInDoubt(r.Context(), id[:], byLeader)))
+	})
+}
+
 func TestR15_ARepeatedErasureThatTookEffectSucceedsWithItsReceipt(t *testing.T) {
 	simulate(t, func(r *rig) {
 		id := r.backup(east, laptop())
 		request := newRequest(id, 0)
 		r.cutAfter(relayCall.Name)
 		require.Equal(r, vault.Unknown, r.send(east, catalog.Action_ERASE, request))
-		require.Equal(r, [...]string{"unconfirmed", "absent"}, r.states(id))
+		require.Equal(r, [...]string{"unconfirmed", "unconfirmed"}, r.states(id))
 		r.net.Cut.Store(false)
 		time.Sleep(time.Minute)
 		require.Equal(r, absent, r.states(id))

@@ -97,9 +97,18 @@ func (s *Service) Lister(r rsm.Reader) func(*catalog.Backup) *api.Backup {
 }
 
 // UnlessInDoubt lets "no such backup" stand only if the removal can no longer be undone by the loss of this site.
-func (s *Service) UnlessInDoubt(rawID []byte, err error) error {
+func (s *Service) UnlessInDoubt(ctx context.Context, rawID []byte, err error) error {
 	id, malformed := vault.ID16[vault.BackupID](rawID)
-	if malformed == nil && vault.KindOf(err) == vault.NotFound && view(s, func(r rsm.Reader) bool { return catalog.InDoubt(r, id) }) {
+	if malformed != nil || vault.KindOf(err) != vault.NotFound || id.Home() == s.site {
+		return err
+	}
+	// The leader may have told of a removal that this node has yet to apply.
+	if view(s, func(r rsm.Reader) bool { return catalog.GetBackup(r, id) != nil }) {
+		if err := s.config.Log.Barrier(ctx); err != nil {
+			return vault.NoEffect(err)
+		}
+	}
+	if view(s, func(r rsm.Reader) bool { return catalog.InDoubt(r, id) }) {
 		return vault.Errorf(vault.Unavailable, "this site has removed backup %s, and has yet to hear that the other has", id)
 	}
 	return err

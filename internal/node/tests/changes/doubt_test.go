@@ -6,10 +6,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -142,6 +144,8 @@ func redactAcrossACut(s *nodetest.Steered, crossing, lost int, meanwhile func())
 	if crossing > beforeTheDecision {
 		require.True(s.T, listed[1][0].Unconfirmed)
 		require.ErrorIs(s.T, s.ReadAt("west", saved.ID), client.Unavailable)
+		_, err = s.Client("west").Describe(s.T.Context(), saved.ID)
+		require.NoError(s.T, err)
 	}
 	meanwhile()
 	all := mendAfterLosing(s, lost)
@@ -206,17 +210,80 @@ func TestKnownBug_L11_TheTwinThatListedAnUnconfirmedCopyLosesItsDisksAndTheHomeR
 	})
 }
 
-func TestKnownBug_L32_TheTwinThatOmittedABackupLosesItsDisks(t *testing.T) {
+// newestAt asks a site for a backup of "ward".
+func newestAt(s *nodetest.Steered, site string, options client.NewestOptions) client.BackupID {
+	options.Source = "ward"
+	newest, err := s.Client(site).Newest(s.T.Context(), options)
+	require.NoError(s.T, err)
+	return newest.ID
+}
+
+func saveDump(s *nodetest.Steered, source, name string) client.BackupID {
+	saved, err := s.Client("east").Backup(s.T.Context(), client.Stream(name, strings.NewReader("rows")), client.BackupOptions{Source: source})
+	require.NoError(s.T, err)
+	return saved.ID
+}
+
+func eraseAcrossACut(s *nodetest.Steered, crossing int, id client.BackupID) [2][]*client.Listing {
+	return cutAt(s, crossing, func(ctx context.Context, c *client.Client) error {
+		_, err := c.Erase(ctx, id)
+		return err
+	})
+}
+
+func idsOf(rows []*client.Listing) (ids []client.BackupID) {
+	for _, row := range rows {
+		ids = append(ids, row.ID)
+	}
+	return ids
+}
+
+func TestR6_ABackupThatHasLeftAListingStaysGone(t *testing.T) {
+	atEachCrossing(t, func(s *nodetest.Steered, crossing, lost int) {
+		all := []client.BackupID{saveDump(s, "ward", "dump"), saveDump(s, "ward", "log"), saveDump(s, "ward", "dump"), saveDump(s, "lab", "dump")}
+		erased := all[2]
+		listed := eraseAcrossACut(s, crossing, erased)
+		require.Equal(s.T, all, idsOf(listed[1]))
+		require.Equal(s.T, crossing > beforeTheDecision, listed[1][2].Unconfirmed)
+		require.Equal(s.T, erased, newestAt(s, "west", client.NewestOptions{}))
+		require.Equal(s.T, erased, newestAt(s, "west", client.NewestOptions{At: time.Now()}))
+		require.Equal(s.T, all[1], newestAt(s, "west", client.NewestOptions{Stream: "log"}))
+		_, err := s.Client("west").Describe(s.T.Context(), erased)
+		require.NoError(s.T, err)
+		if crossing > beforeTheDecision {
+			require.ErrorIs(s.T, s.ReadAt("west", erased), client.Unavailable)
+			_, err = s.Client("west").Newest(s.T.Context(), client.NewestOptions{Source: "ward", Stream: "dump"})
+			require.ErrorIs(s.T, err, client.Unavailable)
+		}
+		kept := mendAfterLosing(s, lost)
+		require.Subset(s.T, idsOf(listed[0]), kept)
+		if crossing > beforeTheDecision && lost != 1 {
+			require.NotContains(s.T, kept, erased)
+			require.Equal(s.T, all[0], newestAt(s, "west", client.NewestOptions{Stream: "dump"}))
+		}
+	})
+}
+
+func TestR6_ATwinOnDisksFromTheMiddleOfAnErasureNeverListsItBesideItsHome(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		id := s.Save("east", "ward")
-		listed := cutAt(s, afterTheDecision, func(ctx context.Context, c *client.Client) error {
-			_, err := c.Erase(ctx, id)
-			return err
+		west, id := s.Site(1), s.Save("east", "ward")
+		eraseAcrossACut(s, afterTheDecision, id)
+		var midway []*disktest.Disk
+		s.Halt(west)
+		for _, m := range west {
+			midway = append(midway, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		s.Boot(west)
+		require.Empty(t, mendAfterLosing(s, -1))
+		s.PutBack(west, midway)
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "twin.settled" {
+				return vault.Errorf(vault.Unavailable, "lost")
+			}
+			return h.Send()
 		})
-		require.Len(t, listed[0], 1)
-		require.True(t, listed[0][0].Unconfirmed)
-		kept := mendAfterLosing(s, 1)
-		knowntest.Expect(t, len(listed[1]) > 0 || len(kept) == 0, "a backup that has left a site's listing stays gone")
+		s.BootAndSettle(west)
+		require.Empty(t, s.ListedAt(1))
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // A phase is a stage of a backup's life. The two sites cannot change at one instant, so
-// the twin alone lists a backup just before it is live, and the home alone just after (R6).
+// the twin alone lists a backup, as unconfirmed, just before it is live and just after it is gone (R6).
 type phase uint8
 
 const (
@@ -42,6 +42,8 @@ type state struct {
 	holds    [2]uint64
 	// shownAtHome means that the home has listed it while it was offered.
 	shownAtHome bool
+	// swapping means that the removal is a redaction, whose copy the twin lists in its place.
+	swapping bool
 	// undecided means that the twin lost a removal which the home had not heard of.
 	undecided bool
 	// refused means that such a removal was refused in the end, and so cannot be made again.
@@ -114,7 +116,7 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 		}
 	}
 	for _, loss := range l.losses {
-		if l.returnsAfter(loss) {
+		if l.undoneBy(loss) {
 			add(loss.Start, loss.End, func(s *state) bool {
 				if s.phase == removing {
 					s.phase, s.undecided, s.refused = live, s.undecided || !s.refused, false
@@ -125,14 +127,14 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 			for _, e := range l.events {
 				if e.removes() && !e.mayAct() && e.End <= until && e.Start < loss.End && loss.LostAt < e.End {
 					add(e.Start, e.Start, func(s *state) bool { s.asking++; return true })
-					perhaps(e.Start, func(s *state) bool { s.refused = true; return s.asking > 0 && s.phase == live && remove(s) })
+					perhaps(e.Start, func(s *state) bool { s.refused = true; return s.asking > 0 && s.phase == live && removal(e.Verb)(s) })
 					add(e.End, e.End, func(s *state) bool { s.asking--; return true })
 				}
 			}
 		}
 	}
 	if l.expires != never {
-		perhaps(l.expires, remove, advance(removing, gone))
+		perhaps(l.expires, removal(verbErase), advance(removing, gone))
 	}
 	return operations
 }
@@ -142,14 +144,13 @@ func (l *life) shows(e *Event) bool {
 		e.Verb == verbList && slices.ContainsFunc(e.Listed, func(b Listed) bool { return b.Bytes == l.backup.Bytes })
 }
 
-// returnsAfter reports whether the twin said that the backup was gone before its site lost a log, and
-// someone saw it later. That is allowed only if no client had been told that the removal was complete.
-func (l *life) returnsAfter(loss *Event) bool {
+// undoneBy reports whether the twin may have shown a removal in doubt before its site lost a log, and someone saw the backup later.
+func (l *life) undoneBy(loss *Event) bool {
 	return loss.Site != l.home &&
 		slices.ContainsFunc(l.events, func(e *Event) bool { return e.End > loss.Start && l.shows(e) }) &&
 		slices.ContainsFunc(l.events, func(e *Event) bool {
-			gone := e.Verb == verbList && !l.shows(e) || e.Verb == verbRestore && e.Answer == notFound
-			return gone && e.Site != l.home && e.Start > l.backup.End && e.Start < loss.End
+			committed := slices.ContainsFunc(e.Listed, func(row Listed) bool { return row.Bytes == l.backup.Bytes && !row.Unconfirmed })
+			return e.Verb == verbList && !committed && e.Site != l.home && e.End > l.backup.Start && e.Start < loss.End
 		})
 }
 
@@ -165,6 +166,16 @@ func advance(from, to phase) step {
 func remove(s *state) bool {
 	s.now = max(s.now, s.lockEnds)
 	return s.holds == [2]uint64{} && advance(live, removing)(s)
+}
+
+// removal is remove for an erasure, an expiry or a redaction.
+func removal(verb string) step {
+	return func(s *state) bool {
+		if s.phase == live {
+			s.swapping = verb == verbRedact
+		}
+		return remove(s)
+	}
 }
 
 // change returns what a request does if it is done.
@@ -190,7 +201,7 @@ func (l *life) change(e *Event) []step {
 		if l.backup.Held {
 			return []step{func(*state) bool { return false }}
 		}
-		return []step{remove, advance(removing, gone)}
+		return []step{removal(e.Verb), advance(removing, gone)}
 	case verbLock:
 		return []step{func(s *state) bool {
 			// Only a wrong clock, which gives it a later date, lets a shorter lock pass.
@@ -236,16 +247,15 @@ func (l *life) missing(e *Event, s *state) bool {
 	if s.phase == offered {
 		return e.Site != otherSite(l.home) && (!s.shownAtHome || l.lostLogBy(e.End))
 	}
-	return s.phase != live && (s.phase != removing || e.Verb != verbRestore || !l.beganAfterRemoval(e))
+	if s.phase == removing {
+		return s.swapping && e.Verb == verbList && e.Site != l.home
+	}
+	return s.phase != live
 }
 
-// beganAfterRemoval says whether the twin had stopped listing the backup before a restore began. Only one
-// that was running may hear that it is gone before the home has settled that, and must then leave nothing behind.
-func (l *life) beganAfterRemoval(restore *Event) bool {
-	return slices.ContainsFunc(l.events, func(e *Event) bool {
-		return e.Verb == verbList && e.Site == otherSite(l.home) && !l.shows(e) && l.backup.Answer == done && l.backup.End < e.Start && e.End < restore.Start &&
-			!slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.Site != l.home && e.Start < loss.End && loss.Start < restore.End })
-	})
+// leaving says whether the twin may have removed the backup, and not know that the home has.
+func (l *life) leaving(e *Event, s *state) bool {
+	return e.Site != l.home && !s.swapping && (s.phase == removing || s.phase == gone && e.Start < l.erased())
 }
 
 // lostLogBy says whether its cell lost a log between the backup's start and a time.
@@ -307,7 +317,7 @@ func (l *life) listing(e *Event) step {
 	return func(s *state) bool {
 		if row.Unconfirmed {
 			s.shownAtHome = s.shownAtHome || s.phase == offered && e.Site == l.home && !row.Alone
-			return l.mayBeOneSided(e, s)
+			return l.mayBeOneSided(e, s) || l.leaving(e, s)
 		}
 		if policyLock {
 			s.lockEnds = max(s.lockEnds, l.backup.Start+sevenYears)
