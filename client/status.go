@@ -50,7 +50,16 @@ func (c *Client) statusRoutes() (sites []wire.Caller) {
 		if last > 0 {
 			cells = append(cells, c.cluster.Cell(s, 0).With(statusRetry))
 		}
-		sites = append(sites, wire.Failover(cells...))
+		sites = append(sites, statusDoor{wire.Failover(cells...), c.cluster, s})
 	}
 	return sites
 }
+
+// statusDoor is a health.Door.
+type statusDoor struct {
+	wire.Caller
+	cluster *remote.Cluster
+	site    vault.Site
+}
+
+func (d statusDoor) Node(name string) wire.Caller { return d.cluster.NodeNamed(d.site, name) }

@@ -64,6 +64,16 @@ func (c *Cluster) Anywhere(cell vault.CellID) Route {
 // Cell returns a route to a cell at one site.
 func (c *Cluster) Cell(s vault.Site, cell vault.CellID) Route { return c.Anywhere(cell).At(s) }
 
+// NodeNamed returns a way to one node of a site, or nil if the map has none of that name.
+func (c *Cluster) NodeNamed(s vault.Site, name string) wire.Caller {
+	for _, node := range c.Map().Nodes {
+		if node.Name == name && node.SiteID() == s {
+			return c.pool.At(node.Address, node.NodeID())
+		}
+	}
+	return nil
+}
+
 func (c *Cluster) rank(sites []vault.Site) []vault.Site {
 	if len(sites) == vault.Sites && c.health.Last(sites[0], site.Failed).After(c.health.Last(sites[1], site.Failed)) {
 		return []vault.Site{sites[1], sites[0]}

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/health"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -63,10 +64,27 @@ func New(config Config) (*Service, error) {
 	askCell.Handle(config.Server, func(ctx context.Context, _ *vault.Identity, r *api.StatusRequest) (*api.CellStatus, error) {
 		return s.cell(ctx, r), nil
 	})
-	api.Status.Handle(config.Server, func(ctx context.Context, _ *vault.Identity, r *api.StatusRequest) (*api.StatusReply, error) {
-		return s.Cluster(ctx, r), nil
-	})
+	api.Status.Handle(config.Server, s.serveCluster)
 	return s, nil
+}
+
+// serveCluster has a node that is cut off from its cell ask the twin too, and one that is cut off from the twin its cellmates.
+// Those ask nobody in turn.
+func (s *Service) serveCluster(ctx context.Context, from *vault.Identity, request *api.StatusRequest) (*api.StatusReply, error) {
+	reply, peers := s.Cluster(ctx, request), s.config.Peers
+	var others []wire.Caller
+	switch self, cells := peers.Self(), reply.Sites[peers.Self().Site].Cells; {
+	case from.Has(vault.RoleNode):
+	case int(self.Cell) < len(cells) && cells[self.Cell].Split():
+		others = append(others, site.Twin(peers))
+	case s.config.Stranded():
+		for _, member := range peers.Members() {
+			others = append(others, peers.Node(member.NodeID()))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	return health.Widen(ctx, request, reply, others...), nil
 }
 
 // Node returns this node's own report.

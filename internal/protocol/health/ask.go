@@ -18,43 +18,135 @@ const (
 	longestPause = 500 * time.Millisecond
 )
 
-// Ask gathers the cluster's health through the first of the callers, one for each
-// site that may be used. If that one cannot see most of every cell, it asks the next too.
+// maxFurther is how many nodes are asked for what a first answer could not see.
+const maxFurther = 16
+
+// Door is a way into a site that also leads to single nodes.
+type Door interface {
+	wire.Caller
+	// Node returns nil if the site has none of that name.
+	Node(name string) wire.Caller
+}
+
+// Ask gathers the cluster's health through the first of the callers, one for each site that may be used. If that one
+// cannot see most of every cell, it asks the next too, and then nodes that neither has heard, through each Door.
 func Ask(ctx context.Context, request *api.StatusRequest, sites ...wire.Caller) (*Cluster, error) {
-	var merged *api.StatusReply
-	var arrived time.Time
-	var failure error
+	var (
+		all      view
+		failure  error
+		answered []wire.Caller
+	)
 	for _, site := range sites {
-		reply, err := api.Status.Call(ctx, site, request)
-		if err == nil && len(reply.Sites) != vault.Sites {
-			err = errors.New("status: the answer does not describe two sites")
-		}
+		reply, err := askOne(ctx, request, site)
 		if vault.Transient(err) {
 			failure = vault.Rekind(vault.Unavailable, err)
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		for i, earlier := range merged.GetSites() {
-			if silent(earlier) {
-				continue
-			}
-			for id, cell := range earlier.Cells {
-				if cell.Age(arrived); cell.Split() && id < len(reply.Sites[i].Cells) && reply.Sites[i].Cells[id].HasLeader() {
-					earlier.Cells[id] = reply.Sites[i].Cells[id]
-				}
-			}
-			reply.Sites[i] = earlier
-		}
-		merged, arrived = reply, time.Now()
-		if !slices.ContainsFunc(merged.Sites, partlySeen) {
+		if answered = append(answered, site); all.add(reply) {
 			break
 		}
 	}
-	if merged == nil {
+	if all.StatusReply == nil {
 		return nil, failure
 	}
-	return Judge(merged, arrived), nil
+	all.widen(ctx, request, unheard(all.StatusReply, answered))
+	return Judge(all.StatusReply, all.arrived), nil
+}
+
+// Widen adds what other nodes see to a reply that has just been gathered.
+func Widen(ctx context.Context, request *api.StatusRequest, reply *api.StatusReply, others ...wire.Caller) *api.StatusReply {
+	all := view{reply, time.Now()}
+	all.widen(ctx, request, others)
+	for _, site := range all.Sites {
+		for _, cell := range site.Cells {
+			cell.Age(all.arrived)
+		}
+	}
+	return all.StatusReply
+}
+
+func askOne(ctx context.Context, request *api.StatusRequest, node wire.Caller) (*api.StatusReply, error) {
+	reply, err := api.Status.Call(ctx, node, request)
+	if err == nil && len(reply.Sites) != vault.Sites {
+		return nil, errors.New("status: the answer does not describe two sites")
+	}
+	return reply, err
+}
+
+// view is the best of several replies. Its clocks are of the moment when the last arrived.
+type view struct {
+	*api.StatusReply
+	arrived time.Time
+}
+
+// add reports whether most of every cell has now been seen.
+func (v *view) add(reply *api.StatusReply) (whole bool) {
+	for i, earlier := range v.GetSites() {
+		if silent(earlier) {
+			continue
+		}
+		for id, cell := range earlier.Cells {
+			if cell.Age(v.arrived); cell.Split() && id < len(reply.Sites[i].Cells) && reply.Sites[i].Cells[id].HasLeader() {
+				earlier.Cells[id] = reply.Sites[i].Cells[id]
+			}
+		}
+		reply.Sites[i] = earlier
+	}
+	*v = view{reply, time.Now()}
+	return !slices.ContainsFunc(v.Sites, partlySeen)
+}
+
+// widen asks the nodes all at once, since most may be down.
+func (v *view) widen(ctx context.Context, request *api.StatusRequest, nodes []wire.Caller) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan *api.StatusReply, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			reply, _ := askOne(ctx, request, node) // one that is down gives nil
+			replies <- reply
+		}()
+	}
+	for range nodes {
+		if reply := <-replies; reply != nil && v.add(reply) {
+			return
+		}
+	}
+}
+
+// unheard returns silent members of the cells that may work on without those that answered, from each such cell in turn.
+func unheard(reply *api.StatusReply, sites []wire.Caller) (nodes []wire.Caller) {
+	var byCell [][]wire.Caller
+	for _, site := range reply.Sites {
+		for _, cell := range site.Cells {
+			if cell.Split() {
+				byCell = append(byCell, silentMembers(cell, sites))
+			}
+		}
+	}
+	for rank := range maxFurther {
+		for _, members := range byCell {
+			if rank < len(members) {
+				nodes = append(nodes, members[rank])
+			}
+		}
+	}
+	return nodes[:min(len(nodes), maxFurther)]
+}
+
+func silentMembers(cell *api.CellStatus, sites []wire.Caller) (nodes []wire.Caller) {
+	for _, member := range cell.Nodes {
+		for _, site := range sites {
+			if door, ok := site.(Door); ok && member.Report == nil {
+				if node := door.Node(member.Name); node != nil {
+					nodes = append(nodes, node)
+				}
+			}
+		}
+	}
+	return nodes
 }
 
 func partlySeen(site *api.SiteStatus) bool {

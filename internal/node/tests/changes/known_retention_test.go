@@ -3,7 +3,6 @@
 package changes_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -36,18 +35,4 @@ func TestKnownBug_T3_ALockThatAPolicyOwesIsNotShown(t *testing.T) {
 		require.ErrorIs(t, err, client.Locked)
 	})
 	knowntest.Expect(t, shown, "a search calls a backup due only if it can be erased")
-}
-
-func TestKnownBug_T13_StatusAtOneSiteGivesACutOffNodesView(t *testing.T) {
-	var writable bool
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		lonely, network := s.Site(0)[0], &nodetest.NarrowNetwork{Network: &s.Network}
-		network.Only.Store(&lonely.Config.Self().Address)
-		nodetest.Split([]*nodetest.Machine{lonely}, slices.Clone(s.Site(0)[1:]))
-		time.Sleep(nodetest.SettleTime)
-		s.Save("east", "db")
-		status, err := s.ClientOn("east", network).Status(t.Context())
-		writable = err != nil || status.Writable
-	})
-	knowntest.Expect(t, writable, "status does not say that backups are refused while they work")
 }

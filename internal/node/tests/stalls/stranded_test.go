@@ -79,6 +79,42 @@ func TestStatusSaysThatBackupsWorkThoughItAsksANodeThatIsCutOff(t *testing.T) {
 	}
 }
 
+// requireOnlyOneDown asks east alone, by a client that reaches only one node until it has called that.
+func requireOnlyOneDown(s *nodetest.Steered, first *nodetest.Machine, thenAll bool) {
+	network := &nodetest.NarrowNetwork{Network: &s.Network}
+	network.Only.Store(&first.Config.Self().Address)
+	s.Steer(func(h *nodetest.HeldCall) error {
+		if thenAll && h.From == first && h.Method == "status.cell" {
+			network.Only.Store(nil)
+		}
+		return h.Send()
+	})
+	status, err := s.ClientOn("east", network).Status(s.T.Context())
+	require.NoError(s.T, err)
+	require.True(s.T, status.Writable, "%v", status.Problems)
+	require.GreaterOrEqual(s.T, status.Sites[0].NodesUp+status.Sites[1].NodesUp, len(s.Machines)-1)
+}
+
+func TestStatusAtOneSiteIsNotTheViewOfANodeThatIsCutOff(t *testing.T) {
+	for _, from := range []string{"its cell", "the twin", "both"} {
+		t.Run("from "+from, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
+				lonely := s.Site(0)[:1]
+				if from != "the twin" {
+					nodetest.Split(lonely, s.Site(0)[1:])
+				}
+				if from != "its cell" {
+					nodetest.Split(lonely, s.Site(1))
+				}
+				time.Sleep(nodetest.SettleTime)
+				s.Save("east", "db")
+				requireOnlyOneDown(s, lonely[0], from == "both")
+			})
+		})
+	}
+}
+
 func TestALeaderStaysWhileItsWholeSiteIsCutOff(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		leader := eastsLeader(s)
