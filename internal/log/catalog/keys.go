@@ -22,7 +22,7 @@ const (
 	groupTable      table = 'f'
 	cutOffTable     table = 'z'
 	doubtTable      table = 'D'
-	leavingTable    table = 'R'
+	leavingTable    table = 'V'
 	heldBackTable   table = 'H'
 	lossTable       table = 'g'
 	headTable       table = 'h'
