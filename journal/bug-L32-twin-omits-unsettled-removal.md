@@ -11,10 +11,12 @@ Even that had a gap: a node that lagged passed on its leader's "no such backup",
 **Fix.** The doubt holds the backup's row, without its key or manifest (`catalog/leaving.go`). Listings and `latest` show it, and a search for a stream that may be that one exits 5.
 A twin on old disks drops the row as it compares itself. A node that still has the backup catches up before it passes on a "no such backup".
 
+The first version of the fix let a case close while the twin still listed a backup that had its file, which the history check caught on real nodes. A closing now tells the twin of all removals that its homes have settled, and so does `gc --wait`.
+
 A redaction's original is found only by its ID, since the copy has its place in listings. It can still return, as L11 says.
 
 **Tests.** `TestR6_ABackupThatHasLeftAListingStaysGone` cuts the link at each crossing, and empties neither site, the home or the twin.
-`TestR6_ATwinOnDisksFromTheMiddleOfAnErasureNeverListsItBesideItsHome` and `TestR6_ANodeThatLagsPassesOnNoRemovalThatIsInDoubt` show the rest.
+`TestR6_ATwinOnDisksFromTheMiddleOfAnErasureNeverListsItBesideItsHome`, `TestR6_NoBackupIsListedOnceItsCaseHasClosed` and `TestR6_ANodeThatLagsPassesOnNoRemovalThatIsInDoubt` show the rest.
 The history check no longer excuses a backup that the twin omits, or a running restore that exits 4, before the home has settled the removal.
 
 **Cost.** One more table in the catalog, with no new command. While a cut keeps the removal of a source's newest backup in doubt, `restore latest` at the twin alone exits 5, and names the backup before.

@@ -83,6 +83,16 @@ func (m *machine) noteErasedRefsLacking() {
 // LacksErasedRefs reports whether Removals leaves out some erased backup, which may have reached any slot.
 func LacksErasedRefs(r rsm.Reader) bool { return r.Get(unknownBackupKey()) != nil }
 
+// Unfinished returns the removals that this home has settled, and has yet to finish at both sites.
+func Unfinished(r rsm.Reader) (ids []vault.BackupID) {
+	for _, o := range Intents(r, math.MaxInt) {
+		if o.Intent.Decided {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
+}
+
 // UnfinishedErasures returns the erasures of a source's backups that this home has yet to finish, decided or not.
 func UnfinishedErasures(r rsm.Reader, source string) (ids [][]byte) {
 	for _, o := range Intents(r, math.MaxInt) {

@@ -218,6 +218,9 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 	share.Links = without(share.Links, search.Links)
 	if share.After, share.Passed = page.Next, len(page.Next) == 0; share.Passed {
 		share.Due += s.heldBack(search.Sources)
+		if request.Close && share.holders() == 0 { // the twin may still list a backup that this search found gone
+			return share, s.Twin.ConfirmRemovals(ctx)
+		}
 	}
 	return share, nil
 }

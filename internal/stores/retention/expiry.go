@@ -22,6 +22,8 @@ const (
 
 // ExpireDue expires the backups of this home whose retention has ended (R13), or that no policy keeps (R17).
 func (s *Service) ExpireDue(ctx context.Context) error {
+	// The leader's own task may have expired some just now. A twin that is away hears of those later.
+	defer func() { _ = s.config.Catalog.ConfirmRemovals(ctx) }()
 	return vault.NoEffect(pace.Retry(ctx, site.ElectionPatience, func() error {
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return err

@@ -35,6 +35,8 @@ type Catalog interface {
 	UnloggedRunTime() time.Duration
 	// Drive carries out an intent that no client asked for, and returns its refusal, if any.
 	Drive(ctx context.Context, id vault.BackupID, in *catalog.Intent) (*catalog.Refusal, error)
+	// ConfirmRemovals returns once the twin lists none of the backups that this home has removed.
+	ConfirmRemovals(ctx context.Context) error
 	CheckLock(span *api.Span) (time.Duration, error)
 }
 

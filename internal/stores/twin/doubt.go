@@ -41,6 +41,19 @@ func (s *Service) Confirm(ctx context.Context, ids ...vault.BackupID) error {
 	})
 }
 
+// ConfirmRemovals returns once the twin lists none of the backups that this home has removed.
+func (s *Service) ConfirmRemovals(ctx context.Context) error {
+	state, release := s.config.Log.Snapshot()
+	unfinished := catalog.Unfinished(state)
+	release()
+	for some := range slices.Chunk(unfinished, doubtsPerCall) {
+		if err := s.Confirm(ctx, some...); err != nil {
+			return vault.NoEffect(err)
+		}
+	}
+	return nil
+}
+
 // serveSettled needs no barrier: a node that lags only says less.
 func (s *Service) serveSettled(_ context.Context, _ *vault.Identity, request *Subject) (*catalog.Settled, error) {
 	state, release := s.config.Log.Snapshot()

@@ -264,25 +264,51 @@ func TestR6_ABackupThatHasLeftAListingStaysGone(t *testing.T) {
 	})
 }
 
-func TestR6_ATwinOnDisksFromTheMiddleOfAnErasureNeverListsItBesideItsHome(t *testing.T) {
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		west, id := s.Site(1), s.Save("east", "ward")
-		eraseAcrossACut(s, afterTheDecision, id)
-		var midway []*disktest.Disk
-		s.Halt(west)
-		for _, m := range west {
-			midway = append(midway, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+// losing loses all calls of some methods.
+func losing(methods ...string) func(*nodetest.HeldCall) error {
+	return func(h *nodetest.HeldCall) error {
+		if slices.Contains(methods, h.Method) {
+			return vault.Errorf(vault.Unavailable, "lost")
 		}
-		s.Boot(west)
-		require.Empty(t, mendAfterLosing(s, -1))
-		s.PutBack(west, midway)
-		s.Steer(func(h *nodetest.HeldCall) error {
-			if h.Method == "twin.settled" {
-				return vault.Errorf(vault.Unavailable, "lost")
-			}
-			return h.Send()
+		return h.Send()
+	}
+}
+
+func TestR6_ATwinOnDisksFromTheMiddleOfAnErasureNeverListsItBesideItsHome(t *testing.T) {
+	for name, lost := range map[string][]string{"finished": nil, "only settled": {"twin.shred"}} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				west, id := s.Site(1), s.Save("east", "ward")
+				eraseAcrossACut(s, afterTheDecision, id)
+				var midway []*disktest.Disk
+				s.Halt(west)
+				for _, m := range west {
+					midway = append(midway, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+				}
+				s.Steer(losing(lost...))
+				nodetest.Join(s.Site(0), west)
+				s.BootAndSettle(west)
+				time.Sleep(time.Minute)
+				require.Empty(t, s.ListedAt(1))
+				s.PutBack(west, midway)
+				s.Steer(losing("twin.settled", "twin.shred"))
+				s.BootAndSettle(west)
+				require.Empty(t, s.ListedAt(1))
+			})
 		})
-		s.BootAndSettle(west)
+	}
+}
+
+func TestR6_NoBackupIsListedOnceItsCaseHasClosed(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin, id := t.Context(), s.Client(""), saveDump(s, "ward", "chart")
+		open, err := admin.OpenCase(ctx, "DSR", []string{"chart"}, []string{"*"}, time.Time{})
+		require.NoError(t, err)
+		s.Steer(losing("twin.settled", "twin.shred"))
+		_, err = admin.Erase(ctx, id)
+		require.ErrorIs(t, err, client.Unknown)
+		require.Len(t, s.ListedAt(1), 1)
+		require.NoError(t, admin.CloseCase(ctx, open))
 		require.Empty(t, s.ListedAt(1))
 	})
 }
