@@ -1,6 +1,6 @@
 # T3: A backup whose countdown still ran was shown as unlocked, and as due
 
-Partly fixed. The report, the dashboard and `case show` ask both sites about a lock, but do not show one that a policy has yet to set.
+Fixed. The report, the dashboard and `case show` ask both sites about a lock, and they and `list` show one that a policy owes.
 
 **How it showed.** After a site had been down for longer than a lock, `erase` exited 3, while the dashboard said "Locked backups 0" and `case show` called the backup `due`.
 
@@ -15,5 +15,16 @@ A case still turns from `retained` to `overdue` at the lock's date: a countdown 
 
 **Attacked.** On real nodes, with west down for longer than a lock, `erase`, `case show`, `report` and the pages in Chromium agreed. A site that had started alone gave no report: see T11.
 
-**What is left.** For about 30 seconds after a commit, a backup that `erase` would lock and refuse is shown as unlocked and due. No lock is broken. Searches and `backup.locks` would have to plan each source, which has not been tried.
-Test: `TestKnownBug_T3_ALockThatAPolicyOwesIsNotShown`.
+## A lock that a policy owes
+
+For about 30 seconds after a commit, a backup that `erase` would lock and refuse was shown as unlocked and due.
+
+**Fix.** A search plans the sources of its findings, and tells what an erasure would meet. A listing has both homes set what they owe before its first page, and the report and the dashboard go by listings.
+For one source the node plans first, and asks only if a lock is owed. For all, each leader plans the sources that have changed since its last pass.
+While the other site is away no lock can be set and nothing can be erased, and a listing shows what is logged.
+
+**Tests.** `TestR20_ASearchShowsALockThatAPolicyOwes` and `TestR20_AListingShowsAPolicysLockAtOnce`.
+
+**Cost.** Under a policy that locks, a listing of one source reads that source's backups once more, and one of all sources makes a call to each site. Just after such a policy takes effect, it waits until the locks are set.
+
+**What was rejected.** Showing the owed date in listings without setting it. A complete backup can take the lock from an incomplete one meanwhile, and a date that was shown would then go back.

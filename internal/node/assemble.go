@@ -200,16 +200,18 @@ func (n *node) openStorage() (err error) {
 }
 
 func (n *node) openCatalog() (err error) {
+	var keeper *retention.Service
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		Stranded: func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
+		LockOwed: func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },
 	}); err != nil {
 		return err
 	}
 	n.watchTheWayOut()
 	n.server.OnDenied(n.twin.AuditDenial)
-	keeper := retention.New(retention.Config{
+	keeper = retention.New(retention.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.Confirm, UpdateMap: n.settings.Update,
 	})
 	cleaner, err := cleanup.New(cleanup.Config{

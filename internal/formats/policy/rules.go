@@ -56,6 +56,13 @@ func (r *Rules) Covers(source string) bool { return Matches(r.GetSources(), sour
 // Locks reports whether the tier locks its backups.
 func (t *Tier) Locks() bool { return t.GetLockYears() != 0 || t.GetLockNanos() != 0 }
 
+func (r *Rules) locks() bool { return slices.ContainsFunc(r.GetTiers(), (*Tier).Locks) }
+
+// Locks reports whether a policy in force locks some backups of a source, or with no source of any.
+func (s *Set) Locks(source string) bool {
+	return slices.ContainsFunc(s.GetPolicies(), func(p *Policy) bool { return p.Rules.locks() && (source == "" || p.Rules.Covers(source)) })
+}
+
 // Summary describes the rules in one line.
 func (r *Rules) Summary(span func(years uint32, rest time.Duration) string) string {
 	if r == nil {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -34,20 +35,46 @@ func (o Order) Intent(dated *Intent) *Intent {
 	return in
 }
 
-// Orders returns what the policies want of a source's backups that is not so already, and whether any backup is unconfirmed (R17).
+// ReplanEvery is how often a source that has not changed is planned again: a hold may have gone.
+const ReplanEvery = time.Hour
+
+// Orders returns what the policies want of a source's backups that is not so already (R17). They are unsettled if that
+// may change within ReplanEvery, with no new backup: if one is unconfirmed, or may go and leave its lock to another.
 func Orders(r rsm.Reader, planner *policy.Planner, source string) (orders []Order, unsettled bool) {
-	var (
-		backups []*Backup
-		facts   []policy.Backup
-		now     = Now(r)
-	)
+	backups, facts := factsOf(r, source)
+	fates := planner.Plan(source, facts)
+	heirs, now := sync.OnceValue(func() []time.Duration { return planner.HeirsFor(source, facts) }), Now(r)
+	for i, b := range backups {
+		unsettled = unsettled || b.Unconfirmed || len(fates[i].Locks) > 0 && b.Lock.left(r, now) < ReplanEvery && heirs()[i] > 0
+	}
+	return ordersFor(backups, facts, fates), unsettled
+}
+
+// Foresee is Orders for rules that will act after a wait. It has the locks that will pass from one backup to another too.
+func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Duration) []Order {
+	backups, facts := factsOf(r, source)
+	held, now := len(GetSourceHolds(r).On(source)) > 0, Now(r)
+	for i, b := range backups {
+		if facts[i].Stays = max(b.Lock.left(r, now), b.Keep.left(r, now)); held || len(b.Holds) > 0 {
+			facts[i].Stays = policy.Forever
+		}
+	}
+	return ordersFor(backups, facts, planner.Foresee(source, facts, wait))
+}
+
+func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Backup) {
+	now := Now(r)
 	for _, id := range slices.Collect(Listed(r, source, nil)) {
 		b := GetBackup(r, id)
 		fact := b.facts(r)
 		fact.Counted = Since(r, now, b.Made)
-		backups, facts, unsettled = append(backups, b), append(facts, fact), unsettled || b.Unconfirmed
+		backups, facts = append(backups, b), append(facts, fact)
 	}
-	for i, fate := range planner.Plan(source, facts) {
+	return backups, facts
+}
+
+func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (orders []Order) {
+	for i, fate := range fates {
 		b, counted := backups[i], facts[i].Counted
 		o := Order{Backup: b, Lock: b.lacks(fate.Locks, counted), Spared: b.lacks(fate.ComingLocks, counted) != nil}
 		if fate.Expire && !o.Spared {
@@ -57,7 +84,7 @@ func Orders(r rsm.Reader, planner *policy.Planner, source string) (orders []Orde
 			orders = append(orders, o)
 		}
 	}
-	return orders, unsettled
+	return orders
 }
 
 func (b *Backup) facts(r rsm.Reader) policy.Backup {

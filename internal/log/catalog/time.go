@@ -76,6 +76,11 @@ func Steady(calendar, clock int64) int64 {
 	return clock
 }
 
+// Until returns how long it is until a date, by the calendar of the cell's last tick.
+func Until(r rsm.Reader, date int64) time.Duration {
+	return time.UnixMilli(date).Sub(time.UnixMilli(int64(readMeta(r).date)))
+}
+
 // AgreedDate returns the date to use, given each site's (R13).
 func AgreedDate(a, b int64) int64 {
 	if max(a-b, b-a) > sitesApart.Milliseconds() {

@@ -149,14 +149,14 @@ func (s *service) holdersAmong(
 func (s *service) judge(holders map[vault.BackupID]bool) *Share {
 	state, release := s.Log.Snapshot()
 	defer release()
-	share, holds := new(Share), catalog.GetSourceHolds(state)
+	share, holds, owed := new(Share), catalog.GetSourceHolds(state), s.Twin.OwedLocks(state)
 	for id := range holders {
 		switch b := catalog.GetBackup(state, id); {
 		case b == nil:
 		case len(holds.Listing(b).Holds) > 0:
 			share.Held++
-		case b.Lock != nil:
-			share.add(&Share{Locked: 1, FirstLockEnds: b.Lock.Until})
+		case b.Lock != nil || owed(b) != 0:
+			share.add(&Share{Locked: 1, FirstLockEnds: max(b.Lock.GetUntil(), owed(b))})
 		default:
 			share.Due++
 		}

@@ -4,6 +4,9 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -18,8 +21,33 @@ const (
 	within = "\x00"
 )
 
+// waits returns what tells how long it will be until all those rules that cover a source are in force.
+func (s *Service) waits(all []*policy.Rules) func(source string) time.Duration {
+	waits := make([]time.Duration, len(all))
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	for i, rules := range all {
+		waits[i] = time.Duration(s.settings().PolicyDelay) // for a draft
+		for _, p := range s.policies().GetPolicies() {
+			if p.Pending == nil && proto.Equal(p.Rules, rules) {
+				waits[i] = 0
+			} else if proto.Equal(p.Pending.GetRules(), rules) {
+				waits[i] = min(waits[i], max(catalog.Until(state, p.Pending.NotBefore), 0))
+			}
+		}
+	}
+	return func(source string) (wait time.Duration) {
+		for i, rules := range all {
+			if rules.Covers(source) {
+				wait = max(wait, waits[i])
+			}
+		}
+		return wait
+	}
+}
+
 // previewPage goes on after a source, or within one.
-func previewPage(state rsm.Reader, planner *policy.Planner, after string) *api.PreviewReply {
+func previewPage(state rsm.Reader, planner *policy.Planner, wait func(source string) time.Duration, after string) *api.PreviewReply {
 	last, done, unfinished := strings.Cut(after, within)
 	var sources []string
 	if unfinished {
@@ -34,7 +62,7 @@ func previewPage(state rsm.Reader, planner *policy.Planner, after string) *api.P
 		if reply.Next = source; !planner.Covers(source) {
 			continue
 		}
-		orders, _ := catalog.Orders(state, planner, source)
+		orders := catalog.Foresee(state, planner, source, wait(source))
 		slices.SortStableFunc(orders, func(a, b catalog.Order) int { return slices.Compare(a.Backup.Position(), b.Backup.Position()) })
 		for i, o := range orders {
 			if source == last && position(o) <= done {

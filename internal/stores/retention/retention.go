@@ -7,6 +7,7 @@ package retention
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -58,6 +59,7 @@ type Service struct {
 	config Config
 	site   vault.Site
 	cell   vault.CellID
+	memory atomic.Pointer[planned] // while it leads
 }
 
 // New registers the service's calls and its work as leader.
@@ -71,6 +73,8 @@ func New(config Config) *Service {
 	config.Log.Watch(rsm.Catalog, tasks.Notice)
 	config.Log.Lead(func(ctx context.Context, _ uint64) {
 		memory := new(planned)
+		s.memory.Store(memory)
+		defer s.memory.CompareAndSwap(memory, nil)
 		// It runs at every policyGap, since no event tells of a new map.
 		follow := func(ctx context.Context) (time.Duration, error) { return 0, s.applyPolicies(ctx, memory) }
 		tasks.Run(ctx,

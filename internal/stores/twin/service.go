@@ -66,6 +66,8 @@ type Config struct {
 	Resupply func(context.Context, *catalog.Backup) (*catalog.Wrap, error)
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
+	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.
+	LockOwed func(ctx context.Context, source string) error
 	// Stranded reports whether this node has no way to the twin, while a cellmate has.
 	Stranded func(context.Context) bool
 	// Compared reports whether the cell has compared itself with its twin since it started.
@@ -131,6 +133,8 @@ func New(config Config) (*Service, error) {
 	api.List.Handle(on, s.serveList)
 	api.LocksLeft.Handle(on, s.serveLocks)
 	locksCall.Handle(on, s.serveLocksHere)
+	lockOwedCall.Handle(on, s.serveLockOwed)
+	lockOwedAsLeaderCall.Handle(on, s.serveLockOwedAsLeader)
 	api.GetReceipt.Handle(on, s.serveReceipt)
 	api.ReadTrail.Handle(on, s.serveTrail)
 	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))

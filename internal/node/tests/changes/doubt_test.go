@@ -286,8 +286,8 @@ func TestR6_ATwinOnDisksFromTheMiddleOfAnErasureNeverListsItBesideItsHome(t *tes
 					midway = append(midway, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
 				}
 				s.Steer(losing(lost...))
+				s.Boot(west)
 				nodetest.Join(s.Site(0), west)
-				s.BootAndSettle(west)
 				time.Sleep(time.Minute)
 				require.Empty(t, s.ListedAt(1))
 				s.PutBack(west, midway)
