@@ -10,8 +10,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// AcceptOld lets a site that is on old disks serve reads without the other, although it has forgotten backups
-// or erasures. It returns how many backups, erasures and expiries that were. Each cell that has forgotten any
+// AcceptOld lets a site that is on old disks serve reads without the other, although it has forgotten backups,
+// locks, holds, cases or erasures. It returns how many changes that were, at least. Each cell that has forgotten any
 // records the reason in its audit trail; the others do nothing. After an error, some cells may have taken it.
 func (c *Client) AcceptOld(ctx context.Context, siteName, reason string) (forgotten uint64, err error) {
 	replies, err := c.acceptOld(ctx, siteName, &api.AcceptOldRequest{Reason: reason})

@@ -11,11 +11,11 @@ import (
 
 func (a *app) acceptOldCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "accept-old SITE --reason TEXT", Short: "Let a site on old disks serve, although it has forgotten backups or erasures", Args: cobra.ExactArgs(1),
+		Use: "accept-old SITE --reason TEXT", Short: "Let a site on old disks serve, although it has forgotten backups, locks or erasures", Args: cobra.ExactArgs(1),
 		Long: `A cell that finds itself on old disks serves nothing until it has caught up with the other site.
-If that site is gone, or old too, this lets it serve what it has. That lacks later backups, and
-includes backups that were erased or expired since. Erase those again afterwards. It needs only the
-one site, and goes into the audit trail. Cells that have forgotten nothing ignore it.
+If that site is gone, or old too, this lets it serve what it has. That lacks later backups, locks,
+holds and cases, and includes backups that were erased or expired since. Repeat those changes afterwards.
+It needs only the one site, and goes into the audit trail. Cells that have forgotten nothing ignore it.
 
 A cell that has served before and is now empty at both sites serves nothing either. Mostly its disks
 are not mounted: mount them, and restart its nodes. If they are really gone, --afresh starts it
@@ -29,7 +29,7 @@ again with nothing, and cleanup then frees the data of its backups in all other 
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx, name := command.Context(), human.Name(args[0])
-		question := fmt.Sprintf("Let %s go on without the backups that it has forgotten, and restore some that were erased", name)
+		question := fmt.Sprintf("Let %s go on without the backups, locks and holds that it has forgotten, and restore some that were erased", name)
 		if *afresh {
 			question = "Give up, for good, all that was in the cells that are empty at both sites"
 		}
@@ -55,7 +55,7 @@ again with nothing, and cleanup then frees the data of its backups in all other 
 			if forgotten == 0 {
 				fmt.Fprintf(w, "No cell at %s is waiting for this.\n", name)
 			} else {
-				fmt.Fprintf(w, "%s serves again. It has forgotten %s.\n", name, human.Count(forgotten, "change"))
+				fmt.Fprintf(w, "%s serves again. It has forgotten at least %s.\n", name, human.Count(forgotten, "change"))
 			}
 		})
 		return nil

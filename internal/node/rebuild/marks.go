@@ -40,6 +40,7 @@ func (s *Service) registerMarks() {
 		// Key shards may outlive both the data folder and the state folder.
 		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})), nil
 	})
+	raiseCall.Handle(s.Server, s.serveRaise)
 	recallCall.Handle(s.Server, s.serveRecall)
 	handle(s, marksCall, func(ctx context.Context, _ rsm.Reader, _ *Nothing) (*Marks, error) {
 		if s.Compared() {
@@ -63,11 +64,13 @@ func (s *Service) registerMarks() {
 }
 
 func marksAt(l highwater.Level) *Marks {
-	return &Marks{Removed: l.Removed, Committed: l.Committed, Packs: l.Packs, Founded: l.Founded}
+	return &Marks{Removed: l.Removed, Committed: l.Committed, Packs: l.Packs, Founded: l.Founded, Protected: l.Protected[:]}
 }
 
 func (m *Marks) level() highwater.Level {
-	return highwater.Level{Removed: m.GetRemoved(), Committed: m.GetCommitted(), Packs: m.GetPacks(), Founded: m.GetFounded()}
+	level := highwater.Level{Removed: m.GetRemoved(), Committed: m.GetCommitted(), Packs: m.GetPacks(), Founded: m.GetFounded()}
+	copy(level.Protected[:], m.GetProtected())
+	return level
 }
 
 // levelOf returns how far a log has come.
@@ -142,7 +145,7 @@ func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished 
 	lacking := func() highwater.Level {
 		state, release := s.Log.Snapshot()
 		defer release()
-		has, pardon := levelOf(state), pardoned(state)
+		has, pardon := levelBy(state, own.Max(theirs.level())), pardoned(state)
 		has.Founded = has.Founded || twinEstablished
 		// The twin counts a change when it decides it. If it has lost that decision, it will be asked again.
 		soon, undecided := has, catalog.CountUndecided(state)
@@ -166,7 +169,7 @@ func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished 
 	return marks, lacking(), nil
 }
 
-// checkMarks closes a cell that has forgotten backups or removals. One that has only forgotten packs may serve
+// checkMarks closes a cell that has forgotten backups, removals or protections. One that has only forgotten packs may serve
 // what it has, but is no whole copy.
 func (s *Service) checkMarks(ctx context.Context) error {
 	_, lack, err := s.shortfall(ctx, nil, false)
@@ -194,8 +197,17 @@ func describeLack(lack highwater.Level) string {
 	if lack.Founded {
 		return "has served before, and is now empty at both sites, as if its disks were not mounted"
 	}
+	if lack.Committed+lack.Removed == 0 && lacksProtections(lack) {
+		return "is on old disks, which lack changes to locks, legal holds or cases"
+	}
 	if lack.Committed+lack.Removed == 0 {
 		return fmt.Sprintf("is on old disks, which lack %d packs", lack.Packs)
 	}
-	return fmt.Sprintf("is on old disks, which lack %d backups and %d erasures or expiries", lack.Committed, lack.Removed)
+	text := fmt.Sprintf("is on old disks, which lack %d backups and %d erasures or expiries", lack.Committed, lack.Removed)
+	if lacksProtections(lack) {
+		text += ", and changes to locks, legal holds or cases"
+	}
+	return text
 }
+
+func lacksProtections(lack highwater.Level) bool { return lack.Protected != [vault.Sites]uint64{} }

@@ -54,7 +54,7 @@ func (s *Service) serveAcceptOld(ctx context.Context, from *vault.Identity, requ
 	}
 	marks.Founded = lack.Founded
 	_, err = s.Log.Propose(ctx, rsm.Rebuild, marks.Append([]byte{pardonCommand}))
-	return &api.AcceptOldReply{Forgotten: cmp.Or(lack.Removed+lack.Committed, lack.Packs), Afresh: lack.Founded}, err
+	return &api.AcceptOldReply{Forgotten: cmp.Or(lack.Removed+lack.Committed, lack.Packs, 1), Afresh: lack.Founded}, err
 }
 
 // endPardon, on the leader, keeps a pardon until both sites have lowered their marks, so that a restart meanwhile needs no second one.
@@ -64,7 +64,7 @@ func (s *Service) endPardon(ctx context.Context, _ uint64) {
 		own, err := s.cellsMarks(ctx)
 		theirs, answers := highest(ctx, s, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), markCall, &Nothing{})
 		theirs.Packs = 0
-		if err == nil && answers > vault.ParityShards && own.Max(theirs).Beyond(view(s, levelOf)) == (highwater.Level{}) {
+		if marks := own.Max(theirs); err == nil && answers > vault.ParityShards && marks.Beyond(s.levelNow(marks)) == (highwater.Level{}) {
 			if _, err := s.Log.Propose(ctx, rsm.Rebuild, []byte{endPardonCommand}); err == nil {
 				return
 			}

@@ -30,11 +30,12 @@ func (s *Service) confirmed() (level highwater.Level, more bool) {
 // resetMark is the only thing that lowers a mark. It is for a node whose cell is known to be current.
 func (s *Service) resetMark() error {
 	level, _ := s.confirmed()
+	level.Protected = s.levelNow(s.Mark.Value()).Protected
 	defer s.grew.Ring()
 	return s.Mark.Reset(level)
 }
 
-// KeepMark has the node's mark follow the cell's commits and packs, until ctx ends. Removals raise it as they destroy keys.
+// KeepMark has the node's mark follow the cell's commits, packs and protections, until ctx ends. Removals raise it as they destroy keys.
 func (s *Service) KeepMark(ctx context.Context) {
 	var syncDue, countDue <-chan time.Time
 	failing := false
@@ -44,6 +45,8 @@ func (s *Service) KeepMark(ctx context.Context) {
 		}
 		failing = err != nil
 	}
+	looks := time.NewTicker(protectionsEvery)
+	defer looks.Stop()
 	for pause := firstCountPause; s.Mark != nil; {
 		select {
 		case <-ctx.Done():
@@ -51,6 +54,11 @@ func (s *Service) KeepMark(ctx context.Context) {
 		case <-syncDue:
 			syncDue = nil
 			note(s.Mark.Raise(highwater.Level{}))
+			continue
+		case <-looks.C:
+			if s.Stage() >= Stage_OPEN {
+				note(s.markProtections())
+			}
 			continue
 		case <-s.grew:
 			pause = firstCountPause

@@ -92,6 +92,8 @@ type Service struct {
 	grew      pace.Bell              // the cell has gained a backup or a pack
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
+	protections protections
+
 	looks   *batch.Batcher[struct{}, uint64]
 	counts  *batch.Batcher[struct{}, bool]
 	changed pace.Broadcast // the stage has

@@ -76,3 +76,16 @@ func TestAMarkOfVersionOneIsOfACellThatHasServed(t *testing.T) {
 		require.Equal(t, Level{Removed: 7, Founded: true}, open(t, disk).Value())
 	}
 }
+
+func TestAMarkOfVersionTwoKeepsItsCounts(t *testing.T) {
+	disk, level := vfs.NewMem(), Level{Removed: 7, Committed: 9, Packs: 4, Founded: true}
+	require.NoError(t, disk.MkdirAll("/state", 0o700))
+	file, err := disk.Create("/state/"+fileName, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	raw := level.Append([]byte{2})[:26]
+	_, err = file.Write(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+	require.NoError(t, errors.Join(err, file.Close()))
+	for range 2 {
+		require.Equal(t, level, open(t, disk).Value())
+	}
+}

@@ -72,6 +72,8 @@ type Config struct {
 	Stranded func(context.Context) bool
 	// Compared reports whether the cell has compared itself with its twin since it started.
 	Compared func() bool
+	// RaiseMarks, if set, is told how many entries of this site's trail the twin has, before a change is acknowledged.
+	RaiseMarks func(ctx context.Context, copied uint64)
 	// Credential is the node's own. It signs erasure receipts and the audit trail.
 	Credential *pki.Credential
 }
