@@ -1,6 +1,6 @@
 # D2: One node that kept running vouched for a cell that had lost part of its log
 
-Partly fixed. Only sure voters count, and each new life compares itself with its twin; but a rival life that is cut off from the twin can list old locks and holds.
+Fixed. Only sure voters count, each new life compares itself with its twin, and a client checks a life that is cut off against the twin.
 
 **How it showed.** One voter was paused while the others accepted a lock and an erasure, and then went back to older disks. The cell was healthy at once. It
 restored the erased backup, and let the locked one be erased. One old disk and one empty one were enough, with two more voters down.
@@ -44,5 +44,8 @@ could take away its majority, and so cause the next. Leaving before the new life
 **Attacked.** Old disks also hold an old roster. In a cell of fourteen, five former voters began a life while the seven of the newest roster went on out of their reach, and
 those denied a backup that the others had committed. Now a life [ends once its twin is ahead](bug-D30-twin-ahead-of-running-cell.md): within a second or two of a commit, and two minutes of a lock or hold.
 `TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt` shows it. Neither life can lose or erase anything meanwhile: the twin decides each change, and an erasure needs all but two of the cell's nodes.
-A life that is cut off from the twin marks its answers, and the client then finds it behind by the twin's counts, or by the backup that it denies. Only its locks and holds can be listed as they were, as `TestKnownBug_D2` shows. No count shows those, and to compare each listing with the twin's during every cut has not been tried.
+A life that is cut off from the twin marks its answers, and the client then finds it behind by the twin's counts, or by the backup that it denies. No count shows a lock, a hold or a case.
+For those the twin's nodes give the [last such entry](bug-D44-marks-miss-locks.md) of each trail that both sites have had, and the client asks the node whether its log has it. For holds on sources they give a revision, and the two listings are then compared.
+`TestR16_ARivalLifeThatIsCutOffHidesNoLaterProtection` fails without that. A client that reaches nothing but the old life cannot tell it from a site that is only cut off, as in [X1](bug-X1-whole-machines-go-back.md).
+To compare every listing during a cut was rejected: a lock in doubt would close the home's listings until the link mended (`TestR16_ASiteThatIsOnlyCutOffListsWhatTheOtherHasLocked`). A hold on a source that is in doubt does close those that it covers, under `--site`.
 Demanding so many answers that no rival could exist was rejected: a cell of sixteen would then not start with four nodes down.

@@ -31,6 +31,8 @@ var ErrReplaced = vault.Errorf(vault.Unavailable, "the nodes that answered have 
 type hearsay struct {
 	heard, compared, serving bool
 	decided, mapVersion      uint64
+	holdsRevision            uint64
+	protections              [vault.Sites]uint64
 	removed                  map[string]bool
 	settled                  bool // some node knows that a home has logged one of those removals too
 	live                     bool // some node has one of the backups
@@ -54,7 +56,10 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids
 			mu.Lock()
 			defer mu.Unlock()
 			h.heard, h.compared, h.serving = true, h.compared || reply.Compared, h.serving || reply.Serving
-			h.decided = max(h.decided, reply.Decided)
+			h.decided, h.holdsRevision = max(h.decided, reply.Decided), max(h.holdsRevision, reply.HoldsRevision)
+			for at, number := range protectionsIn(reply) {
+				h.protections[at] = max(h.protections[at], number)
+			}
 			if reply.Serving && reply.MapVersion > h.mapVersion {
 				h.mapVersion, h.newestMap = reply.MapVersion, node
 			}
@@ -176,27 +181,34 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 	)
 	err := r.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
 		from = s
-		if own, err = r.askNode(ctx, s, node, method, request, reply); own == nil {
+		if own, err = r.askNode(ctx, s, node, method, request, reply, nil); own == nil {
 			return err
 		}
-		if other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply)); err != nil || !own.Compared || !other.outruns(own, 0) {
+		if other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply)); err != nil || !own.Compared || !other.mayBeAhead(own) {
 			return err
 		}
 		// A cell that has not restarted is behind only if a part of it has gone on elsewhere, or its memory has gone back too.
 		// More likely the twin has moved on since the answer, which a later one shows.
-		if own, err = r.askNode(ctx, s, node, method, request, reply); own != nil {
+		if own, err = r.askNode(ctx, s, node, method, request, reply, other.protections[:]); own != nil {
 			decided := other.decided
 			other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply))
 			other.decided = decided
 		}
 		return err
 	})
-	if err != nil || own == nil || own.Compared && !other.outruns(own, 0) {
+	if err != nil || own == nil {
 		return err
 	}
+	mayBeOld := !own.Compared || other.outruns(own, 0) || own.LacksProtection
+	if !mayBeOld && other.holdsRevision <= own.HoldsRevision {
+		return nil
+	}
 	r.cluster.unheard.Store(!other.heard)
-	mended, whole := dropRemoved(request, reply, other.removed)
-	old := !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
+	old := own.LacksProtection
+	if mayBeOld { // else a change to the holds on sources may only have been on its way as the link failed
+		mended, whole := dropRemoved(request, reply, other.removed)
+		old = old || !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
+	}
 	if other.compared || other.serving && old {
 		theirs := reply.ProtoReflect().New().Interface().(answer)
 		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, theirs) })
@@ -213,13 +225,26 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 	return context.Cause(ctx)
 }
 
-// askNode also returns how far the node is, if it has marked its answer.
-func (r Route) askNode(ctx context.Context, s vault.Site, node wire.Caller, method wire.Spec, request wire.Message, reply answer) (*api.Hearsay, error) {
+// askNode also returns how far the node is, and whether it has its twin's protections, if it has marked its answer.
+func (r Route) askNode(
+	ctx context.Context, s vault.Site, node wire.Caller, method wire.Spec, request wire.Message, reply answer, protections []uint64,
+) (*api.Hearsay, error) {
 	reply.Reset()
 	if err := r.cluster.CallNode(ctx, s, node, method, request, reply); err != nil || !reply.GetAlone() {
 		return nil, err
 	}
-	return api.AskNode.Call(ctx, node, &api.BackupIDs{})
+	return api.AskNode.Call(ctx, node, &api.BackupIDs{Protections: protections})
+}
+
+func protectionsIn(h *api.Hearsay) (numbers [vault.Sites]uint64) {
+	copy(numbers[:], h.Protections)
+	return numbers
+}
+
+// mayBeAhead reports whether the cell knows of anything that a node of its twin has not told of.
+func (h *hearsay) mayBeAhead(own *api.Hearsay) bool {
+	known := protectionsIn(own)
+	return h.outruns(own, 0) || h.holdsRevision > own.HoldsRevision || h.protections[0] > known[0] || h.protections[1] > known[1]
 }
 
 // outruns reports whether the cell knows of more commits and removals than a node of its twin can account for, with some more.

@@ -15,6 +15,11 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 	reply := &api.Hearsay{
 		Compared: s.Compared(), Serving: s.Stage() > Stage_CLOSED, MapVersion: s.Peers.Map().Version,
 		Decided: level.Committed + level.Removed - open.Commits, Undecided: open.Commits + open.Removals + open.Copies,
+		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(),
+	}
+	if reply.Compared {
+		known, asked := s.sharedProtections().Max(s.Mark.Value()), (&Marks{Protected: request.Protections}).level()
+		reply.Protections, reply.LacksProtection = known.Protected[:], lacksProtections(asked.Beyond(levelBy(state, asked)))
 	}
 	for _, raw := range request.Ids {
 		id, err := vault.ID16[vault.BackupID](raw)

@@ -52,9 +52,8 @@ func (s *Service) lastProtection(origin vault.Site, shared uint64) uint64 {
 	return p.last[origin]
 }
 
-// markProtections raises this node's mark for all that both sites are logged to have.
-func (s *Service) markProtections() error {
-	var level highwater.Level
+// sharedProtections returns those that both sites are logged to have.
+func (s *Service) sharedProtections() (level highwater.Level) {
 	for origin := range vault.Site(vault.Sites) {
 		level.Protected[origin] = s.lastProtection(origin, view(s, func(r rsm.Reader) uint64 {
 			length, _ := catalog.TrailEnd(r, origin)
@@ -64,6 +63,11 @@ func (s *Service) markProtections() error {
 			return length
 		}))
 	}
+	return level
+}
+
+func (s *Service) markProtections() error {
+	level := s.sharedProtections()
 	if level.Beyond(s.Mark.Value()) == (highwater.Level{}) {
 		return nil
 	}

@@ -22,8 +22,10 @@ const (
 )
 
 type BackupIDs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Only to one node: another's Hearsay.protections.
+	Protections   []uint64 `protobuf:"varint,117,rep,packed,name=protections,proto3" json:"protections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +67,13 @@ func (x *BackupIDs) GetIds() [][]byte {
 	return nil
 }
 
+func (x *BackupIDs) GetProtections() []uint64 {
+	if x != nil {
+		return x.Protections
+	}
+	return nil
+}
+
 // Hearsay is what one node knows of its cell, by its own disk.
 type Hearsay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -81,7 +90,13 @@ type Hearsay struct {
 	// Those of the removed ones of which it has yet to hear that their home has logged that too.
 	InDoubt [][]byte `protobuf:"bytes,115,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Those of the backups asked about that it has, and does not withhold.
-	Live          [][]byte `protobuf:"bytes,116,rep,name=live,proto3" json:"live,omitempty"`
+	Live [][]byte `protobuf:"bytes,116,rep,name=live,proto3" json:"live,omitempty"`
+	// For each site's audit trail, the last entry about a lock, a hold or a case that it knows both sites to have had.
+	Protections []uint64 `protobuf:"varint,117,rep,packed,name=protections,proto3" json:"protections,omitempty"`
+	// Its log lacks one of those in the request.
+	LacksProtection bool `protobuf:"varint,118,opt,name=lacks_protection,json=lacksProtection,proto3" json:"lacks_protection,omitempty"`
+	// Of its copy of the holds on sources.
+	HoldsRevision uint64 `protobuf:"varint,119,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +185,27 @@ func (x *Hearsay) GetLive() [][]byte {
 		return x.Live
 	}
 	return nil
+}
+
+func (x *Hearsay) GetProtections() []uint64 {
+	if x != nil {
+		return x.Protections
+	}
+	return nil
+}
+
+func (x *Hearsay) GetLacksProtection() bool {
+	if x != nil {
+		return x.LacksProtection
+	}
+	return false
+}
+
+func (x *Hearsay) GetHoldsRevision() uint64 {
+	if x != nil {
+		return x.HoldsRevision
+	}
+	return 0
 }
 
 type AcceptOldRequest struct {
@@ -285,9 +321,10 @@ var File_internal_protocol_api_olddisks_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\"\x1d\n" +
+	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\"?\n" +
 	"\tBackupIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xe1\x01\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\x12 \n" +
+	"\vprotections\x18u \x03(\x04R\vprotections\"\xd5\x02\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -297,7 +334,10 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\adecided\x18q \x01(\x04R\adecided\x12\x1c\n" +
 	"\tundecided\x18r \x01(\x04R\tundecided\x12\x19\n" +
 	"\bin_doubt\x18s \x03(\fR\ainDoubt\x12\x12\n" +
-	"\x04live\x18t \x03(\fR\x04live\"B\n" +
+	"\x04live\x18t \x03(\fR\x04live\x12 \n" +
+	"\vprotections\x18u \x03(\x04R\vprotections\x12)\n" +
+	"\x10lacks_protection\x18v \x01(\bR\x0flacksProtection\x12%\n" +
+	"\x0eholds_revision\x18w \x01(\x04R\rholdsRevision\"B\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\"F\n" +

@@ -1,6 +1,7 @@
 package olddisks_test
 
 import (
+	"context"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -114,18 +115,66 @@ func TestR16_ALifeEndsOnceAnotherOfItsCellHasGoneOnWithoutIt(t *testing.T) {
 	})
 }
 
-func TestKnownBug_D2_ARivalLifeThatIsCutOffListsNoLaterLock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := nodetest.NewClusterOf(t, nodetest.Shape{SpareNodes: 6})
-		defer c.Close()
-		require.NoError(t, c.Client("").WaitHealthy(t.Context(), nodetest.Patience))
-		saved, err := c.Client("east").Backup(t.Context(), nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
-		require.NoError(t, err)
-		returning, running := splitIntoRivals(c, rand.New(rand.NewPCG(1, 1)))
-		_, err = within(c, returning, running).Lock(t.Context(), saved.ID, client.Span{Years: 7})
-		require.NoError(t, err)
-		listing, err := within(c, running, returning).Describe(t.Context(), saved.ID)
-		knowntest.Expect(t, err != nil || !listing.LockedUntil.IsZero(), "no locked backup is listed as unlocked")
+func TestR16_ARivalLifeThatIsCutOffHidesNoLaterProtection(t *testing.T) {
+	for name, protect := range map[string]func(context.Context, *client.Client, client.BackupID) error{
+		"lock": func(ctx context.Context, c *client.Client, id client.BackupID) error {
+			_, err := c.Lock(ctx, id, client.Span{Years: 7})
+			return err
+		},
+		"hold": func(ctx context.Context, c *client.Client, id client.BackupID) error {
+			_, err := c.Hold(ctx, id, "court", "an order")
+			return err
+		},
+		"hold on the source": func(ctx context.Context, c *client.Client, _ client.BackupID) error {
+			_, err := c.HoldSources(ctx, "ward", "court", "an order")
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := nodetest.NewClusterOf(t, nodetest.Shape{SpareNodes: 6})
+				defer c.Close()
+				require.NoError(t, c.Client("").WaitHealthy(t.Context(), nodetest.Patience))
+				saved, err := c.Client("east").Backup(t.Context(), nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
+				require.NoError(t, err)
+				returning, running := splitIntoRivals(c, rand.New(rand.NewPCG(1, 1)))
+				cutOff := within(c, running, returning)
+				for range 3 { // so that its own trail is the longer
+					_ = cutOff.WriteTar(t.Context(), io.Discard, saved.ID, client.ReadOptions{}, nil) // it is recorded even if the key is at the other half
+				}
+				_, err = cutOff.Describe(t.Context(), saved.ID)
+				require.NoError(t, err)
+				require.NoError(t, protect(t.Context(), within(c, returning, running), saved.ID))
+				_, err = cutOff.Describe(t.Context(), saved.ID)
+				require.ErrorIs(t, err, client.Unavailable)
+			})
+		})
+	}
+}
+
+// The link fails just after a lock is acknowledged, and then with another in doubt.
+func TestR16_ASiteThatIsOnlyCutOffListsWhatTheOtherHasLocked(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, ids := t.Context(), []client.BackupID{s.Save("east", "ward"), s.Save("west", "lab")}
+		for _, id := range ids {
+			_, err := s.Client("").Lock(ctx, id, client.Span{Years: 7})
+			require.NoError(t, err)
+		}
+		s.Steer(func(h *nodetest.HeldCall) error {
+			sent, _ := h.Request.(*catalog.Command)
+			err := h.Send()
+			if !slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil }) {
+				return err
+			}
+			nodetest.Split(s.Site(0), s.Site(1))
+			return h.Until(nil)
+		})
+		_, err := s.Client("east").Lock(ctx, ids[0], client.Span{Years: 8})
+		require.ErrorIs(t, err, client.Unknown)
+		for at := range nodetest.SiteNames {
+			require.Len(t, s.ListedAt(at), len(ids))
+		}
 	})
 }
 
