@@ -1,6 +1,6 @@
 # L12: An uncommitted backup was listed, served as `latest`, and then vanished
 
-Fixed. Only the site that logs a commit second lists it in doubt, so all that is listed is in both logs.
+Partly fixed. Only the site that logs a commit second lists it in doubt; but a home that restarts without its twin must list its own, and can then lose that with its disks.
 
 **How it showed.** The link failed after the home had logged a commit. The home listed the backup and restored it as `latest`, then lost its disks, and the backup had never been.
 
@@ -22,3 +22,8 @@ Two fault scripts waited in the same way, and now ask for the source's usage.
 **Cost.** One more crossing and one more entry in the twin's log for each commit or group. A link that fails at that step gives exit 6 for a backup that is saved.
 
 **Attacked.** Commits were [stopped at each crossing](bug-D1-decision-by-number.md), with each mix of disks. The listings agreed, and none changed once it had settled.
+
+**Why the rest has no fix.** Take two pasts. In one, the link fails before the twin hears of a commit, and the home loses power. In the other, the home's machines are copied at that same moment,
+the commit is acknowledged, the twin is destroyed, and the copies are started. The home's disks and marks are the same in both. In the second it has the only copy of a saved backup, so it must list it, and so it does in the first.
+The marks could tell the two apart only where they have stayed, and they count a commit up to a second late. To go by them would hide a saved backup, which is worse than to drop a row that said `unconfirmed`.
+`TestKnownBug_L12_AHomeThatListedItsCommitAloneLosesItsDisks` shows the first past.

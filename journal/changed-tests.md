@@ -15,6 +15,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | Once names were kept, nothing in its package failed if revocations lapsed at once. | It also revokes by serial, and demands that each keeps its room to the last day. Early lapsing now fails it. |
 | `TestPromisesHoldUnderTheWiderFaults` | It dealt every kind, and then only seven: `alone`, `keys`, `unmounted`, `reshape`, `regrow` and `replace` had left it. | Those are dealt again. Their earlier seeds were run once more, and pass. |
 | `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` | It drops the call that [L30](bug-L30-lost-map-change-returns.md) added, so that the numbers still collide. It fails without P18's fix, but no longer tried the faults as they were. | It runs both ways. With no call dropped the repeat is rightly told that the hold stands, and the erasure must be refused for it. |
+| The history check, `returnsAfter` and `beganAfterRemoval` | A twin could omit a backup, and a running restore exit 4, before the home had settled the removal. | Neither passes, but for a redaction's original in a listing. The twin may list the backup as `unconfirmed` until the erasure is acknowledged. |
 
 ## As strict, with another expectation
 

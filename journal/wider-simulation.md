@@ -84,11 +84,12 @@ The short history test once ran for over three minutes on two cores, and failed.
 
 | The checker lets | Why |
 | --- | --- |
-| An `unconfirmed` copy vanish with its twin's log | [L11](bug-L11-redaction-splits-listings.md). The product needs the home to restart too, which the record does not show. |
-| A commit that a home listed alone vanish with its log | [L12](bug-L12-uncommitted-backup-listed.md). |
-| A twin omit a backup whose removal the home has not heard, and list it again after it loses its log | [L32](bug-L32-twin-omits-unsettled-removal.md). |
-| A restore or a refusal be missing from the trail, amid other faults | [X4](bug-X4-trail-of-cut-off-site.md). |
-| Errors under mild faults pass, on real processes | An overloaded machine causes them. The simulation's kind `mild` allows none. |
+| An `unconfirmed` copy vanish with its twin's log, and its original return | [L11](bug-L11-redaction-splits-listings.md). The product needs the home to restart too, which the record does not show. |
+| A commit that a home listed alone vanish with its log | [L12](bug-L12-uncommitted-backup-listed.md) shows that no product can avoid it. |
+| A restore or a refusal be missing from the trail, amid other faults | [X4](bug-X4-trail-of-cut-off-site.md) shows the same. |
+| Errors and stalls under mild faults pass, on real processes | An overloaded machine causes them. In simulated time the kind `mild` allows no error, and `TestAFailedNodeStallsBackupsTwoSecondsAtMost` no longer stall. |
+
+A twin may no longer omit a backup and list it again: [L32](bug-L32-twin-omits-unsettled-removal.md).
 
 ## The short history's limit
 

@@ -313,6 +313,28 @@ func TestR6_NoBackupIsListedOnceItsCaseHasClosed(t *testing.T) {
 	})
 }
 
+// Its disks are those of the next test, in which the twin has the commit.
+func TestKnownBug_L12_AHomeThatListedItsCommitAloneLosesItsDisks(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east := s.Site(0)
+		cutAt(s, beforeTheDecision, func(ctx context.Context, c *client.Client) error {
+			_, err := c.Backup(ctx, rota(), client.BackupOptions{Source: "ward"})
+			return err
+		})
+		s.Halt(s.Machines)
+		s.Steer(nil)
+		s.BootAndSettle(east)
+		listed := s.ListedAt(0)
+		s.Halt(east)
+		for _, m := range east {
+			m.Disk = disktest.New()
+		}
+		s.Boot(s.Machines)
+		s.Healthy()
+		knowntest.Expect(t, len(listed) == len(s.ListedAt(0)), "no backup is listed that is never committed")
+	})
+}
+
 // The home is on disks from the middle of a commit that was acknowledged, and its twin is gone.
 func TestR6_AHomeThatRestartsAloneWithholdsNoCommit(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
