@@ -113,6 +113,7 @@ func TestR16_AHomeOnOldDisksConfirmsNoRepeatedCommitThatItIsStillFetching(t *tes
 				require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
 				images := images(c, east)
 				require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
+				time.Sleep(nodetest.SettleTime) // until west is in touch, or its listing below would wait for east's slow disks
 				for _, m := range east {
 					m.Process.Ailing.Store(&nodetest.Ailment{Delay: 20 * time.Millisecond})
 				}
