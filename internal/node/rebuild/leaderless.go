@@ -106,7 +106,10 @@ func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
 	if err := from.begin(ctx); err != nil {
 		return errors.Join(err, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
 	}
-	return errors.Join(st.refreshMap(ctx, from), st.copyHolds(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from))
+	if err := errors.Join(st.refreshMap(ctx, from), st.copyHolds(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from)); err != nil {
+		return err
+	}
+	return st.joinEra(ctx, from)
 }
 
 // givesUpOn counts a failure against a node of the twin, unless this cell or the link may be to blame.

@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
-// The first byte of a command. Each is stored whole, as the value of its key, but for those that end another.
+// The first byte of a command. Each is stored whole, as the value of its key, but for the last and those that end another.
 const (
 	// establishCommand says that the cell has caught up with its twin. Until it has once, it is not known to hold anything.
 	establishCommand = 1
@@ -23,6 +24,8 @@ const (
 	seekCommand = 5
 	// endSeekCommand says that the twin is no longer ahead.
 	endSeekCommand = 6
+	// riseCommand is followed by the least era, and the least count of packs, that the log is to have.
+	riseCommand = 7
 )
 
 var (
@@ -30,6 +33,9 @@ var (
 	acceptedKey    = []byte{byte(rsm.Rebuild), 'a'}
 	soughtKey      = []byte{byte(rsm.Rebuild), 's'}
 	pardonKey      = []byte{byte(rsm.Rebuild), 'p'}
+	eraKey         = []byte{byte(rsm.Rebuild), 'r'}
+	// earlierPacksKey holds how many packs were counted before this log's own.
+	earlierPacksKey = []byte{byte(rsm.Rebuild), 'k'}
 )
 
 // Apply is the service's rsm.Apply.
@@ -50,10 +56,27 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 		store.Set(soughtKey, command)
 	case len(command) == 1 && command[0] == endSeekCommand:
 		store.Delete(soughtKey)
+	case len(command) == 1+8+8 && command[0] == riseCommand:
+		era, packs := binary.BigEndian.Uint64(command[1:]), binary.BigEndian.Uint64(command[9:])
+		raiseNumber(store, eraKey, era)
+		raiseNumber(store, earlierPacksKey, packs-min(packs, packdir.Sum(store).RegisteredPacks))
 	default:
 		return nil, vault.Errorf(vault.Invalid, "a rebuild command is not known to this program: %w", rsm.ErrNewerFormat)
 	}
 	return nil, nil
+}
+
+func numberAt(r rsm.Reader, key []byte) uint64 {
+	if raw := r.Get(key); raw != nil {
+		return binary.BigEndian.Uint64(raw)
+	}
+	return 0
+}
+
+func raiseNumber(store rsm.Writer, key []byte, to uint64) {
+	if to > numberAt(store, key) {
+		store.Set(key, binary.BigEndian.AppendUint64(nil, to))
+	}
 }
 
 func established(r rsm.Reader) bool { return r.Get(establishedKey) != nil }

@@ -64,11 +64,11 @@ func (s *Service) registerMarks() {
 }
 
 func marksAt(l highwater.Level) *Marks {
-	return &Marks{Removed: l.Removed, Committed: l.Committed, Packs: l.Packs, Founded: l.Founded, Protected: l.Protected[:]}
+	return &Marks{Removed: l.Removed, Committed: l.Committed, Packs: l.Packs, Founded: l.Founded, Protected: l.Protected[:], Era: l.Era}
 }
 
 func (m *Marks) level() highwater.Level {
-	level := highwater.Level{Removed: m.GetRemoved(), Committed: m.GetCommitted(), Packs: m.GetPacks(), Founded: m.GetFounded()}
+	level := highwater.Level{Removed: m.GetRemoved(), Committed: m.GetCommitted(), Packs: m.GetPacks(), Founded: m.GetFounded(), Era: m.GetEra()}
 	copy(level.Protected[:], m.GetProtected())
 	return level
 }
@@ -76,7 +76,10 @@ func (m *Marks) level() highwater.Level {
 // levelOf returns how far a log has come.
 func levelOf(r rsm.Reader) highwater.Level {
 	backups, removed := catalog.Totals(r)
-	return highwater.Level{Removed: removed, Committed: backups + removed, Packs: packdir.Sum(r).RegisteredPacks, Founded: established(r)}
+	return highwater.Level{
+		Removed: removed, Committed: backups + removed, Packs: numberAt(r, earlierPacksKey) + packdir.Sum(r).RegisteredPacks,
+		Founded: established(r), Era: numberAt(r, eraKey),
+	}
 }
 
 // highest returns the highest of some nodes' answers, and how many gave one.
@@ -100,10 +103,14 @@ func highest[Request any](
 	return level, answers
 }
 
+func (s *Service) membersMarks(ctx context.Context) (level highwater.Level, answers int) {
+	alive := slices.DeleteFunc(slices.Clone(s.Peers.Members()), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
+	return highest(ctx, s, alive, markCall, &Nothing{})
+}
+
 // cellsMarks returns how far this cell is known to have come, by all that lies outside its log.
 func (s *Service) cellsMarks(ctx context.Context) (highwater.Level, error) {
-	alive := slices.DeleteFunc(slices.Clone(s.Peers.Members()), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
-	level, answers := highest(ctx, s, alive, markCall, &Nothing{})
+	level, answers := s.membersMarks(ctx)
 	if answers <= vault.ParityShards {
 		return level, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", answers)
 	}
@@ -196,6 +203,9 @@ func (s *Service) closeIfShort(lack highwater.Level) error {
 func describeLack(lack highwater.Level) string {
 	if lack.Founded {
 		return "has served before, and is now empty at both sites, as if its disks were not mounted"
+	}
+	if lack.Era > 0 {
+		return "is on disks from before an operator's accept-old, which lack all that was done since"
 	}
 	if lack.Committed+lack.Removed == 0 && lacksProtections(lack) {
 		return "is on old disks, which lack changes to locks, legal holds or cases"

@@ -33,6 +33,7 @@ type Marks struct {
 	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	// Indexed by site.
 	Protected     []uint64 `protobuf:"varint,6,rep,packed,name=protected,proto3" json:"protected,omitempty"`
+	Era           uint64   `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +110,13 @@ func (x *Marks) GetProtected() []uint64 {
 	return nil
 }
 
+func (x *Marks) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // Recall asks a node of another cell whether it knows that a cell has served.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -158,14 +166,15 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xa7\x01\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xb9\x01\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
 	"\afounded\x18\x03 \x01(\bR\afounded\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\x04R\x05packs\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1c\n" +
-	"\tprotected\x18\x06 \x03(\x04R\tprotected\"\x1c\n" +
+	"\tprotected\x18\x06 \x03(\x04R\tprotected\x12\x10\n" +
+	"\x03era\x18\a \x01(\x04R\x03era\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cellB6Z4github.com/lockvault/lockvault/internal/node/rebuildb\x06proto3"
 

@@ -271,8 +271,10 @@ type Outline struct {
 	TrailLengths []uint64 `protobuf:"varint,4,rep,packed,name=trail_lengths,json=trailLengths,proto3" json:"trail_lengths,omitempty"`
 	TrailHashes  [][]byte `protobuf:"bytes,5,rep,name=trail_hashes,json=trailHashes,proto3" json:"trail_hashes,omitempty"`
 	// The asking site's last seal on this copy of its trail.
-	TrailSeal     *audit.Seal          `protobuf:"bytes,170,opt,name=trail_seal,json=trailSeal,proto3" json:"trail_seal,omitempty"`
-	Holds         *catalog.SourceHolds `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`
+	TrailSeal *audit.Seal          `protobuf:"bytes,170,opt,name=trail_seal,json=trailSeal,proto3" json:"trail_seal,omitempty"`
+	Holds     *catalog.SourceHolds `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`
+	// As in highwater.Level.
+	Era           uint64 `protobuf:"varint,190,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *Outline) GetHolds() *catalog.SourceHolds {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *Outline) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Page is a part of a list of items of one size. A request holds the last ID seen, if any.
@@ -877,7 +886,7 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
-	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\x9d\x02\n" +
+	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\xb0\x02\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +
@@ -886,7 +895,8 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\ftrail_hashes\x18\x05 \x03(\fR\vtrailHashes\x125\n" +
 	"\n" +
 	"trail_seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\ttrailSeal\x125\n" +
-	"\x05holds\x18\xb4\x01 \x01(\v2\x1e.lockvault.catalog.SourceHoldsR\x05holds\"\x1c\n" +
+	"\x05holds\x18\xb4\x01 \x01(\v2\x1e.lockvault.catalog.SourceHoldsR\x05holds\x12\x11\n" +
+	"\x03era\x18\xbe\x01 \x01(\x04R\x03era\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
 	"\vCopyRequest\x12\x10\n" +
