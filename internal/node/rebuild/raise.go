@@ -30,7 +30,7 @@ func (s *Service) confirmed() (level highwater.Level, more bool) {
 // resetMark is the only thing that lowers a mark. It is for a node whose cell is known to be current.
 func (s *Service) resetMark() error {
 	level, _ := s.confirmed()
-	level.Protected = s.levelNow(s.Mark.Value()).Protected
+	level.Protected = s.levelNow(s.Mark.Value()).Max(s.sharedProtections()).Protected
 	defer s.grew.Ring()
 	return s.Mark.Reset(level)
 }
@@ -72,7 +72,7 @@ func (s *Service) KeepMark(ctx context.Context) {
 		if countDue = nil; more {
 			countDue = time.After(pause)
 		}
-		if level.Removed = 0; level.Beyond(s.Mark.Value()) != (highwater.Level{}) {
+		if level.Removed, level.Era = 0, 0; level.Beyond(s.Mark.Value()) != (highwater.Level{}) {
 			if note(s.Mark.Note(level)); syncDue == nil {
 				syncDue = time.After(markSyncEvery)
 			}

@@ -89,3 +89,16 @@ func TestAMarkOfVersionTwoKeepsItsCounts(t *testing.T) {
 		require.Equal(t, level, open(t, disk).Value())
 	}
 }
+
+func TestR16_AMarkTakesUpANewEraWithItsFirstChange(t *testing.T) {
+	for _, change := range []Level{{Removed: 2}, {Committed: 3}, {Protected: [2]uint64{0, 9}}} {
+		disk := disktest.New()
+		require.NoError(t, open(t, disk).Raise(Level{Removed: 4, Committed: 5}))
+		m := open(t, disk)
+		require.NoError(t, m.Reset(Level{Removed: 1, Committed: 2, Era: 1}))
+		require.NoError(t, m.Raise(Level{Removed: 1, Packs: 7}))
+		require.Zero(t, m.Value().Era)
+		require.NoError(t, m.Raise(change))
+		require.EqualValues(t, 1, open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Value().Era)
+	}
+}
