@@ -78,7 +78,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 		if clean = nil; len(stranded) == 0 && time.Since(since) > callTimeout { // by then no write can name another node
 			clean = usable
 		}
-		if len(stranded) > 0 && len(usable) >= vault.TotalShards && !dying {
+		if len(stranded) > 0 && staying(usable) >= vault.TotalShards && !dying {
 			s.strandedKeys.Store(int64(len(s.repairAll(ctx, stranded, isStranded))))
 		} else if len(stranded) > 0 {
 			s.awaitChange(ctx, usable)
@@ -96,15 +96,14 @@ func (s *Service) awaitChange(ctx context.Context, usable map[uint32]bool) {
 	}
 }
 
-// usableNodes also reports whether any node is down, and has not been for deadGrace.
+// usableNodes has the live nodes: true for those that stay. It also reports whether one that stays is down, and has not been for deadGrace.
 func (s *Service) usableNodes() (usable map[uint32]bool, dying bool) {
 	usable = map[uint32]bool{}
 	for _, node := range s.Peers.Members() {
 		switch lasted, down := site.DownFor(s.Peers, node.NodeID()); {
-		case node.Leaving:
 		case !down:
-			usable[node.Id] = true
-		case lasted < deadGrace:
+			usable[node.Id] = !node.Leaving
+		case !node.Leaving && lasted < deadGrace:
 			dying = true
 		}
 	}
@@ -118,13 +117,33 @@ func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
 	worst := 0
 	for id, wrap := range catalog.Wraps(state, s.Peers.Self().SiteID()) {
 		// A key with no shards is a rebuild's to fetch, and a lost one is sought apart.
-		if missing := missingFrom(wrap, usable); missing > 0 && len(wrap.Nodes) > 0 && !catalog.KeyLost(state, id) {
-			stranded, worst = append(stranded, id), max(worst, missing)
+		if missingFrom(wrap, usable) > 0 && len(wrap.Nodes) > 0 && !catalog.KeyLost(state, id) {
+			stranded, worst = append(stranded, id), max(worst, unreachable(wrap, usable))
 		}
 	}
 	s.worstMissing.Store(int64(worst))
 	s.strandedKeys.Store(int64(len(stranded)))
 	return stranded
+}
+
+func staying(usable map[uint32]bool) (count int) {
+	for _, stays := range usable {
+		if stays {
+			count++
+		}
+	}
+	return count
+}
+
+// unreachable counts the shards that are on no live node. One that is leaving can still be read.
+func unreachable(wrap *catalog.Wrap, usable map[uint32]bool) int {
+	missing := vault.TotalShards
+	for _, node := range wrap.GetNodes() {
+		if _, live := usable[node]; live {
+			missing--
+		}
+	}
+	return missing
 }
 
 func missingFrom(wrap *catalog.Wrap, usable map[uint32]bool) int {

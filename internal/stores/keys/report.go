@@ -92,12 +92,14 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 		if wrap == nil {
 			continue
 		}
-		stranded := missingFrom(wrap, usable)
-		if stranded == 0 {
+		if missingFrom(wrap, usable) == 0 {
 			cell.DegradedKeys++
 		}
-		nodes = slices.DeleteFunc(nodes, func(node uint32) bool { return !usable[node] || !slices.Contains(wrap.Nodes, node) })
-		worst = max(worst, stranded+len(nodes))
+		nodes = slices.DeleteFunc(nodes, func(node uint32) bool {
+			_, live := usable[node]
+			return !live || !slices.Contains(wrap.Nodes, node)
+		})
+		worst = max(worst, unreachable(wrap, usable)+len(nodes))
 	}
 	if cell.LostKeys = uint64(len(s.lostKeys())); cell.LostKeys > 0 {
 		worst = max(worst, vault.ParityShards+1)

@@ -29,6 +29,9 @@ func TestBackupsGoOnUntilSuccessorsStart(t *testing.T) {
 				time.Sleep(time.Minute)
 				result, err := s.Client("").Backup(t.Context(), nodetest.Noise(99, 1<<20), client.BackupOptions{Source: "meanwhile"})
 				require.NoError(t, err)
+				status, err := s.Client("").Status(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, 2, status.Sites[0].FailuresTolerated, "the leaving nodes can still be read")
 
 				s.BootAndSettle(successors)
 				s.Healthy()
