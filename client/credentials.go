@@ -198,6 +198,9 @@ func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Cre
 		answered[issuer] = err == nil
 		return list.GetCredentials(), err
 	})
+	if doubt := slices.IndexFunc(failures, func(err error) bool { return KindOf(err) == Unknown }); doubt >= 0 {
+		return nil, failures[doubt]
+	}
 	for _, err := range failures {
 		if len(records) == 0 || !errors.Is(err, Unavailable) {
 			return nil, err

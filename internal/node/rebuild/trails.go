@@ -77,6 +77,9 @@ func (s *Service) copyTrails(ctx context.Context, from *twinReader) error {
 	own := s.Peers.Self().SiteID()
 	held := view(s, func(r rsm.Reader) uint64 {
 		held, _ := catalog.TrailEnd(r, own.Other())
+		if held > catalog.TwinsSeal(r).GetEntries() { // an earlier release made the copy, and its last entry brings a seal
+			return held - 1
+		}
 		return held
 	})
 	if err := s.copyTrail(ctx, from, own.Other(), held, func(trailPage) {}); err != nil {

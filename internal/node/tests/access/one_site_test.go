@@ -4,6 +4,7 @@ package access_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,4 +89,24 @@ func TestAnEnrolmentThatIsUnavailableHasNotSpentItsToken(t *testing.T) {
 		require.NoError(t, enrolAt(path))
 		requireRecord("enrolled", 1)
 	})
+}
+
+func TestARecoveryRevocationThatMayHaveActedIsNeverUnavailable(t *testing.T) {
+	for _, issuer := range slices.Repeat([]int{0, 1}, 4) { // it matters which is asked first, and the client draws that
+		nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+			ctx, admin := t.Context(), s.Client("")
+			s.Halt(s.Site(1 - issuer))
+			_, err := s.Client(nodetest.SiteNames[issuer]).Issue(ctx, []client.Grant{{Name: "web", Roles: client.RoleSource, Recovery: time.Hour}})
+			require.NoError(t, err)
+			answer := make(chan error, 1)
+			go func() { _, err := admin.RevokeRecovery(ctx, "web"); answer <- err }()
+			lister := s.Client(nodetest.SiteNames[issuer])
+			s.Await("the revocation is logged", func() bool {
+				listed, err := lister.Credentials(ctx, "web")
+				return err == nil && listed[0].State == "revoked"
+			})
+			s.Halt(s.Site(issuer))
+			require.ErrorIs(t, <-answer, client.Unknown)
+		})
+	}
 }

@@ -38,6 +38,10 @@ func TestASourcesRestoresAndRenewalsDoNotGrowTheTrailPastItsQuota(t *testing.T) 
 			_, err := api.RenewCredential.Call(ctx, pool.At(node.Address, node.NodeID()), &api.CertifyRequest{PublicKey: pki.PublicKey(pki.NewKey())})
 			require.NoError(t, err)
 		}
+		for nonce := range uint64(600) {
+			_, err := api.Find.Call(ctx, pool.At(node.Address, node.NodeID()), &api.FindRequest{Backup: id[:], Pattern: []byte("*"), Nonce: nonce})
+			require.NoError(t, err)
+		}
 		stored := 0
 		s.View(s.Site(0)[0], func(r rsm.Reader) {
 			for entry := range catalog.Trail(r, 0, 0) {

@@ -220,3 +220,26 @@ func TestACheckOfASiteAloneOnOldDisksStillHoldsOnceItsEntriesAreMoved(t *testing
 		require.ErrorIs(t, err, client.Damaged, "a move excuses no other entries")
 	})
 }
+
+func TestACellThatStartsWithAWholeCopyAndNoSealFetchesOne(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		s.Steer(func(h *nodetest.HeldCall) error { // as earlier releases copied the trail
+			if command, ok := h.Request.(*catalog.Command); ok {
+				for _, one := range command.GetBatch().GetCommands() {
+					if mirror := one.GetMirror(); mirror != nil {
+						mirror.Seal = nil
+					}
+				}
+			}
+			return h.Send()
+		})
+		require.NoError(t, s.ReadAt("east", s.Save("east", "web")))
+		time.Sleep(5 * time.Second)
+		s.Halt(s.Site(1))
+		s.Boot(s.Site(1))
+		s.Healthy()
+		loseEast(s)
+		_, err := s.Client("").VerifyAudit(t.Context(), nil)
+		require.NoError(t, err)
+	})
+}
