@@ -150,7 +150,7 @@ func (s *Store) compactPart(ctx context.Context, from, to uint64, keep Cuts, eff
 		return nil
 	})
 	both.Go(func() error { return s.rewriteAll(ctx, rewrites, keep, awaited) })
-	if err = both.Wait(); err == nil || errors.Is(err, errUnread) {
+	if err = both.Wait(); err == nil || errors.Is(err, errStays) {
 		err = cmp.Or(s.rewriteAll(ctx, unwiped, keep, awaited), err)
 	}
 	if s.spoilt.Load() {
@@ -172,10 +172,8 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 		workers = min(max((space.Free+space.Headroom)/(2*segmentBytes), 1), rewriters)
 	}
 	all, ctx := errgroup.WithContext(ctx)
-	var (
-		next   atomic.Int64
-		unread atomic.Bool // it holds up no other segment
-	)
+	var next atomic.Int64
+	stayed := make([]error, len(plans))
 	for range workers {
 		all.Go(func() error {
 			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
@@ -184,8 +182,8 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 				if !s.giveWay(ctx, awaited, share) {
 					return errInterrupted
 				}
-				if err := s.rewriteSegment(plans[i-1], keep); errors.Is(err, errUnread) {
-					unread.Store(true)
+				if err := s.rewriteSegment(plans[i-1], keep); errors.Is(err, errStays) {
+					stayed[i-1] = err
 				} else if err != nil {
 					return err
 				}
@@ -194,10 +192,7 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 		})
 	}
 	err := all.Wait()
-	if err == nil && unread.Load() {
-		err = errUnread
-	}
-	return cmp.Or(folder.Sync(s.FS, s.Dir), err)
+	return cmp.Or(folder.Sync(s.FS, s.Dir), err, cmp.Or(stayed...))
 }
 
 // giveWay lets restores and backups go first, and reports whether the compaction should go on.

@@ -144,7 +144,7 @@ func (h holder) held(reader *Reader, sizes map[uint64]int64, key Key, q *Holding
 	if !ok {
 		return nil
 	}
-	if p.damaged || !h.inFile(sizes, p) {
+	if p.damaged || !h.store.failureOf(p.segment).last.IsZero() || !inFile(reader, sizes, p) {
 		return readSlots(reader, key, want, false)
 	}
 	if live := uint32(p.live); live == q.PackSlots || live >= q.Untrimmed && p.begun < q.Registered {
@@ -160,11 +160,15 @@ func (h holder) held(reader *Reader, sizes map[uint64]int64, key Key, q *Holding
 	return slots
 }
 
-// inFile reports whether the place lies in a file that has been neither removed nor cut short.
-func (h holder) inFile(sizes map[uint64]int64, p place) bool {
+// inFile reports whether the place lies in a file that opens, and has not been cut short.
+func inFile(reader *Reader, sizes map[uint64]int64, p place) bool {
 	end := int64(p.offset) + int64(p.length)
 	if sizes[p.segment] < end {
-		if info, err := h.store.FS.Stat(h.store.path(p.segment)); err == nil {
+		file, err := reader.open(p.segment)
+		if err != nil {
+			return false
+		}
+		if info, err := file.Stat(); err == nil {
 			sizes[p.segment] = info.Size()
 		}
 	}

@@ -1,14 +1,9 @@
 package shard
 
-import (
-	"errors"
-	"io/fs"
-)
-
 // maxInspected bounds the files that one Inspect looks at. Each goes on from where the last ended.
 const maxInspected = 1024
 
-// Inspect notes as damaged the shards whose files were removed or cut short behind the store's back.
+// Inspect notes as damaged the shards whose files were removed or cut short behind the store's back, or cannot be found.
 // It reads no data, so that a health report can afford it.
 func (s *Store) Inspect() {
 	if !s.isLoaded() { // loading does the same
@@ -22,11 +17,11 @@ func (s *Store) Inspect() {
 				s.inspected.Store(seg.number)
 				return
 			}
-			left := seg.size
-			if info, err := s.FS.Stat(s.path(seg.number)); errors.Is(err, fs.ErrNotExist) {
-				left = 0
-			} else if err == nil {
+			left := int64(0)
+			if info, err := s.FS.Stat(s.path(seg.number)); err == nil {
 				left = info.Size()
+			} else if exhausted(err) {
+				continue
 			}
 			if left >= seg.size {
 				continue

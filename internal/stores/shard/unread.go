@@ -3,8 +3,10 @@ package shard
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -12,6 +14,7 @@ import (
 
 // A read that fails says nothing of the bytes, since a disk's errors may pass. So the store neither denies nor
 // destroys what it could not read, until its file has gone on failing for failurePatience. Then it is rot.
+// A file that fails to open is one that fails every read.
 
 const (
 	failurePatience = time.Hour
@@ -21,15 +24,31 @@ const (
 
 var errUnread = vault.Errorf(vault.Unavailable, "the disk has failed a read of shards, and may yet recover")
 
+// exhausted reports whether an error tells of the process, and of no file.
+func exhausted(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// mayRot is false of the errors that leave a file's bytes sound, however long they last.
+func mayRot(err error) bool {
+	return !exhausted(err) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS)
+}
+
+// unopened stands for a file that failed to open.
+type unopened struct{ err error }
+
+func (f unopened) ReadAt([]byte, int64) (int, error) { return 0, f.err }
+
 // salvage reads past the sectors that fail, and gives zeros for them.
 type salvage struct {
 	file   io.ReaderAt
-	failed bool
+	failed error
+	gave   bool // any bytes
 }
 
 func (f *salvage) ReadAt(into []byte, offset int64) (int, error) {
 	n, err := f.file.ReadAt(into, offset)
-	if err == nil || errors.Is(err, io.EOF) {
+	if f.gave = f.gave || n > 0; err == nil || errors.Is(err, io.EOF) {
 		return n, err
 	}
 	for n < len(into) {
@@ -39,7 +58,9 @@ func (f *salvage) ReadAt(into []byte, offset int64) (int, error) {
 			return n + got, err
 		} else if err != nil {
 			clear(sector)
-			f.failed = true
+			f.failed = err
+		} else {
+			f.gave = true
 		}
 		n += len(sector)
 	}
@@ -51,27 +72,58 @@ type failure struct {
 	first, last time.Time
 	// unlisted says that loading met one, so that the file may hold shards which the table lacks.
 	unlisted bool
+	// total says that the last one gave no bytes at all, so that none of the file's shards is trusted.
+	total bool
 }
 
 func (f failure) mayPass() bool { return f.last.Sub(f.first) < failurePatience }
 
 // noteFailure reports whether the segment's failures may still pass.
-func (s *Store) noteFailure(number uint64) bool {
+func (s *Store) noteFailure(number uint64, read *salvage) bool {
+	s.warnings.Do(func() { s.Logger.Warn("reading shards failed", "file", s.path(number), "error", read.failed) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f, now := s.failures[number], time.Now()
-	if now.Sub(f.last) > failurePatience {
+	if now.Sub(f.last) > failurePatience || !mayRot(read.failed) {
 		f.first = now
 	}
-	f.last = now
-	s.failures[number] = f
+	f.last, f.total = now, !read.gave && !exhausted(read.failed)
+	s.failures[number], s.lastFailure = f, now
 	return f.mayPass()
 }
 
+// failureOf returns the zero failure for a segment that has had none.
+func (s *Store) failureOf(number uint64) failure {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failures[number]
+}
+
+// readBack fails if what was just written cannot be read. It tries only while reads have lately failed: a
+// repair must not pass for done on a disk, or in a file, that takes writes and gives nothing back.
+func (s *Store) readBack(number uint64, from, to int64) error {
+	s.mu.Lock()
+	last := s.lastFailure
+	s.mu.Unlock()
+	if time.Since(last) > failurePatience {
+		return nil
+	}
+	file, err := s.FS.Open(s.path(number))
+	if err == nil {
+		_, err = io.Copy(io.Discard, io.NewSectionReader(file, from, to-from))
+		closeQuietly(file)
+	}
+	if err != nil {
+		s.noteFailure(number, &salvage{failed: err, gave: true})
+	}
+	return err
+}
+
 // noteLoaded records whether all of a segment's file could be read.
-func (s *Store) noteLoaded(number uint64, failed bool) {
+func (s *Store) noteLoaded(number uint64, read *salvage) {
+	failed := read.failed != nil
 	if failed {
-		s.noteFailure(number)
+		s.noteFailure(number, read)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -95,7 +147,7 @@ func (s *Store) unlisted() []uint64 {
 // loadUnlisted tries those segments again. The caller holds rewriting.
 func (s *Store) loadUnlisted() error {
 	for _, number := range s.unlisted() {
-		if _, err := s.loadSegment(number); err != nil {
+		if err := s.loadSegment(number); err != nil {
 			return err
 		}
 	}

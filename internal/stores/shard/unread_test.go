@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
 // failingDisk holds one open segment of three shards, and fails its reads while told to.
@@ -103,4 +105,135 @@ func TestATableWithABadSectorIsMadeAgain(t *testing.T) {
 	})), testDir)
 	require.True(t, removed.Load())
 	require.Equal(t, raw, read(t, s, key, everySlot))
+}
+
+// badFile is a disk on which some kinds of request fail for the first segment, or for all, once told to.
+type badFile struct {
+	vfs.FS
+	failing, everyFile atomic.Bool
+}
+
+func withBadFile(cause error, kinds ...errorfs.OpKind) *badFile {
+	disk := &badFile{}
+	disk.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		hit := strings.HasSuffix(op.Path, segmentName(0)) || disk.everyFile.Load() && strings.HasSuffix(op.Path, segmentSuffix)
+		if disk.failing.Load() && hit && slices.Contains(kinds, op.Kind) {
+			return cause
+		}
+		return nil
+	}))
+	return disk
+}
+
+func vouchesFor(s *Store, key Key) bool {
+	reader := s.NewReader()
+	defer reader.Close()
+	return !holder{store: s}.held(reader, map[uint64]int64{}, key, &Holding{PackSlots: 2}, firstSlot).Empty()
+}
+
+func TestAFileThatFailsIsNotVouchedForAndIsRepaired(t *testing.T) {
+	vouch := func(s *Store, key Key) { vouchesFor(s, key) }
+	fetch := func(s *Store, key Key) { _, _ = s.NewReader().Read(key, everySlot, false) }
+	for name, c := range map[string]struct {
+		disk *badFile
+		meet func(*Store, Key)
+	}{
+		"open, at a commit": {withBadFile(syscall.EIO, errorfs.OpOpen), vouch},
+		"open, at a read":   {withBadFile(syscall.EIO, errorfs.OpOpen), fetch},
+		"permission":        {withBadFile(syscall.EACCES, errorfs.OpOpen), fetch},
+		"every read":        {withBadFile(syscall.EIO, errorfs.OpFileReadAt), fetch},
+		"stat":              {withBadFile(syscall.EIO, errorfs.OpOpen, errorfs.OpStat), func(s *Store, _ Key) { s.Inspect() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := open(t, c.disk, testDir)
+			met, _ := mustPut(t, s, 0, 1000)
+			other, raw := mustPut(t, s, 1, 1000)
+			require.True(t, vouchesFor(s, other))
+			c.disk.failing.Store(true)
+			c.meet(s, met)
+			require.False(t, s.Has(met))
+			require.False(t, s.Has(other), "it is in the same file")
+			require.False(t, vouchesFor(s, other))
+
+			if s.Repair(t.Context(), raw, refset.Slots{3}, 2) != nil { // it may have gone to the bad file
+				require.NoError(t, s.Repair(t.Context(), raw, refset.Slots{3}, 2))
+			}
+			require.Equal(t, raw, read(t, s, other, everySlot))
+		})
+	}
+}
+
+func TestARepairThatCannotBeReadBackIsNotDone(t *testing.T) {
+	disk := withBadFile(syscall.EIO, errorfs.OpFileReadAt)
+	s := open(t, disk, testDir)
+	key, raw := mustPut(t, s, 0, 1000)
+	disk.everyFile.Store(true)
+	disk.failing.Store(true)
+	require.NoError(t, s.Scrub(t.Context(), func(vault.PackID) refset.Slots { return nil }))
+	for range 3 {
+		require.ErrorIs(t, s.Repair(t.Context(), raw, refset.Slots{3}, 2), vault.Unavailable)
+	}
+	require.False(t, s.Has(key))
+}
+
+func TestRunningOutOfFilesIsSilenceAndNoDamage(t *testing.T) {
+	disk := withBadFile(syscall.EMFILE, errorfs.OpOpen)
+	s := open(t, disk, testDir)
+	key, _ := mustPut(t, s, 0, 1000)
+	disk.failing.Store(true)
+	require.False(t, vouchesFor(s, key))
+	require.True(t, s.Has(key))
+}
+
+func TestABadFileHoldsUpNoOtherAndIsKept(t *testing.T) {
+	for name, disk := range map[string]*badFile{
+		"open":       withBadFile(syscall.EIO, errorfs.OpOpen),
+		"permission": withBadFile(syscall.EACCES, errorfs.OpOpen),
+		"remove":     withBadFile(syscall.EIO, errorfs.OpRemove),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := open(t, disk, testDir)
+			key, raw := mustPut(t, s, 0, 1000)
+			mustPut(t, s, 1, 1000)
+			s.retire(nil)
+			mustPut(t, s, 2, 9000)
+			mustPut(t, s, 3, 1000)
+			held := s.List()
+			s.Remove([]Held{held[1], held[3]})
+			disk.failing.Store(true)
+			for range map[string]int{"permission": 12}[name] + 1 { // that never becomes rot
+				clean, err := s.Compact(t.Context(), nil, Squeeze)
+				require.ErrorIs(t, err, vault.Unavailable, name)
+				require.False(t, clean, name)
+				time.Sleep(failurePatience / 4)
+			}
+			require.True(t, s.isGone(1), name)
+			disk.failing.Store(false)
+			require.Equal(t, raw, read(t, s, key, everySlot), name)
+		})
+	}
+}
+
+func TestAStoreOpensThoughOneFileDoesNot(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpStat} {
+		disk := withBadFile(syscall.EIO, kind)
+		s := open(t, disk, testDir)
+		bad, badRaw := mustPut(t, s, 0, 1000)
+		s.retire(nil)
+		good, goodRaw := mustPut(t, s, 1, 1000)
+		require.NoError(t, s.Close())
+		disk.failing.Store(true)
+		s = open(t, disk, testDir)
+		require.Equal(t, goodRaw, read(t, s, good, everySlot))
+		require.False(t, vouchesFor(s, bad))
+		_, err := s.NewReader().Read(bad, everySlot, false)
+		require.ErrorIs(t, err, errUnread)
+		_, err = s.Compact(t.Context(), nil, Squeeze)
+		require.ErrorIs(t, err, errUnread)
+
+		disk.failing.Store(false)
+		_, err = s.Compact(t.Context(), nil, Squeeze)
+		require.NoError(t, err)
+		require.Equal(t, badRaw, read(t, s, bad, everySlot))
+	}
 }
