@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
@@ -41,6 +44,12 @@ func (e Effort) pays(p *plan) bool {
 
 // rewriters is how many segments a compaction that someone waits for works on at once.
 const rewriters = 4
+
+// Nodes that share a disk may have taken its room only for a moment. So a rewrite is tried so often, after up to such a pause.
+const (
+	roomTries = 4
+	roomPause = 500 * time.Millisecond
+)
 
 // Cuts names the shards of which only some slots stay.
 type Cuts map[Key]Cut
@@ -139,19 +148,18 @@ func (s *Store) compactPart(ctx context.Context, from, to uint64, keep Cuts, eff
 		return false, err
 	}
 	var both errgroup.Group
-	var unwiped []*plan
-	both.Go(func() error {
-		for some := range slices.Chunk(wipes, segmentsPerJournal) {
-			if !s.giveWay(ctx, awaited, 1+float64(len(some))/rewriters) {
-				return errInterrupted
-			}
-			unwiped = append(unwiped, s.wipeSegments(some, keep)...)
-		}
-		return nil
-	})
-	both.Go(func() error { return s.rewriteAll(ctx, rewrites, keep, awaited) })
+	var unwiped, unfit []*plan
+	both.Go(func() (err error) { unwiped, err = s.wipeAll(ctx, wipes, keep, awaited); return err })
+	both.Go(func() (err error) { unfit, err = s.rewriteAsFits(ctx, rewrites, keep, awaited); return err })
 	if err = both.Wait(); err == nil || errors.Is(err, errStays) {
-		err = cmp.Or(s.rewriteAll(ctx, unwiped, keep, awaited), err)
+		// What is due does not wait for room, since a wipe needs none.
+		rest, failed := s.wipeAll(ctx, slices.DeleteFunc(unfit, func(p *plan) bool { return !p.due }), keep, awaited)
+		if failed == nil {
+			if unfit, failed = s.rewriteAsFits(ctx, append(unwiped, rest...), keep, awaited); failed == nil && len(unfit) > 0 {
+				failed = errNoRoom
+			}
+		}
+		err = cmp.Or(failed, err)
 	}
 	if s.spoilt.Load() {
 		return false, s.tableError(errSpoilt)
@@ -161,10 +169,37 @@ func (s *Store) compactPart(ctx context.Context, from, to uint64, keep Cuts, eff
 
 var errInterrupted = vault.Errorf(vault.Unavailable, "compaction was interrupted")
 
-func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaited bool) error {
-	if len(plans) == 0 {
-		return nil
+// wipeAll returns the plans whose segments must be rewritten instead.
+func (s *Store) wipeAll(ctx context.Context, plans []*plan, keep Cuts, awaited bool) (rest []*plan, _ error) {
+	for some := range slices.Chunk(plans, segmentsPerJournal) {
+		if !s.giveWay(ctx, awaited, 1+float64(len(some))/rewriters) {
+			return nil, errInterrupted
+		}
+		rest = append(rest, s.wipeSegments(some, keep)...)
 	}
+	return rest, nil
+}
+
+// rewriteAsFits returns the plans for whose copies it has found no room, though each rewrite makes some.
+func (s *Store) rewriteAsFits(ctx context.Context, plans []*plan, keep Cuts, awaited bool) (unfit []*plan, err error) {
+	for inVain := 0; len(plans) > 0; plans = unfit {
+		var failed error
+		if unfit, failed = s.rewriteAll(ctx, plans, keep, awaited); failed != nil && !errors.Is(failed, errStays) {
+			return nil, failed
+		}
+		if err = cmp.Or(err, failed); len(unfit) < len(plans) {
+			continue
+		}
+		if inVain++; inVain == roomTries {
+			s.Logger.Warn("the disk has no room to rewrite some files, so their dead space stays", "files", len(unfit))
+			break
+		}
+		pace.Sleep(ctx, rand.N(roomPause))
+	}
+	return unfit, err
+}
+
+func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaited bool) (unfit []*plan, _ error) {
 	workers := int64(1)
 	if awaited {
 		// Each rewriter holds a second copy of its segment for a moment.
@@ -173,7 +208,7 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 	}
 	all, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
-	stayed := make([]error, len(plans))
+	stayed, full := make([]error, len(plans)), make([]bool, len(plans))
 	for range workers {
 		all.Go(func() error {
 			for i := next.Add(1); i <= int64(len(plans)); i = next.Add(1) {
@@ -184,6 +219,8 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 				}
 				if err := s.rewriteSegment(plans[i-1], keep); errors.Is(err, errStays) {
 					stayed[i-1] = err
+				} else if vault.KindOf(err) == vault.Full {
+					full[i-1] = true
 				} else if err != nil {
 					return err
 				}
@@ -192,7 +229,12 @@ func (s *Store) rewriteAll(ctx context.Context, plans []*plan, keep Cuts, awaite
 		})
 	}
 	err := all.Wait()
-	return cmp.Or(folder.Sync(s.FS, s.Dir), err, cmp.Or(stayed...))
+	for i, p := range plans {
+		if full[i] {
+			unfit = append(unfit, p)
+		}
+	}
+	return unfit, cmp.Or(folder.Sync(s.FS, s.Dir), err, cmp.Or(stayed...))
 }
 
 // giveWay lets restores and backups go first, and reports whether the compaction should go on.
@@ -216,6 +258,8 @@ type plan struct {
 
 	cut int64 // the slots that its shards lose
 	due bool  // any of them
+
+	unread bool // a rewrite has left something behind
 }
 
 // plan chooses the segments, those that free the most for the least first, and reports whether they hold all that is due.

@@ -9,7 +9,7 @@ import (
 )
 
 // Put stores a shard durably. Of an earlier copy it keeps the sound pieces that the new one lacks, since they may be
-// the last. begun is the log index that its writer had applied. A repair may use half of the headroom, and an urgent pack a quarter.
+// the last. begun is the log index that its writer had applied. A repair and an urgent pack may use some of the headroom.
 func (s *Store) Put(ctx context.Context, raw []byte, begun uint64, repair bool) error {
 	return s.extend(ctx, raw, everySlot, begun, repair)
 }

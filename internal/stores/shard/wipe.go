@@ -90,6 +90,9 @@ func (s *Store) announce(wipes []wipe) (over func()) {
 }
 
 func (s *Store) prepareWipe(p *plan, keep Cuts) (w wipe, err error) {
+	if p.segment.torn || p.unread {
+		return w, errors.New("only a rewrite finds all of its dead bytes")
+	}
 	file, err := s.FS.Open(s.path(p.segment.number))
 	if err != nil {
 		return w, err
