@@ -2,6 +2,7 @@ package cleanup
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -69,11 +70,15 @@ type relief struct {
 	mu      sync.Mutex
 	running bool
 	ended   time.Time
+	waiting map[vault.BackupID]time.Time // when each upload last found no room
 }
+
+// reliefRetry is how often a waiting upload tries the disks again: room may come in other ways, and cleanup may be held up.
+const reliefRetry = 15 * time.Second
 
 // MakeRoom is for a write that found no space. It reports whether leftovers are
 // being taken off the disks, so that the write should wait instead of being refused.
-func (s *Service) MakeRoom(ctx context.Context) bool {
+func (s *Service) MakeRoom(ctx context.Context, upload vault.BackupID) bool {
 	var found [vault.Sites]*Survey
 	err := eachSite(ctx, func(ctx context.Context, at vault.Site) (err error) {
 		found[at], err = s.surveySite(ctx, at, surveyMethod, once)
@@ -83,19 +88,23 @@ func (s *Service) MakeRoom(ctx context.Context) bool {
 	defer s.relief.mu.Unlock()
 	// Whoever released some may not have finished with them, and only a cleanup of its own tells this node.
 	released := found[0].ReleasedLeftovers+found[1].ReleasedLeftovers > 0 && time.Since(s.relief.ended) > catalog.ReleaseMemory
-	low := found[0].SpaceIsLow || found[1].SpaceIsLow // or else it was a quota that refused
+	low := found[0].SpaceIsLow || found[1].SpaceIsLow
 	if err == nil && low && !s.relief.running && (released || found[0].Leftovers+found[1].Leftovers > 0) {
-		s.relief.running = true
+		s.relief.running, s.relief.waiting = true, map[vault.BackupID]time.Time{}
 		s.gcWanted.Ring()
+	}
+	if s.relief.running {
+		maps.DeleteFunc(s.relief.waiting, func(_ vault.BackupID, at time.Time) bool { return time.Since(at) > reliefRetry })
+		s.relief.waiting[upload] = time.Now()
 	}
 	return s.relief.running
 }
 
-// MakingRoom reports whether what MakeRoom began still runs. A write meanwhile would only leave more garbage.
-func (s *Service) MakingRoom() bool {
+// MakingRoom reports whether what MakeRoom began still runs, and the upload has lately found no room. Another write of its would only leave more garbage.
+func (s *Service) MakingRoom(upload vault.BackupID) bool {
 	s.relief.mu.Lock()
 	defer s.relief.mu.Unlock()
-	return s.relief.running
+	return s.relief.running && time.Since(s.relief.waiting[upload]) < reliefRetry
 }
 
 // collectUnasked is a cleanup that nobody waits for.

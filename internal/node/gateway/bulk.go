@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -31,7 +32,11 @@ func newBulkQueue() *bulkQueue {
 }
 
 func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
-	if g.Cleanup.MakingRoom() {
+	upload, err := vault.ID16[vault.BackupID](request.Upload)
+	if err != nil {
+		return nil, err
+	}
+	if g.Cleanup.MakingRoom(upload) {
 		return nil, vault.Errorf(vault.Busy, "the cluster is full, and cleanup is making room")
 	}
 	if size := int64(min(request.StoredBytes(), api.MaxBatchBytes)); size >= bulkPutBytes {
@@ -45,12 +50,12 @@ func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *
 		defer g.bulk.running.Release(size)
 	}
 	reply, err := g.put(ctx, from, request)
-	return reply, g.unlessRoomComes(ctx, vault.Busy, err)
+	return reply, g.unlessRoomComes(ctx, upload, vault.Busy, err)
 }
 
 // unlessRoomComes keeps the leftovers of interrupted backups from causing a refusal.
-func (g *Gateway) unlessRoomComes(ctx context.Context, instead vault.Kind, err error) error {
-	if vault.KindOf(err) == vault.Full && g.Cleanup.MakeRoom(ctx) {
+func (g *Gateway) unlessRoomComes(ctx context.Context, upload vault.BackupID, instead vault.Kind, err error) error {
+	if vault.KindOf(err) == vault.Full && !quota.Refused(err) && g.Cleanup.MakeRoom(ctx, upload) {
 		return vault.Errorf(instead, "%v; cleanup is making room", err.Error())
 	}
 	return err

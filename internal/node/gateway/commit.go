@@ -59,7 +59,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
 	}
 	if err != nil {
-		return nil, g.unlessRoomComes(ctx, vault.Busy, vault.NoEffect(err))
+		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
 	commit.Ticket = ticket()
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)

@@ -103,7 +103,10 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64) (*catalog.C
 
 	used := s.usageOf(u.Source)
 	if used.backups >= maxBackups {
-		return nil, vault.Errorf(vault.Full, "source %q has %d backups, which is the most that a quota allows", u.Source, used.backups)
+		return nil, refuse("source %q has %d backups, which is the most that a quota allows", u.Source, used.backups)
+	}
+	if err := s.boundUnrecorded(ctx, &used); err != nil {
+		return nil, err
 	}
 	if charge != nil && used.atMost+record+charge.Added <= limit/2 && charge.Whole <= limit/2 {
 		s.sender(u.Source).foundRoom()

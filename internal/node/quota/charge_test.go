@@ -32,6 +32,7 @@ type laptop struct {
 
 	elsewhere     bool // its commits reach this log from the twin, and so cannot be refused
 	manifestBytes int
+	tiny          bool  // its files are next to nothing beside its tree
 	refusal       error // that the log is to give
 }
 
@@ -77,6 +78,9 @@ func (l *laptop) prepare() (commit func(), err error) {
 	return func() {
 		_, parts := catalog.Staged(id, 0, [][]byte{refs.Encode()})
 		b := &catalog.Backup{Files: 1, LogicalBytes: uint64(refs.Len()) * chunkBytes, Wraps: []*catalog.Wrap{{}, {}}, Charge: charge}
+		if l.tiny {
+			b.LogicalBytes = 1
+		}
 		l.log(&catalog.Command{Id: u.Id, Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: b, Refs: parts}}})
 	}, err
 }
@@ -115,6 +119,19 @@ func TestBackupsWithNoChargeAreNotEachChargedWhole(t *testing.T) {
 		commit()
 	}
 	require.EqualValues(t, fit*perBackup, l.used())
+	_, err := l.prepare()
+	require.ErrorIs(t, err, vault.Full)
+}
+
+func TestBackupsWithNoChargeCountMoreThanTheirFiles(t *testing.T) {
+	const fit = 5
+	l := newLaptop(t, fit*perBackup)
+	l.unrecorded, l.tiny = true, true
+	for range fit {
+		commit, err := l.prepare()
+		require.NoError(t, err)
+		commit()
+	}
 	_, err := l.prepare()
 	require.ErrorIs(t, err, vault.Full)
 }

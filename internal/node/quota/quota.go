@@ -6,6 +6,7 @@ package quota
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -88,8 +89,23 @@ func (s *Service) checkCell(u *catalog.Upload) error {
 	return nil
 }
 
+// refusal is an error of kind Full that no room on the disks would lift.
+type refusal struct{ error }
+
+func (r refusal) Unwrap() error { return r.error }
+
+func refuse(format string, args ...any) error {
+	return refusal{vault.Errorf(vault.Full, format, args...)}
+}
+
+// Refused reports whether an error of this node's came from a quota.
+func Refused(err error) bool {
+	_, ok := errors.AsType[refusal](err)
+	return ok
+}
+
 func overQuota(source string, limit, used uint64) error {
-	return vault.Errorf(vault.Full, "this backup would take source %q over its quota of %s, of which its backups use %s",
+	return refuse("this backup would take source %q over its quota of %s, of which its backups use %s",
 		source, humanize.IBytes(limit), humanize.IBytes(used))
 }
 

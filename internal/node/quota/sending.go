@@ -73,7 +73,7 @@ func (s *Service) Admit(u *catalog.Upload, bytes int) error {
 	case !fits():
 		return overQuota(u.Source, limit, from.stored)
 	case from.wasted/wasteAllowed >= limit:
-		return vault.Errorf(vault.Full, "source %q has lately sent %d times its quota in backups that failed: try again in an hour", u.Source, wasteAllowed)
+		return refuse("source %q has lately sent %d times its quota in backups that failed: try again in an hour", u.Source, wasteAllowed)
 	}
 	from.heard(u.ID()).bytes += uint64(bytes)
 	from.open += uint64(bytes)
@@ -95,7 +95,7 @@ func (s *Service) AdmitEntry(u *catalog.Upload, bytes int) error {
 	}
 	upload := from.uploads[u.ID()]
 	if from.logged/wasteAllowed >= limit || upload == nil && len(from.uploads) >= maxBackups {
-		return vault.Errorf(vault.Full, "source %q has lately begun more backups that it did not commit than its quota allows: try again in an hour", u.Source)
+		return refuse("source %q has lately begun more backups that it did not commit than its quota allows: try again in an hour", u.Source)
 	}
 	if upload == nil {
 		bytes += recordBytes
@@ -123,7 +123,7 @@ func (s *Service) recount(from *sender) {
 		case catalog.GetUpload(state, id) != nil:
 			from.open, from.logged = from.open+upload.bytes, from.logged+upload.logged
 			continue
-		case time.Since(upload.last) > wasteFor:
+		case time.Since(upload.last) > wasteFor, catalog.WasRemoved(state, id): // that was committed, and did not fail
 			delete(from.uploads, id)
 			continue
 		}

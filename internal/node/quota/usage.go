@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxCharge keeps sums from overflowing, whatever sizes a tree claims.
+	// maxCharge keeps sums from overflowing.
 	maxCharge = 1 << 49
 	// measuredAtOnce lets the measurements of one source share reads of tables.
 	measuredAtOnce = 64
@@ -25,10 +25,16 @@ type usage struct {
 	atMost  uint64
 	wholes  uint64 // what they would be charged if none had a parent
 	rough   []share
+	// unrecorded has the rough shares of backups made without a quota, or by redaction. They are in neither
+	// atMost nor wholes until boundUnrecorded: a logical size leaves out the tree, and so is no bound.
+	unrecorded []share
 }
 
 // share is the chunks of a backup that its parent lacks, or with no parent all of them.
-type share struct{ backup, parent vault.BackupID }
+type share struct {
+	backup, parent vault.BackupID
+	byPacks        bool // it counts the whole of their packs, which reads no tables
+}
 
 // usageOf charges each backup what it adds to its parent or, once that has gone, to the backup before it.
 func (s *Service) usageOf(source string) (used usage) {
@@ -37,12 +43,11 @@ func (s *Service) usageOf(source string) (used usage) {
 	earlier := map[vault.BackupID]bool{}
 	var previous vault.BackupID
 	for id := range catalog.Listed(state, source, nil) {
-		b := catalog.GetBackup(state, id)
-		charge := b.Charge
-		if charge == nil { // it was made without a quota, or by redaction
-			charge = &catalog.Charge{Whole: min(b.LogicalBytes, maxCharge), Rough: true}
+		charge := catalog.GetBackup(state, id).Charge
+		if charge == nil {
+			charge, used.unrecorded = &catalog.Charge{Rough: true}, append(used.unrecorded, share{id, previous, true})
 		}
-		charged, bytes, rough := share{id, previous}, charge.Whole, charge.Rough || len(earlier) > 0
+		charged, bytes, rough := share{id, previous, false}, charge.Whole, charge.Rough || len(earlier) > 0
 		if parent, none := vault.ID16[vault.BackupID](charge.Parent); none == nil && earlier[parent] {
 			charged.parent, bytes, rough = parent, charge.Added, charge.Rough
 		}
@@ -57,20 +62,32 @@ func (s *Service) usageOf(source string) (used usage) {
 	return used
 }
 
+func (s *Service) boundUnrecorded(ctx context.Context, used *usage) error {
+	bytes, err := s.measureShares(ctx, used.unrecorded)
+	used.atMost += bytes
+	used.wholes += uint64(len(used.unrecorded)) * min(used.atMost, maxCharge)
+	return err
+}
+
 // exactly measures the backups for which the records give only a bound.
 func (s *Service) exactly(ctx context.Context, used usage) (uint64, error) {
-	var rest atomic.Uint64
+	rest, err := s.measureShares(ctx, used.rough)
+	return used.sure + rest, err
+}
+
+func (s *Service) measureShares(ctx context.Context, shares []share) (uint64, error) {
+	var sum atomic.Uint64
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(measuredAtOnce)
-	for _, rough := range used.rough {
+	for _, one := range shares {
 		all.Go(func() error {
-			bytes, err := s.measureShare(ctx, rough)
-			rest.Add(bytes)
+			bytes, err := s.measureShare(ctx, one)
+			sum.Add(bytes)
 			return err
 		})
 	}
 	err := all.Wait()
-	return used.sure + rest.Load(), err
+	return sum.Load(), err
 }
 
 func (s *Service) measureShare(ctx context.Context, of share) (uint64, error) {
@@ -98,7 +115,11 @@ func (s *Service) measureShare(ctx context.Context, of share) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	bytes, err := s.config.Size(ctx, refs.Without(parentRefs))
+	size := s.config.Size
+	if of.byPacks {
+		size = s.bound
+	}
+	bytes, err := size(ctx, refs.Without(parentRefs))
 	if err == nil && own != nil {
 		s.measured.Add(of, bytes)
 	}

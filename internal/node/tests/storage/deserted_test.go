@@ -73,23 +73,27 @@ func (l *laptop) finish() error {
 	return <-l.ended
 }
 
+func startLaptop(c *nodetest.Cluster) *laptop {
+	l := &laptop{Process: &nodetest.Process{Network: &c.Network}, ended: make(chan error, 1)}
+	var stream io.Reader
+	stream, l.input = io.Pipe()
+	own := c.ClientOn(nodetest.SiteNames[0], l)
+	go func() {
+		_, err := own.Backup(c.T.Context(), client.Stream("data", stream), client.BackupOptions{Source: "laptop"})
+		l.ended <- err
+	}()
+	_, err := l.input.Write(nodetest.NoiseBytes(1, 40<<10))
+	require.NoError(c.T, err)
+	time.Sleep(5 * time.Second)
+	return l
+}
+
 func withLaptop(t *testing.T, test func(t *testing.T, c *nodetest.Cluster, l *laptop)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.NewClusterOf(t, nodetest.Shape{UploadTimeout: time.Duration(site.DefaultSettings().UploadTimeout)})
 		defer c.Close()
 		require.NoError(t, c.Client("").WaitHealthy(t.Context(), nodetest.Patience))
-		l := &laptop{Process: &nodetest.Process{Network: &c.Network}, ended: make(chan error, 1)}
-		var stream io.Reader
-		stream, l.input = io.Pipe()
-		own := c.ClientOn(nodetest.SiteNames[0], l)
-		go func() {
-			_, err := own.Backup(t.Context(), client.Stream("data", stream), client.BackupOptions{Source: "laptop"})
-			l.ended <- err
-		}()
-		_, err := l.input.Write(nodetest.NoiseBytes(1, 40<<10))
-		require.NoError(t, err)
-		time.Sleep(5 * time.Second)
-		test(t, c, l)
+		test(t, c, startLaptop(c))
 	})
 }
 
