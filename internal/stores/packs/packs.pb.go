@@ -405,8 +405,10 @@ func (x *SizeReply) GetBytes() uint64 {
 
 // PiecesRequest asks the twin for what it has left of a chunk that it cannot rebuild either.
 type PiecesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ref           []byte                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   []byte                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// What the nodes give now will do, though silent ones may have more.
+	AtHand        bool `protobuf:"varint,2,opt,name=at_hand,json=atHand,proto3" json:"at_hand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *PiecesRequest) GetRef() []byte {
 		return x.Ref
 	}
 	return nil
+}
+
+func (x *PiecesRequest) GetAtHand() bool {
+	if x != nil {
+		return x.AtHand
+	}
+	return false
 }
 
 type PiecesReply struct {
@@ -557,9 +566,10 @@ const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\vSizeRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\"!\n" +
 	"\tSizeReply\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\"!\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\":\n" +
 	"\rPiecesRequest\x12\x10\n" +
-	"\x03ref\x18\x01 \x01(\fR\x03ref\"%\n" +
+	"\x03ref\x18\x01 \x01(\fR\x03ref\x12\x17\n" +
+	"\aat_hand\x18\x02 \x01(\bR\x06atHand\"%\n" +
 	"\vPiecesReply\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\fR\x06shards\"\b\n" +
 	"\x06NoticeB6Z4github.com/lockvault/lockvault/internal/stores/packsb\x06proto3"

@@ -17,11 +17,11 @@ var piecesMethod = wire.NewMethod[PiecesRequest, PiecesReply]("packs.pieces", va
 
 // poolPieces is the last resort for a chunk that neither site can read: both code alike, so
 // four different pieces between them are enough. It leaves Sealed nil if there are fewer. The ref names the want's slot.
-func (s *Service) poolPieces(ctx context.Context, w *shard.Want, slot uint16, ref vault.Ref) (chunk pack.Chunk, err error) {
+func (s *Service) poolPieces(ctx context.Context, w *shard.Want, slot uint16, ref vault.Ref, atHand bool) (chunk pack.Chunk, err error) {
 	if w.Shards.Holding(slot) == 0 {
 		return chunk, nil
 	}
-	reply, err := piecesMethod.Call(ctx, site.Twin(s.config.Peers), &PiecesRequest{Ref: ref.Append(nil)})
+	reply, err := piecesMethod.Call(ctx, site.Twin(s.config.Peers), &PiecesRequest{Ref: ref.Append(nil), AtHand: atHand})
 	if err != nil {
 		return chunk, err
 	}
@@ -47,7 +47,15 @@ func (s *Service) servePieces(ctx context.Context, _ *vault.Identity, request *P
 		return nil, err
 	}
 	w := &shard.Want{Pack: ref.Pack, Slots: refset.Slots(nil).With(ref.Slot)}
-	if err := s.Gather(ctx, []*shard.Want{w}, shard.Enough); err != nil {
+	if wants := []*shard.Want{w}; request.AtHand {
+		// A site that has the chunk failed the read for another reason, such as load, and serving it slot by slot would add to that.
+		if _, err = s.FetchOnce(ctx, wants, SlotsAsked(wants), shard.Enough); err == nil && w.Complete() {
+			err = vault.Errorf(vault.Unavailable, "pack %s can be read here without pooling", ref.Pack)
+		}
+	} else {
+		err = s.Gather(ctx, wants, shard.Enough)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &PiecesReply{Shards: bytesOf(&w.Shards)}, nil

@@ -35,17 +35,24 @@ func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want, sought refse
 		}
 	}
 	lacking, at := s.RefsOf(w.Pack, absent), slices.Collect(absent.All())
-	fromTwin, err := s.ReadCell(ctx, s.self.SiteID().Other(), s.self.CellID(), lacking, Background)
-	if err != nil {
-		return nil, nil, err
+	fromTwin, unsure := s.ReadCell(ctx, s.self.SiteID().Other(), s.self.CellID(), lacking, Background)
+	if unsure != nil {
+		// The twin may be waiting for a silent node, as this site is. Its pieces can give a chunk, but cannot show that one is gone.
+		if s.TwinIsDown() || slices.ContainsFunc(at, func(slot uint16) bool { return w.Shards.Holding(slot) == 0 }) {
+			return nil, nil, unsure
+		}
+		fromTwin = make([]pack.Chunk, len(lacking))
 	}
 	asking, askingCtx := errgroup.WithContext(ctx)
 	asking.SetLimit(poolsAtOnce)
 	for i, chunk := range fromTwin {
 		if chunk.Sealed == nil && askingCtx.Err() == nil {
 			asking.Go(func() (err error) {
-				fromTwin[i], err = s.poolPieces(askingCtx, w, at[i], lacking[i])
-				return err
+				fromTwin[i], err = s.poolPieces(askingCtx, w, at[i], lacking[i], unsure != nil)
+				if fromTwin[i].Sealed == nil {
+					return cmp.Or(unsure, err)
+				}
+				return nil
 			})
 		}
 	}

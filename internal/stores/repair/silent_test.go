@@ -91,3 +91,40 @@ func TestTheSitesPoolTheirPiecesWithANodeDownAtEach(t *testing.T) {
 		c.MustRead(west[1], s)
 	})
 }
+
+// Each site could read the pack if its silent node came back, so neither says that it cannot.
+func TestTheSitesPoolTheirPiecesWhileEachAwaitsItsFourth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1)
+		s := c.Store(0, 20, 1000)
+		synctest.Wait()
+		east, west := c.Holders(0, s), c.Holders(packstest.West, s)
+		c.Net.Cut.Store(true)
+		halt(c, east[5], west[0])
+		c.Wipe(east[0], east[1], west[4], west[5])
+		c.Net.Cut.Store(false)
+		time.Sleep(time.Minute)
+		c.Net.Cut.Store(true)
+		c.MustRead(east[0], s)
+		c.MustRead(west[1], s)
+	})
+}
+
+func TestAPoolThatIsShortGivesNothingUpWhileANodeIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1)
+		s := c.Store(0, 20, 1000)
+		synctest.Wait()
+		east, west := c.Holders(0, s), c.Holders(packstest.West, s)
+		c.Net.Cut.Store(true)
+		halt(c, west[3])
+		c.Wipe(east[3], east[4], east[5], west[4], west[5])
+		c.Net.Cut.Store(false)
+		time.Sleep(time.Minute)
+		require.Empty(t, unclaimable(c, east[0], s))
+		c.Start(west[3])
+		time.Sleep(time.Minute)
+		c.Net.Cut.Store(true)
+		c.MustRead(east[0], s)
+	})
+}
