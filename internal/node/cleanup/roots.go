@@ -102,6 +102,6 @@ func (s *Service) survey() *Survey {
 	})
 	left := s.countLeftovers()
 	survey.Leftovers, survey.ReleasedLeftovers, survey.SpaceIsLow = left.Spared+left.Due, left.Released, s.spaceIsLow()
-	survey.Unsettled = survey.Unsettled || left.Due > 0 || left.Spared > 0 && survey.SpaceIsLow
+	survey.Unsettled = survey.Unsettled || left.Due > 0 || left.Spared > 0 && survey.SpaceIsLow || s.oldestOwed() != 0
 	return survey
 }

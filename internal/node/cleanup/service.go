@@ -57,6 +57,7 @@ type Service struct {
 	appliedAt atomic.Pointer[time.Time] // when this node last saw a cycle end, or started
 	gcWanted  pace.Bell
 	relief    relief
+	owed      owed
 	// marked counts the (root, pack) pairs that marking has read.
 	marked atomic.Uint64
 }
@@ -116,7 +117,7 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 }
 
-// Report adds the cell's cycle, and a stalled one as a problem.
+// Report adds the cell's cycle, how long erasures have waited for it, and a stalled one as a problem.
 func (s *Service) Report(report *api.NodeReport) {
 	if report.Cell == nil {
 		return
@@ -127,6 +128,9 @@ func (s *Service) Report(report *api.NodeReport) {
 		report.Cell.ReclaimedChunks, report.Cell.RescuedChunks = totals.ReclaimedChunks, totals.RescuedChunks
 	})
 	report.Cell.CycleAge = int64(time.Since(*s.appliedAt.Load()))
+	if erased := s.oldestOwed(); erased != 0 {
+		report.Cell.OldestDeadByteAge = max(report.Cell.OldestDeadByteAge, int64(s.Clock.Now().Sub(time.UnixMilli(erased))), 1)
+	}
 	t := s.tenure.Load()
 	if t == nil {
 		return
