@@ -112,7 +112,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | --- | --- | --- |
 | D1 | [A decision was matched to an intent by its number](bug-D1-decision-by-number.md) | Fixed |
 | D1 | [Nothing stood behind the protocol when it removed a locked backup](bug-D1-last-guard-for-locks.md) | Fixed |
-| D2 | [One node that kept running vouched for a cell that had lost part of its log](bug-D2-running-node-vouched.md) | Partly fixed |
+| D2 | [One node that kept running vouched for a cell that had lost part of its log](bug-D2-running-node-vouched.md) | Fixed |
 | D3 | [A node with a history that its cell had given up was let back in](bug-D3-abandoned-history.md) | Fixed |
 | D4 | [Two cells whose disks were not mounted started afresh](bug-D4-empty-cells-start-afresh.md) | Fixed |
 | D5 | [A start on old data destroyed the keys of later backups](bug-D5-old-data-destroys-keys.md) | Fixed |
@@ -152,8 +152,11 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D39 | [A hold or release that 0.3.0 had half made took effect with no audit entry](bug-D39-half-made-hold-not-audited.md) | Fixed |
 | D40 | [A config without its `key_dir` left key shards behind](bug-D40-key-dir-dropped.md) | Fixed |
 | D41 | [The start after an upgrade destroyed the last copy of a backup that 0.4.0 had wrongly erased at its home](bug-D41-upgrade-destroyed-last-copy.md) | Fixed |
-| D42 | [After both sites went back, a returning map lifts a hold, and a returning case stays at one site](bug-D42-parted-maps-and-cases.md) | Open |
+| D42 | [After both sites went back, a returning map lifted a hold, and a returning case stayed at one site](bug-D42-parted-maps-and-cases.md) | Fixed |
 | D43 | [A lawful replacement was refused just after nodes had come back](bug-D43-replace-refused-on-old-count.md) | Fixed |
+| D44 | [Old disks that lacked only locks, holds or cases passed the marks](bug-D44-marks-miss-locks.md) | Fixed |
+| D46 | [A rebuilt cell's older disks passed the marks by their higher count of packs](bug-D46-older-disks-counted-more-packs.md) | Fixed |
+| D47 | [Disks of a history that had been given up passed the marks, and restored an erased backup](bug-D47-given-up-history-passed-the-marks.md) | Fixed |
 
 ### Two whole copies, and space
 
@@ -181,13 +184,24 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S20 | [Two lacks passed for healthy](bug-S20-lacks-that-passed-for-healthy.md) | Fixed |
 | S21 | [The index's refill never ended beside a cell that was half added](bug-S21-refill-beside-half-added-cell.md) | Fixed |
 | S22 | [One pack could hold up a node's repairs for minutes](bug-S22-pooling-slot-by-slot.md) | Fixed |
+| S23 | [A node that was restarting itself lost a SIGTERM, and ran on](bug-S23-restart-lost-a-stop.md) | Fixed |
+| S24 | [Key slots that failed their reads were never repaired, and `status` said healthy](bug-S24-unreadable-key-slots.md) | Fixed |
+| S25 | [On a full cluster, repair took the room of redactions](bug-S25-repair-takes-redactions-room.md) | Fixed |
+| S26 | [A quota counted backups that had been erased or had expired as failed ones](bug-S26-removed-backups-counted-as-failed.md) | Fixed |
+| S27 | [`check --read-data` read only four of a key's six shards](bug-S27-check-read-four-key-shards.md) | Fixed |
+| S28 | [Segment files that failed to open were vouched for, and never repaired](bug-S28-files-that-fail-to-open.md) | Fixed |
+| S29 | [Key slots that failed their writes stopped all backups, and `status` said healthy](bug-S29-unwritable-key-slots.md) | Fixed |
+| S30 | [On a small full disk, `gc --wait` filled the rest and killed nodes](bug-S30-gc-fills-a-small-disk.md) | Fixed |
+| S31 | [One source at its quota blocked other sources' large backups](bug-S31-one-quota-blocks-all-backups.md) | Fixed |
+| S32 | [A backup with no recorded charge counted as its logical size, so the next passed the quota](bug-S32-quota-undercounted-trees.md) | Fixed |
+| S33 | [With three pieces and a silent node at each site, the sites never pooled them](bug-S33-sites-waited-for-their-fourth-piece.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
 | ID | Bug | State |
 | --- | --- | --- |
 | L1 | [A late copy of a request acted after its answer](bug-L1-late-copies.md) | Fixed |
-| L2 | [Replacing a policy expired what both the old and the new one kept](bug-L2-policy-swap.md) | Partly fixed |
+| L2 | [Replacing a policy expired what both the old and the new one kept](bug-L2-policy-swap.md) | Fixed |
 | L3 | [A shrunk backup expired the only whole one](bug-L3-shrunk-displaces-whole.md) | Fixed |
 | L4 | [`erase PREFIX --source` erased another backup, or called an unfinished erasure complete](bug-L4-prefix-with-source.md) | Fixed |
 | L5 | [A case closed while its file could still be restored](bug-L5-case-closes-over-a-file.md) | Partly fixed |
@@ -197,7 +211,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L9 | [A waiting policy never started after a rebuild](bug-L9-policy-waits-on-lost-log.md) | Fixed |
 | L10 | [A policy's lock went to the wrong backup, or came an hour late](bug-L10-policy-lock-misplaced-or-late.md) | Fixed |
 | L11 | [A cut in mid-redaction split the listings, and a committed copy could vanish](bug-L11-redaction-splits-listings.md) | Partly fixed |
-| L12 | [An uncommitted backup was listed, served as `latest`, and then vanished](bug-L12-uncommitted-backup-listed.md) | Fixed |
+| L12 | [An uncommitted backup was listed, served as `latest`, and then vanished](bug-L12-uncommitted-backup-listed.md) | Partly fixed |
 | L13 | [Holds on sources, cases and policies changed with no audit entry, or at one site only](bug-L13-interrupted-changes.md) | Fixed |
 | L14 | [Restores and expiries were missing from the trail after a site's loss](bug-L14-trail-loses-restores.md) | Fixed |
 | L15 | [Exit 8 was given for an erasure that was done](bug-L15-denied-repeat.md) | Fixed |
@@ -215,13 +229,18 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L27 | [A case still closed over its file in four ways](bug-L27-case-closes-in-four-more-ways.md) | Fixed |
 | L28 | [The last whole backup before a shrunk one went before its 30 days](bug-L28-whole-backup-goes-before-its-month.md) | Fixed |
 | L29 | [The release of a hold that never stood could exit 0](bug-L29-misspelt-release-exits-0.md) | Fixed |
-| L30 | [A change to the map that was lost with its disks acted when they returned](bug-L30-lost-map-change-returns.md) | Partly fixed |
+| L30 | [A change to the map that was lost with its disks acted when they returned](bug-L30-lost-map-change-returns.md) | Fixed |
 | L31 | [A cancelled lock returns with the twin's disks](bug-L31-cancelled-lock-returns.md) | Open |
-| L32 | [A twin omits a backup whose removal can still be undone](bug-L32-twin-omits-unsettled-removal.md) | Open |
-| L33 | [A change to a case that was lost with its disks acts when they return](bug-L33-lost-case-change-returns.md) | Open |
-| L34 | [The trail records a change to the map that never acted](bug-L34-trail-records-a-lost-change.md) | Open |
+| L32 | [A twin omitted a backup whose removal could still be undone](bug-L32-twin-omits-unsettled-removal.md) | Fixed |
+| L33 | [A change to a case that was lost with its disks acted when they returned](bug-L33-lost-case-change-returns.md) | Fixed |
+| L34 | [The trail recorded a change to the map that never acted](bug-L34-trail-records-a-lost-change.md) | Fixed |
 | L35 | [A restore was recorded twice just after a start](bug-L35-restore-recorded-twice.md) | Fixed |
-| L36 | [Closing a case fails a slow small backup of its sources](bug-L36-closing-fails-slow-backup.md) | Open |
+| L36 | [Closing a case fails a slow small backup of its sources](bug-L36-closing-fails-slow-backup.md) | Partly fixed |
+| L37 | [A cell that began under wrong clocks kept their date for a week after they were put right](bug-L37-new-cell-kept-a-wrong-calendar.md) | Fixed |
+| L38 | [Under fast clocks, a short lock took the place of a policy's longer one](bug-L38-short-lock-hid-a-policys.md) | Fixed |
+| L39 | [Fast clocks ended a running backup whose parent was erased](bug-L39-fast-clocks-ended-an-upload.md) | Fixed |
+| L40 | [A site that had just caught up listed backups without the hold on their source](bug-L40-caught-up-site-omits-source-hold.md) | Fixed |
+| L41 | [With two catalog cells, `list` was out of order after one backup under a fast clock](bug-L41-listing-out-of-order.md) | Fixed |
 
 ### The user's files
 
@@ -244,7 +263,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C15 | [A second PostgreSQL recovery stopped early](bug-C15-second-recovery-stops-early.md) | Fixed |
 | C16 | [Recover said that an empty volume had come back](bug-C16-recover-called-empty-volume-back.md) | Fixed |
 | C17 | [Recover took a pattern for a name](bug-C17-recover-pattern-taken-as-name.md) | Fixed |
-| C18 | [A missing mount went unnoticed](bug-C18-missing-mount-unnoticed.md) | Partly fixed |
+| C18 | [A missing mount went unnoticed](bug-C18-missing-mount-unnoticed.md) | Fixed |
 | C19 | [--delete exited 0 and deleted nothing](bug-C19-delete-did-nothing.md) | Fixed |
 | C20 | [One zero byte turned a file of patterns into nonsense](bug-C20-zero-byte-in-exclude-file.md) | Fixed |
 | C21 | [A file that moved between mounts was missed](bug-C21-move-between-mounts.md) | Fixed |
@@ -268,9 +287,29 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C39 | [A restore of files with attributes could hang for good](bug-C39-restore-hung-on-attributes.md) | Fixed |
 | C40 | [A resume kept bytes that were not the backup's](bug-C40-resume-kept-foreign-bytes.md) | Fixed |
 | C41 | [A stopped restore lost what programs had written](bug-C41-stopped-restore-lost-writes.md) | Partly fixed |
-| C42 | [After a kill at its very end, the same restore is refused](bug-C42-kill-after-last-rename.md) | Open |
-| C43 | [One of thousands of mounts can go missing unnoticed after a stream](bug-C43-mounts-forgotten-after-stream.md) | Open |
+| C42 | [After a kill at its very end, the same restore is refused](bug-C42-kill-after-last-rename.md) | Partly fixed |
+| C43 | [One of thousands of mounts could go missing unnoticed after a stream](bug-C43-mounts-forgotten-after-stream.md) | Fixed |
 | C44 | [A long file came back with another's bytes](bug-C44-long-links-with-other-bytes.md) | Fixed |
+| C45 | [A subvolume or a folder of hard links that was renamed during a backup was left out](bug-C45-moved-subvolume-missed.md) | Fixed |
+| C46 | [A resume after a kill in the final renames placed unchecked files](bug-C46-resume-placed-unchecked-files.md) | Fixed |
+| C47 | [A rollback reset the metadata of a folder that the backup had not read](bug-C47-rollback-strips-unread-folder.md) | Fixed |
+| C48 | [A lost terminal committed a cut-off dump](bug-C48-hang-up-cuts-dump.md) | Fixed |
+| C49 | [A restored stream went to whichever account had its old number](bug-C49-stream-owner-by-number.md) | Fixed |
+| C50 | [An archive of some paths lacked the folders that lead to them](bug-C50-tar-path-omits-folders.md) | Fixed |
+| C51 | [An incremental backup parted two hard links](bug-C51-older-link-comes-later.md) | Fixed |
+| C52 | [A pattern with `[!...]` left out files that it did not name](bug-C52-class-matches-slash.md) | Fixed |
+| C53 | [`find --json` printed none of its matches after a failure](bug-C53-json-rows-lost-on-failure.md) | Fixed |
+| C54 | [Every later backup saved another file's bytes](bug-C54-twin-taken-as-unchanged.md) | Fixed |
+| C55 | [A file that moved on an overlay or between bind mounts was missed](bug-C55-move-copies-on-one-device.md) | Fixed |
+| C56 | [A new plan restored the backup that another plan had chosen days before](bug-C56-recovery-takes-another-plans-choice.md) | Fixed |
+| C57 | [A killed `restore --tar` left an archive that tar took for whole](bug-C57-killed-tar-reads-as-whole.md) | Fixed |
+| C58 | [The Go package went on reading a stream after `Backup` had returned](bug-C58-read-outlives-backup.md) | Fixed |
+| C59 | [`find '{/a,/b}'` matched nothing](bug-C59-find-choice-with-a-slash.md) | Fixed |
+| C60 | [An absolute path could name another file](bug-C60-absolute-path-taken-as-relative.md) | Fixed |
+| C61 | [`--delete` into a folder that the backup had left out wiped it](bug-C61-delete-into-a-left-out-folder.md) | Fixed |
+| C62 | [A dry run missed the attributes of symlinks and special files](bug-C62-dry-run-misses-special-files-attributes.md) | Fixed |
+| C63 | [A file that was longer than its stated size was cut, with no error](bug-C63-file-cut-to-its-size.md) | Fixed |
+| C64 | [A file on tmpfs that was written through a memory map while it was read was not marked as torn](bug-C64-mapped-write-in-memory-not-torn.md) | Fixed |
 
 ### Access, and requests from a faulty client
 
@@ -290,17 +329,25 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | A12 | [A `list` pattern spun a node after its client had gone](bug-A12-list-pattern-spins.md) | Fixed |
 | A13 | [A wrong key for a root got a sound backup marked damaged](bug-A13-wrong-root-key-damages-good-backup.md) | Fixed |
 | A14 | [A padded chunk spent other sources' quotas](bug-A14-padded-chunk.md) | Fixed |
-| A15 | [Quotas missed what a source put in the log, and backups that ran side by side](bug-A15-quota-misses-log-and-parallel-backups.md) | Partly fixed |
+| A15 | [Quotas missed what a source put in the log, and backups that ran side by side](bug-A15-quota-misses-log-and-parallel-backups.md) | Fixed |
 | A16 | [A full map blocked revocations and holds on sources](bug-A16-full-map.md) | Fixed |
-| A17 | [A trail that was rewritten at one site replaced the true one, and verified](bug-A17-rewritten-trail-adopted.md) | Partly fixed |
+| A17 | [A trail that was rewritten at one site replaced the true one, and verified](bug-A17-rewritten-trail-adopted.md) | Fixed |
 | A18 | [A title line was invited as a machine](bug-A18-title-line-invited.md) | Fixed |
 | A19 | [A cell that holds only packs served a revoked credential](bug-A19-cell-of-packs-serves-revoked.md) | Fixed |
 | A20 | [A machine's hard link drew another source's file into a case](bug-A20-hard-link-draws-in-other-source.md) | Fixed |
 | A21 | [A revocation missed credentials that were made from the secrets file](bug-A21-revocation-misses-secrets-credential.md) | Fixed |
 | A22 | [A few sparse backups made the report's sums wrap](bug-A22-report-sums-wrap.md) | Fixed |
 | A23 | [A crowd of small requests from one machine took gigabytes](bug-A23-crowd-of-small-requests.md) | Fixed |
-| A24 | [`credential revoke` exited 4 for a credential that it had just revoked](bug-A24-revoke-exits-4-after-late-issue.md) | Partly fixed |
-| A25 | [A good recovery credential ends when its site starts on old disks](bug-A25-recovery-credential-ends-early.md) | Open |
+| A24 | [`credential revoke` exited 4 for a credential that it had just revoked](bug-A24-revoke-exits-4-after-late-issue.md) | Fixed |
+| A25 | [A good recovery credential ended when its site started on old disks](bug-A25-recovery-credential-ends-early.md) | Partly fixed |
+| A26 | [`credential revoke --recovery` exited 0 while the live credential's site was away](bug-A26-recovery-revocation-misses-other-site.md) | Fixed |
+| A27 | [`enrol` exited 5 with the second site down, yet spent the token](bug-A27-failed-enrolment-spends-token.md) | Fixed |
+| A28 | [One restore's uncopied entry had another recorded twice](bug-A28-restore-recorded-twice.md) | Fixed |
+| A29 | [`audit verify --since` reported a rewrite for entries that were only moved](bug-A29-moved-entries-fail-since.md) | Fixed |
+| A30 | [Refused holds on a source, and refused changes to a case, left no audit entry](bug-A30-refusals-on-sources-and-cases-unaudited.md) | Fixed |
+| A31 | [A source's searches still grew the audit trail without limit](bug-A31-searches-escape-the-ration.md) | Fixed |
+| A32 | [A copy of the trail stayed without a seal, and later failed `audit verify`](bug-A32-whole-copy-without-a-seal.md) | Fixed |
+| A33 | [`credential revoke --recovery` exited 5 though it had revoked](bug-A33-recovery-revocation-exits-5.md) | Fixed |
 
 ### Partitions, stalls and real size
 
@@ -331,7 +378,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | --- | --- | --- |
 | T1 | [A test of cleanup failed on busy cores](bug-T1-cleanup-test-flakes.md) | Fixed |
 | T2 | [Backups were refused, and no critical alert fired](bug-T2-no-critical-alert.md) | Fixed |
-| T3 | [A backup whose countdown still ran was shown as unlocked, and as due](bug-T3-countdown-shown-as-unlocked.md) | Partly fixed |
+| T3 | [A backup whose countdown still ran was shown as unlocked, and as due](bug-T3-countdown-shown-as-unlocked.md) | Fixed |
 | T4 | [Overdue cases were shown as retained](bug-T4-overdue-shown-as-retained.md) | Fixed |
 | T5 | [The window's use left out the backups' running time](bug-T5-window-left-out-running-time.md) | Fixed |
 | T6 | [The dashboard misstated holds, counts and "Latest"](bug-T6-dashboard-misstated.md) | Fixed |
@@ -341,10 +388,17 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T10 | [The simulation's watcher called an uncopied parent reclaimed](bug-T10-watcher-blames-uncopied-parent.md) | Fixed |
 | T11 | [A site that had started alone gave no report](bug-T11-no-report-on-outage-day.md) | Fixed |
 | T12 | [Folders that failed their writes stopped all backups, and no alert fired](bug-T12-failing-folders-called-healthy.md) | Fixed |
-| T13 | [`status` gave a cut-off node's view as the cell's](bug-T13-status-from-a-cut-off-node.md) | Partly fixed |
+| T13 | [`status` gave a cut-off node's view as the cell's](bug-T13-status-from-a-cut-off-node.md) | Fixed |
 | T14 | [`audit list --source` left out the holds on patterns](bug-T14-audit-list-omits-holds-on-patterns.md) | Fixed |
 | T15 | [One site's wrong clocks still set the time of `status` and the report](bug-T15-one-sites-clocks-set-the-time.md) | Fixed |
 | T16 | [A case was shown as retained while a later hard link was due](bug-T16-retained-while-a-later-link-is-due.md) | Fixed |
+| T17 | [Replacing three running nodes stopped all backups, while `status` said that they worked](bug-T17-leaving-nodes-stopped-backups.md) | Fixed |
+| T18 | [A site alone on old disks denied an open case](bug-T18-old-site-denied-a-case.md) | Fixed |
+| T19 | [`status` said that erasures worked while each exited 6](bug-T19-erasures-said-to-work.md) | Fixed |
+| T20 | [A source that had stopped backing up left the report once its last backup expired](bug-T20-report-forgets-expired-source.md) | Fixed |
+| T21 | [`ErasedBytesOverdue` could not fire while cleanup was stalled](bug-T21-overdue-bytes-uncounted.md) | Fixed |
+| T22 | [`cell add` with read-only secrets could be repeated on the same folders](bug-T22-cell-added-twice-on-the-same-folders.md) | Fixed |
+| T23 | [`status` called data unreadable while three running nodes were leaving](bug-T23-leaving-nodes-called-unreadable.md) | Fixed |
 
 ### Broken promises that may have no fix
 

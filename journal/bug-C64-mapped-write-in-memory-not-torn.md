@@ -2,6 +2,8 @@
 
 Fixed. Such a file is read again, and is torn if it keeps changing.
 
+**Who found it.** A tester of the clients, by reading; a developer then showed it.
+
 **How it showed.** Suspected by a tester of the clients, then shown in a test. The backup exited 0, and could hold a mix that the file never had.
 
 **Cause.** A change during a reading is seen in the file's times. A page on tmpfs is never clean, so a write to a mapped one does not move them.
