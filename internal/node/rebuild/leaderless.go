@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -39,7 +40,10 @@ var (
 
 func (s *Service) registerLeaderless() {
 	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
-		return &Standing{Applied: s.Log.Applied()}, nil
+		applied := s.Log.Applied() // before the counts, which then cover it
+		state, release := s.Log.Snapshot()
+		defer release()
+		return &Standing{Applied: applied, Counts: countsOf(state)}, nil
 	})
 	api.AskNode.Handle(s.Server, fromSnapshot(s, s.serveHearsay))
 	leaderlessCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
@@ -62,20 +66,8 @@ func fromSnapshot[Request, Reply any](
 
 // readAlone serves reads, once the cell has all that the twin's nodes within reach have to tell, and all that its marks count.
 func (st *starter) readAlone(ctx context.Context) error {
-	heard := st.heardUpTo.Load()
-	states := slices.DeleteFunc(st.askTwinsNodes(ctx, st.known), func(w nodeState) bool { return w.applied <= heard })
-	for _, w := range states {
-		st.setStage(Stage_CLOSED)
-		err := st.hear(ctx, w.from)
-		if err == nil {
-			break
-		} else if !st.givesUpOn(ctx, w.from) {
-			return err
-		}
-		st.Logger.Warn("a node of the twin cannot tell all that it has", "twin", w.from, "error", err)
-	}
-	if len(states) > 0 {
-		st.heardUpTo.Store(states[0].applied)
+	if err := st.hearTwinsNodes(ctx); err != nil {
+		return err
 	}
 	if err := st.logMapsHolds(ctx); err != nil {
 		return err
@@ -91,6 +83,49 @@ func (st *starter) readAlone(ctx context.Context) error {
 	st.Logger.Warn("serving only reads, since the twin is out of reach")
 	return st.enter(ctx, Stage_READING)
 }
+
+// hearTwinsNodes hears the one with the longest log, and any other that counts more: they may be on disks of different histories.
+func (st *starter) hearTwinsNodes(ctx context.Context) error {
+	states, heard := st.askTwinsNodes(ctx, st.known), st.heardUpTo.Load()
+	for _, w := range states {
+		if w.applied <= heard && !w.counts.exceed(st.heardCounts) {
+			continue
+		}
+		st.setStage(Stage_CLOSED)
+		switch err := st.hear(ctx, w.from); {
+		case err == nil:
+			heard, st.heardCounts = max(heard, w.applied), st.heardCounts.with(w.counts)
+		case !st.givesUpOn(ctx, w.from):
+			return err
+		default:
+			st.Logger.Warn("a node of the twin cannot tell all that it has", "twin", w.from, "error", err)
+		}
+	}
+	for _, w := range states { // nor is one that was given up on asked again
+		st.heardCounts = st.heardCounts.with(w.counts)
+		st.heardUpTo.Store(max(st.heardUpTo.Load(), w.applied))
+	}
+	return nil
+}
+
+// counts are a log's commits, its removals, and the lengths of its two trails.
+type counts [2 + vault.Sites]uint64
+
+func countsOf(r rsm.Reader) []uint64 {
+	level := levelOf(r)
+	first, _ := catalog.TrailEnd(r, 0)
+	second, _ := catalog.TrailEnd(r, 1)
+	return []uint64{level.Committed, level.Removed, first, second}
+}
+
+func (c counts) with(other counts) counts {
+	for i := range c {
+		c[i] = max(c[i], other[i])
+	}
+	return c
+}
+
+func (c counts) exceed(other counts) bool { return other.with(c) != other }
 
 // noteIncomplete logs that only the twin has some keys or packs, so that it is not given up for lost (R8).
 func (s *Service) noteIncomplete(ctx context.Context) (err error) {
@@ -124,6 +159,7 @@ func (st *starter) givesUpOn(ctx context.Context, id vault.NodeID) bool {
 type nodeState struct {
 	from    vault.NodeID
 	applied uint64
+	counts  counts
 }
 
 // askTwinsNodes returns the state of each, the furthest first. One that does not answer is at 0.
@@ -145,7 +181,8 @@ func askNodes(ctx context.Context, nodes []*site.Node, reach func(vault.NodeID) 
 			to, done := reach(node.NodeID())
 			defer done()
 			standing, _ := appliedCall.Call(ctx, to, &Nothing{})
-			states[i] = nodeState{node.NodeID(), standing.GetApplied()}
+			states[i] = nodeState{from: node.NodeID(), applied: standing.GetApplied()}
+			copy(states[i].counts[:], standing.GetCounts())
 		})
 	}
 	all.Wait()

@@ -182,7 +182,9 @@ type Standing struct {
 	// It has finished any copying that it began, so its twin can be made again from it.
 	Complete bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Before OPEN: the index in the twin's log up to which it has adopted what the twin's nodes tell.
-	Heard         uint64 `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`
+	Heard uint64 `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Without a leader: counts that grow with the log and, unlike its index, mean the same in every history.
+	Counts        []uint64 `protobuf:"varint,190,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *Standing) GetHeard() uint64 {
 		return x.Heard
 	}
 	return 0
+}
+
+func (x *Standing) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
 }
 
 // Outline is what a cell tells its twin first.
@@ -879,14 +888,15 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x0fStandingRequest\x125\n" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorumB\t\n" +
-	"\a_unless\"\xb0\x01\n" +
+	"\a_unless\"\xc9\x01\n" +
 	"\bStanding\x12.\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageR\x05stage\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
-	"\x05heard\x18\x06 \x01(\x04R\x05heard\"\xb0\x02\n" +
+	"\x05heard\x18\x06 \x01(\x04R\x05heard\x12\x17\n" +
+	"\x06counts\x18\xbe\x01 \x03(\x04R\x06counts\"\xb0\x02\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +

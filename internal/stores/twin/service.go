@@ -90,8 +90,8 @@ type Service struct {
 	behind      *batch.Batcher[[]byte, bool]
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
-	fence       atomic.Uint64             // the twin's, as of the last probe
-	touched     atomic.Pointer[time.Time] // when the last call that the twin answered was sent
+	fence       atomic.Uint64         // the twin's, as of the last probe
+	touched     atomic.Pointer[touch] // the last call that the twin answered
 	rolling     singleflight.Group
 	calendar    calendar
 	denials     denials

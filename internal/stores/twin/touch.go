@@ -19,13 +19,16 @@ const (
 
 var touchCall = wire.NewMethod[api.Empty, api.Empty]("twin.touch", vault.RoleNode, wire.NeedsLeader)
 
+// touch is when a call to the twin was sent, by the monotonic clock and by the wall clock.
+type touch struct{ sent, date time.Time }
+
 // KeepInTouch calls the twin until ctx ends.
 func (s *Service) KeepInTouch(ctx context.Context) {
 	ticker := time.NewTicker(touchGap)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		asking, cancel := context.WithTimeout(ctx, inTouchFor)
-		sent := time.Now()
+		sent := touch{time.Now(), s.config.Clock.Now()}
 		if _, err := touchCall.Call(asking, s.twin(), &api.Empty{}); err == nil {
 			s.touched.Store(&sent)
 		}
@@ -45,7 +48,12 @@ func (s *Service) serveTouch(ctx context.Context, _ *vault.Identity, _ *api.Empt
 // InTouch reports whether the twin has lately taken this node for a member of the cluster.
 func (s *Service) InTouch() bool {
 	last := s.touched.Load()
-	return last != nil && time.Since(*last) < inTouchFor
+	return last != nil && time.Since(last.sent) < inTouchFor
+}
+
+// Vouched is InTouch, unless the machine may have been suspended since. Only its wall clock goes on meanwhile.
+func (s *Service) Vouched() bool {
+	return s.InTouch() && s.config.Clock.Now().Sub(s.touched.Load().date) < inTouchFor
 }
 
 // earlierLeasesHeld is how long after this node's start a restore may still rely on a lease that it knows nothing of:
