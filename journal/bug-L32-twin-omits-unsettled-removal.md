@@ -12,6 +12,7 @@ Even that had a gap: a node that lagged passed on its leader's "no such backup",
 A twin on old disks drops the row as it compares itself. A node that still has the backup catches up before it passes on a "no such backup".
 
 The first version of the fix let a case close while the twin still listed a backup that had its file, which the history check caught on real nodes. A closing now tells the twin of all removals that its homes have settled, and so does `gc --wait`.
+Asking the twin for a receipt made it finish the erasure without the home's word, and so ended the doubt. It now waits for that (`TestR6_AskingTheTwinForAReceiptSettlesNoErasure`).
 
 A redaction's original is found only by its ID, since the copy has its place in listings. It can still return, as L11 says.
 
@@ -19,5 +20,5 @@ A redaction's original is found only by its ID, since the copy has its place in 
 `TestR6_ATwinOnDisksFromTheMiddleOfAnErasureNeverListsItBesideItsHome`, `TestR6_NoBackupIsListedOnceItsCaseHasClosed` and `TestR6_ANodeThatLagsPassesOnNoRemovalThatIsInDoubt` show the rest.
 The history check no longer excuses a backup that the twin omits, or a running restore that exits 4, before the home has settled the removal.
 
-**Cost.** One more table in the catalog, with no new command. While a cut keeps the removal of a source's newest backup in doubt, `restore latest` at the twin alone exits 5, and names the backup before.
+**Cost.** The row does not restore at the twin: [L42](bug-L42-row-in-doubt-does-not-restore.md). One more table in the catalog, with no new command. While a cut keeps the removal of a source's newest backup in doubt, `restore latest` at the twin alone exits 5, and names the backup before.
 A twin on disks from the middle of an erasure, which has lost nothing else and reaches no node of its home, lists the backup as `unconfirmed`, and never restores it.

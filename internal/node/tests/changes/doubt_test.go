@@ -264,6 +264,26 @@ func TestR6_ABackupThatHasLeftAListingStaysGone(t *testing.T) {
 	})
 }
 
+func TestR6_AskingTheTwinForAReceiptSettlesNoErasure(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "ward")
+		eraseAcrossACut(s, afterTheDecision, id)
+		_, err := s.Client("west").Receipt(t.Context(), id)
+		require.ErrorIs(t, err, client.Unavailable)
+		require.Len(t, s.ListedAt(1), 1)
+		require.ErrorIs(t, s.ReadAt("west", id), client.Unavailable)
+	})
+}
+
+func TestKnownBug_L42_TheTwinListsARemovalInDoubtAndCannotRestoreIt(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "ward")
+		require.True(t, eraseAcrossACut(s, afterTheDecision, id)[1][0].Unconfirmed)
+		require.NoError(t, s.ReadAt("", id))
+		knowntest.Expect(t, s.ReadAt("west", id) == nil, "an unconfirmed backup restores at the site that lists it")
+	})
+}
+
 // losing loses all calls of some methods.
 func losing(methods ...string) func(*nodetest.HeldCall) error {
 	return func(h *nodetest.HeldCall) error {
