@@ -13,5 +13,6 @@ Found by a tester of the core.
 
 **Test.** `TestR16_DisksFromBeforeACellWasRebuiltDoNotPassForTheLastCopy` fails without the fix.
 
-**Cost.** One new command of the log, and one more round of calls in a cell as it starts. The packs that a rebuilt cell copies count as new, so its older disks are short even if they lack none.
-Alone, they then serve, and the guard looks at what the backups really need. If both sites return to such disks at once, they wait for `accept-old`.
+**Cost.** One new command of the log, and one more round of calls in a cell as it starts.
+
+**Attacked.** The packs that a rebuilt cell copied were counted again: [D52](bug-D52-own-disks-called-short.md).

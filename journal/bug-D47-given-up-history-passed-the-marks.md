@@ -9,7 +9,7 @@ Found by a tester of the core.
 **Cause.** The kind of [D46](bug-D46-older-disks-counted-more-packs.md). The marks were lowered after the operator's word, and the history that was given up had more commits and erasures than the present one.
 
 **Fix.** The marks and the log have an era. A log that becomes current while it still lacks what was pardoned raises it, and its twin takes that up as it compares itself. The marks take it up with the first commit, removal, lock, hold or case.
-Disks of an earlier era serve nothing until they have copied the records of a twin of the present one, or an operator says so again.
+Disks of an earlier era serve nothing until they have copied the records of a twin that is current, or an operator says so again.
 
 **Test.** `TestR16_DisksOfAHistoryThatWasGivenUpRestoreNothingErasedSince` fails without the fix, at either site. It also shows that those disks catch up by themselves.
 
@@ -17,3 +17,5 @@ Disks of an earlier era serve nothing until they have copied the records of a tw
 
 **What was rejected.** A new era at each start, or each catching up. A site would then refuse its own disks after one start on the wrong ones, though they lack nothing.
 Marking the era at once did the same to disks that turn up just after `--afresh`, which `TestR16_TheOperatorsWordStartsEmptyCellsAfreshAndSparesTheirKeys` caught.
+
+**Attacked.** Those disks and an old copy of the present history passed together: [D51](bug-D51-two-histories-added-up.md).

@@ -429,6 +429,8 @@ type Totals struct {
 	RegisteredPacks uint64 `protobuf:"varint,6,opt,name=registered_packs,json=registeredPacks,proto3" json:"registered_packs,omitempty"`
 	ReclaimedChunks uint64 `protobuf:"varint,7,opt,name=reclaimed_chunks,json=reclaimedChunks,proto3" json:"reclaimed_chunks,omitempty"`
 	RescuedChunks   uint64 `protobuf:"varint,8,opt,name=rescued_chunks,json=rescuedChunks,proto3" json:"rescued_chunks,omitempty"`
+	// Those of the registered ones that this site had lost.
+	CopiedPacks uint64 `protobuf:"varint,190,opt,name=copied_packs,json=copiedPacks,proto3" json:"copied_packs,omitempty"`
 	// Stored packs with missing slots, and with some that are neither reached nor unneeded.
 	MissingPacks  uint64 `protobuf:"varint,140,opt,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
 	DoubtfulPacks uint64 `protobuf:"varint,141,opt,name=doubtful_packs,json=doubtfulPacks,proto3" json:"doubtful_packs,omitempty"`
@@ -518,6 +520,13 @@ func (x *Totals) GetReclaimedChunks() uint64 {
 func (x *Totals) GetRescuedChunks() uint64 {
 	if x != nil {
 		return x.RescuedChunks
+	}
+	return 0
+}
+
+func (x *Totals) GetCopiedPacks() uint64 {
+	if x != nil {
+		return x.CopiedPacks
 	}
 	return 0
 }
@@ -751,7 +760,9 @@ type Register struct {
 	// The node that made the pack was busy with clients. This changes no state.
 	Rush bool `protobuf:"varint,2,opt,name=rush,proto3" json:"rush,omitempty"`
 	// It takes the place of a record that has reclaimed some of its slots, which a backup reaches.
-	Revive        bool `protobuf:"varint,140,opt,name=revive,proto3" json:"revive,omitempty"`
+	Revive bool `protobuf:"varint,140,opt,name=revive,proto3" json:"revive,omitempty"`
+	// It is no new pack, but one that this site had lost.
+	Copied        bool `protobuf:"varint,190,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +814,13 @@ func (x *Register) GetRush() bool {
 func (x *Register) GetRevive() bool {
 	if x != nil {
 		return x.Revive
+	}
+	return false
+}
+
+func (x *Register) GetCopied() bool {
+	if x != nil {
+		return x.Copied
 	}
 	return false
 }
@@ -1780,7 +1798,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x05Place\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\fR\x05slots\"\xec\x02\n" +
+	"\x05slots\x18\x03 \x01(\fR\x05slots\"\x90\x03\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1d\n" +
 	"\n" +
@@ -1791,7 +1809,8 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x10condemned_chunks\x18\x05 \x01(\x04R\x0fcondemnedChunks\x12)\n" +
 	"\x10registered_packs\x18\x06 \x01(\x04R\x0fregisteredPacks\x12)\n" +
 	"\x10reclaimed_chunks\x18\a \x01(\x04R\x0freclaimedChunks\x12%\n" +
-	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\x12$\n" +
+	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\x12\"\n" +
+	"\fcopied_packs\x18\xbe\x01 \x01(\x04R\vcopiedPacks\x12$\n" +
 	"\rmissing_packs\x18\x8c\x01 \x01(\x04R\fmissingPacks\x12&\n" +
 	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\"\xf6\x05\n" +
 	"\aCommand\x127\n" +
@@ -1813,11 +1832,12 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\arecount\x18\x8d\x01 \x01(\v2\x1a.lockvault.packdir.TrimmedR\arecount\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
-	"\x06missed\x18\x02 \x01(\fR\x06missed\"d\n" +
+	"\x06missed\x18\x02 \x01(\fR\x06missed\"}\n" +
 	"\bRegister\x12+\n" +
 	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x12\x12\n" +
 	"\x04rush\x18\x02 \x01(\bR\x04rush\x12\x17\n" +
-	"\x06revive\x18\x8c\x01 \x01(\bR\x06revive\"i\n" +
+	"\x06revive\x18\x8c\x01 \x01(\bR\x06revive\x12\x17\n" +
+	"\x06copied\x18\xbe\x01 \x01(\bR\x06copied\"i\n" +
 	"\x05Merge\x12+\n" +
 	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.lockvault.packdir.MemberR\amembers\"2\n" +

@@ -155,6 +155,7 @@ func (m *Totals) CloneVT() *Totals {
 	r.RegisteredPacks = m.RegisteredPacks
 	r.ReclaimedChunks = m.ReclaimedChunks
 	r.RescuedChunks = m.RescuedChunks
+	r.CopiedPacks = m.CopiedPacks
 	r.MissingPacks = m.MissingPacks
 	r.DoubtfulPacks = m.DoubtfulPacks
 	if len(m.unknownFields) > 0 {
@@ -228,6 +229,7 @@ func (m *Register) CloneVT() *Register {
 	r.Pack = m.Pack.CloneVT()
 	r.Rush = m.Rush
 	r.Revive = m.Revive
+	r.Copied = m.Copied
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -984,6 +986,13 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiedPacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedPacks))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DoubtfulPacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtfulPacks))
 		i--
@@ -1296,6 +1305,18 @@ func (m *Register) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Copied {
+		i--
+		if m.Copied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Revive {
 		i--
@@ -2327,6 +2348,9 @@ func (m *Totals) SizeVT() (n int) {
 	if m.DoubtfulPacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtfulPacks))
 	}
+	if m.CopiedPacks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedPacks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2428,6 +2452,9 @@ func (m *Register) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Revive {
+		n += 3
+	}
+	if m.Copied {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3894,6 +3921,25 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedPacks", wireType)
+			}
+			m.CopiedPacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedPacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4680,6 +4726,26 @@ func (m *Register) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revive = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Copied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7790,6 +7856,25 @@ func (m *Totals) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedPacks", wireType)
+			}
+			m.CopiedPacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedPacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8573,6 +8658,26 @@ func (m *Register) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Revive = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Copied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

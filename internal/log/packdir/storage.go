@@ -76,7 +76,9 @@ func (d *directory) register(c *Register) error {
 	if d.insert(p); p.Ragged {
 		d.at.Emit([]byte{MissingChanged})
 	}
-	d.totals.RegisteredPacks++
+	if d.totals.RegisteredPacks++; c.Copied {
+		d.totals.CopiedPacks++
+	}
 	if c.Rush {
 		d.at.Emit([]byte{Rush})
 	}

@@ -138,13 +138,18 @@ func (s *Service) noteIncomplete(ctx context.Context) (err error) {
 // hear adopts what one node of the twin has. A step that fails does not keep back the others.
 func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
 	from := &twinReader{at: st.Peers.Node(id), calls: &leaderlessCalls}
-	if err := from.begin(ctx); err != nil {
-		return errors.Join(err, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
+	unbegun := from.begin(ctx)
+	if st.mayBeGivenUp(from.Outline) {
+		if err := st.checkMarks(ctx); errors.Is(err, errBehindMarks) {
+			return unbegun
+		} else if err != nil {
+			return err
+		}
 	}
-	if err := errors.Join(st.refreshMap(ctx, from), st.copyHolds(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from)); err != nil {
-		return err
+	if unbegun != nil {
+		return errors.Join(unbegun, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
 	}
-	return st.joinEra(ctx, from)
+	return errors.Join(st.refreshMap(ctx, from), st.copyHolds(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from))
 }
 
 // givesUpOn counts a failure against a node of the twin, unless this cell or the link may be to blame.

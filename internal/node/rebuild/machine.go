@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
@@ -59,7 +58,7 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	case len(command) == 1+8+8 && command[0] == riseCommand:
 		era, packs := binary.BigEndian.Uint64(command[1:]), binary.BigEndian.Uint64(command[9:])
 		raiseNumber(store, eraKey, era)
-		raiseNumber(store, earlierPacksKey, packs-min(packs, packdir.Sum(store).RegisteredPacks))
+		raiseNumber(store, earlierPacksKey, packs-min(packs, newPacks(store)))
 	default:
 		return nil, vault.Errorf(vault.Invalid, "a rebuild command is not known to this program: %w", rsm.ErrNewerFormat)
 	}

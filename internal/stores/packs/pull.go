@@ -78,7 +78,7 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 	record := &packdir.Pack{
 		Id: id[:], Slots: model.Slots, Trimmed: packdir.EncodeSlots(model.AllSlots().AndNot(kept)), Missing: packdir.EncodeSlots(missing),
 	}
-	if _, err := s.place(ctx, &packdir.Register{Pack: record, Revive: revive}, chunks, pack.Sum(0, chunks)); err != nil {
+	if _, err := s.place(ctx, &packdir.Register{Pack: record, Revive: revive, Copied: true}, chunks, pack.Sum(0, chunks)); err != nil {
 		return err
 	}
 	if err := s.reindex(ctx, id, slots, chunks); err != nil {
