@@ -3,16 +3,16 @@ package client
 import (
 	"context"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // AcceptOld lets a site that is on old disks serve reads without the other, although it has forgotten backups,
 // locks, holds, cases or erasures. It returns how many changes that were, at least. Each cell that has forgotten any
-// records the reason in its audit trail; the others do nothing. After an error, some cells may have taken it.
+// records the reason in its audit trail; the others do nothing. It fails as Unknown if some cells have taken it and others are out of reach.
 func (c *Client) AcceptOld(ctx context.Context, siteName, reason string) (forgotten uint64, err error) {
 	replies, err := c.acceptOld(ctx, siteName, &api.AcceptOldRequest{Reason: reason})
 	for _, reply := range replies {
@@ -41,14 +41,40 @@ func (c *Client) acceptOld(ctx context.Context, siteName string, request *api.Ac
 		return nil, err
 	}
 	replies := make([]*api.AcceptOldReply, len(m.Cells))
-	var all errgroup.Group
+	failures := make([]error, len(m.Cells))
+	var all sync.WaitGroup
 	for cell := range vault.CellID(len(m.Cells)) {
-		all.Go(func() (err error) {
-			if replies[cell], err = api.AcceptOld.Call(ctx, c.anywhere(cell).At(at), request); err != nil {
-				return fmt.Errorf("cell %d: %w", cell, err)
+		all.Go(func() {
+			if replies[cell], failures[cell] = api.AcceptOld.Call(ctx, c.anywhere(cell).At(at), request); failures[cell] != nil {
+				failures[cell] = fmt.Errorf("cell %d: %w", cell, failures[cell])
 			}
-			return nil
 		})
 	}
-	return replies, all.Wait()
+	all.Wait()
+	return replies, outcomeOfWord(replies, failures)
+}
+
+// outcomeOfWord is Unavailable only if no cell has taken the word, or may have.
+func outcomeOfWord(replies []*api.AcceptOldReply, failures []error) error {
+	var (
+		taken     []int
+		forgotten uint64
+		err       error
+	)
+	for cell, reply := range replies {
+		if reply.GetForgotten() > 0 {
+			taken, forgotten = append(taken, cell), forgotten+reply.Forgotten
+		}
+		if err == nil || vault.KindOf(failures[cell]) == Unknown {
+			err = failures[cell]
+		}
+	}
+	if err == nil || len(taken) == 0 {
+		return err
+	}
+	kind := vault.KindOf(err)
+	if vault.Transient(err) {
+		kind = Unknown
+	}
+	return vault.Errorf(kind, "cells %v have taken the word, and have forgotten at least %s; repeat it for the rest: %v", taken, human.Count(forgotten, "change"), err.Error())
 }

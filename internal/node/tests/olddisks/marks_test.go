@@ -147,3 +147,20 @@ func TestAWaveOfErasuresSharesTheMarksSyncs(t *testing.T) {
 		require.Less(t, each, erasures/10)
 	})
 }
+
+func TestR16_AWordThatOnlySomeCellsTookIsNotCalledUnavailable(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		erased, east := s.Save("east", "records"), s.Site(0)
+		rollBack := s.Snapshot(east)
+		s.Healthy()
+		_, err := s.Client("").Erase(t.Context(), erased)
+		require.NoError(t, err)
+		s.Halt(s.Site(1))
+		rollBack()
+		s.BootAndSettle(slices.DeleteFunc(slices.Clone(east), func(m *nodetest.Machine) bool { return m.Config.Self().CellID() != erased.Cell() }))
+		_, err = s.Client("").AcceptOld(t.Context(), "east", "west is gone")
+		require.ErrorIs(t, err, client.Unknown)
+		require.ErrorContains(t, err, "have taken the word")
+	})
+}
