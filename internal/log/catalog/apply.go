@@ -15,7 +15,11 @@ import (
 
 // formatVersion is the first byte of a command, and of the cell's counters. Earlier versions have the same
 // layout, but a release that writes one would pass over fields that later ones rely on.
-const formatVersion = 3
+const formatVersion = 4
+
+// plainVersion is the last whose removals leave no row and no lapse. Replicas had applied different amounts of
+// their log when they were upgraded, so its commands must go on writing just what they did.
+const plainVersion = 3
 
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
 // is the ID of a backup of which a secret may have closed. A longer one is a new backup's ID
@@ -77,8 +81,9 @@ func (r *Result) Err() error {
 // machine runs one entry. It reads the cell's counters once and writes them once.
 type machine struct {
 	rsm.Writer
-	at   *rsm.Entry
-	meta meta
+	at      *rsm.Entry
+	meta    meta
+	version byte // the command's, or plainVersion for an earlier one
 	scratch
 }
 
@@ -92,12 +97,12 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 		return nil, vault.Errorf(vault.Invalid, "malformed catalog command: %w", err)
 	}
 	m := machines.Get().(*machine)
-	m.Writer, m.at, m.used = store, at, 0
+	m.Writer, m.at, m.used, m.version = store, at, 0, max(raw[0], plainVersion)
 	before := readMeta(m)
 	m.meta = before
 	result, err := m.run(&command)
 	if m.meta != before {
-		m.Set(m.key(metaTable), m.meta.append(m.borrow(metaBytes)[:0]))
+		m.Set(m.key(metaTable), m.meta.append(append(m.borrow(metaBytes)[:0], m.version)))
 	}
 	m.Writer, m.at = nil, nil
 	machines.Put(m)

@@ -24,7 +24,7 @@ func Lapses(r rsm.Reader, after string) iter.Seq[*Lapse] {
 
 // noteExpiry follows the removal of a backup that has expired.
 func (m *machine) noteExpiry(b *Backup) {
-	if headOf(m, b.Source) == nil {
+	if m.version > plainVersion && headOf(m, b.Source) == nil {
 		m.fileLapse(b.ID(), &Lapse{Source: b.Source, Created: b.Created})
 	}
 }

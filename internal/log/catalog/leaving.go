@@ -13,6 +13,10 @@ import (
 
 // doubtRemoval keeps the row of a backup that this twin is removing. A redaction's copy takes its place in listings.
 func (m *machine) doubtRemoval(b *Backup, in *Intent) {
+	if m.version == plainVersion {
+		m.doubt(b.ID(), removalInDoubt)
+		return
+	}
 	row := b.shared()
 	row.Id, row.Damaged, row.SealedManifest, row.Wraps, row.Charge = b.Id, b.Damaged, nil, nil, nil
 	m.doubt(b.ID(), encodeAfter(removalInDoubt, row))

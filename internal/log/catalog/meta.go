@@ -46,7 +46,6 @@ func readMeta(r rsm.Reader) (m meta) {
 }
 
 func (m *meta) append(raw []byte) []byte {
-	raw = append(raw, formatVersion)
 	for _, field := range m.fields() {
 		raw = binary.BigEndian.AppendUint64(raw, *field)
 	}
@@ -57,7 +56,7 @@ func (m *meta) append(raw []byte) []byte {
 // Replicas compare what they have worked out at different times, so it may never change.
 func Fingerprint(r rsm.Reader) uint64 {
 	m, packs := readMeta(r), packdir.Sum(r)
-	facts := key(m.append(nil)[1:]).u64(packs.RegisteredPacks).u64(packs.Chunks)
+	facts := key(m.append(nil)).u64(packs.RegisteredPacks).u64(packs.Chunks)
 	for s := range vault.Site(vault.Sites) {
 		_, hash := TrailEnd(r, s)
 		facts = append(facts, hash...)

@@ -12,10 +12,10 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
-// The first byte of a record, and of a command. Earlier releases logged commands with formatVersion.
+// The first byte of a record, and of a command. Releases up to 0.4.0 logged commands with formatVersion.
 const (
 	formatVersion  = 1
-	commandVersion = 2
+	commandVersion = 3
 )
 
 func recordKey(serial string) []byte { return append([]byte{byte(rsm.Enrol)}, serial...) }
@@ -83,7 +83,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		if list.Issues {
 			dates.Made = append(dates.Made, merged.Made)
 		}
-		counted[i] = command[0] == commandVersion && issuedAt(merged, entry.Site)
+		counted[i] = command[0] > formatVersion && issuedAt(merged, entry.Site)
 		if counted[i] && stored == nil && (list.Request == nil || list.Spends) && !restores {
 			merged.Recovery.Used = merged.Recovery.Life // the site has forgotten it, and so perhaps its end
 		}

@@ -12,10 +12,10 @@ import (
 const postQuantum = tls.SecP256r1MLKEM768
 
 // nodeProtocol names what nodes say to each other and log. One of an earlier release would apply the same log differently.
-const nodeProtocol = "lockvault/3"
+const nodeProtocol = "lockvault/4"
 
-// protocols has that of 0.4.0 too. Its clients insist on it, and its nodes would end a handshake without it before they could be told apart.
-var protocols = []string{nodeProtocol, "lockvault/2"}
+// protocols has the earlier ones too. Their clients insist on them, and their nodes would end a handshake without them before they could be told apart.
+var protocols = []string{nodeProtocol, "lockvault/3", "lockvault/2"}
 
 var (
 	fullExchanges    = []tls.CurveID{postQuantum}
@@ -78,7 +78,7 @@ func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Conf
 	return config
 }
 
-var errOldNode = vault.Errorf(vault.Unavailable, "the node runs a release before 0.5.0: upgrade all nodes together, and before the clients")
+var errOldNode = vault.Errorf(vault.Unavailable, "the node runs an earlier release: upgrade all nodes together, and before the clients")
 
 func baseTLS(exchanges []tls.CurveID) *tls.Config {
 	return &tls.Config{

@@ -41,9 +41,11 @@ func KeyOf(parts ...any) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-func encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
+func encode(m interface{ MarshalVT() ([]byte, error) }) []byte { return encodeAs(formatVersion, m) }
+
+func encodeAs(version byte, m interface{ MarshalVT() ([]byte, error) }) []byte {
 	raw, _ := m.MarshalVT() // no field can fail
-	return append([]byte{formatVersion}, raw...)
+	return append([]byte{version}, raw...)
 }
 
 func decodeDeposit(raw []byte) *Deposit {
@@ -84,7 +86,7 @@ func Apply(store rsm.Writer, _ *rsm.Entry, raw []byte) ([]byte, error) {
 	}
 	switch op := command.Op.(type) {
 	case *Command_Take:
-		take(store, op.Take)
+		take(store, op.Take, raw[0])
 	case *Command_Drop:
 		drop(store, op.Drop)
 	case *Command_Void:
@@ -93,7 +95,8 @@ func Apply(store rsm.Writer, _ *rsm.Entry, raw []byte) ([]byte, error) {
 	return nil, nil
 }
 
-func take(store rsm.Writer, d *Deposit) {
+// take stores a deposit under its command's version, as a replica did that applied it before an upgrade.
+func take(store rsm.Writer, d *Deposit, version byte) {
 	now := catalog.Now(store).RunTime
 	for _, old := range deposits(store) {
 		if !old.Redeemed && now-old.Taken > int64(lapseAfter) && !old.recorded(store) {
@@ -106,18 +109,19 @@ func take(store rsm.Writer, d *Deposit) {
 	if len(d.Command) > 0 {
 		store.Set(commandKey(d.Key), d.Command)
 	}
-	store.Set(depositKey(d.Key), encode(&Deposit{Key: d.Key, Events: d.Events, Machine: d.Machine, Taken: now, Name: d.Name, Request: d.Request}))
+	store.Set(depositKey(d.Key), encodeAs(version, &Deposit{Key: d.Key, Events: d.Events, Machine: d.Machine, Taken: now, Name: d.Name, Request: d.Request}))
 }
 
 // Redeem is for another machine, as it makes a change that may have been deposited.
 func Redeem(store rsm.Writer, key uint64) {
-	d := decodeDeposit(store.Get(depositKey(key)))
+	stored := store.Get(depositKey(key))
+	d := decodeDeposit(stored)
 	if d == nil {
 		return
 	}
 	if drop(store, key); len(d.missing(store)) > 0 {
 		d.Redeemed = true
-		store.Set(depositKey(key), encode(d))
+		store.Set(depositKey(key), encodeAs(stored[0], d))
 	}
 }
 

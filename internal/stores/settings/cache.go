@@ -21,8 +21,8 @@ const (
 	cacheName     = "map"
 	maxCacheBytes = 16 << 20
 	// cacheVersion covers all of the node's folder, since every release reads this file before it writes
-	// to any. Version 1 has the same layout.
-	cacheVersion = 2
+	// to any. Earlier versions have the same layout.
+	cacheVersion = 3
 )
 
 // Cached merges the map that a node was configured with and the one

@@ -103,10 +103,10 @@ func TestEarlierReleasesRefuseAFolderFromItsFirstStart(t *testing.T) {
 			require.NoError(t, err)
 			return string(raw)
 		}
-		require.Greater(t, start("/data/settings/map")[0], byte(1))
+		require.Greater(t, start("/data/settings/map")[0], byte(2))
 		segment, found := strings.CutPrefix(start("/data/cell/log/0000000000000001.log"), "LVLG")
 		require.True(t, found)
-		require.Greater(t, segment[0], byte(1))
+		require.Greater(t, segment[0], byte(2))
 	})
 }
 
