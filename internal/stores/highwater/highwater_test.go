@@ -102,3 +102,20 @@ func TestR16_AMarkTakesUpANewEraWithItsFirstChange(t *testing.T) {
 		require.EqualValues(t, 1, open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Value().Era)
 	}
 }
+
+// An earlier release, started on old disks, overwrites a mark unless it finds its own checksum under a version that it does not know.
+func TestR16_NoReleaseTakesALaterOnesMarkForARottenOne(t *testing.T) {
+	disk := vfs.NewMem()
+	m, raw := open(t, disk), make([]byte, recordBytes)
+	require.NoError(t, m.Raise(Level{Removed: 7, Committed: 9, Era: 1}))
+	_, err := m.file.ReadAt(raw, 0)
+	require.NoError(t, err)
+	for _, at := range []int{9, 26} {
+		require.Equal(t, crc32.ChecksumIEEE(raw[:at]), binary.BigEndian.Uint32(raw[at:]))
+	}
+	later := append([]byte{version + 1}, raw[1:9]...)
+	_, err = m.file.WriteAt(binary.BigEndian.AppendUint32(later, crc32.ChecksumIEEE(later)), 0)
+	require.NoError(t, err)
+	_, err = Open(disk, "/state")
+	require.ErrorContains(t, err, "not known to this release")
+}
